@@ -1409,6 +1409,7 @@ components:
         tool: {$ref: "#/components/schemas/Name"}
         since: {$ref: "#/components/schemas/Time"}
         until: {$ref: "#/components/schemas/Time"}
+        deadline: {$ref: "#/components/schemas/Time", description: "The workflow's deadline, if it comes before `until` or there is none. The workflow fails then."}
     Doubt:
       type: object
       required: [step, attempt, sender_stopped, reason]

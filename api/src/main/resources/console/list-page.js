@@ -88,5 +88,6 @@ function statusOrSnag(workflow) {
 function question({ waiting, in_doubt }) {
   if (in_doubt) return [`Did the write of “${in_doubt.step}” take effect?`, note(clip(in_doubt.reason, 120))];
   if (waiting?.for === "hold") return `A release of its write to “${waiting.tool}”`;
-  return [clip(waiting?.message ?? "", 160), waiting?.until && note("Times out ", when(waiting.until))];
+  const end = waiting?.deadline ?? waiting?.until;
+  return [clip(waiting?.message ?? "", 160), end && note("Times out ", when(end))];
 }

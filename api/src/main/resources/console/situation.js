@@ -97,7 +97,7 @@ function whereToLook({ tool, sent_at, idempotency_key, shared_key, items, items_
 
 /** @param {Visit} visit @param {Workflow} workflow @param {Waiting} waiting */
 function wait(visit, workflow, waiting) {
-  const { step, until } = waiting;
+  const { step, until, deadline } = waiting;
   switch (waiting.for) {
     case "approval":
       return callout(
@@ -105,8 +105,10 @@ function wait(visit, workflow, waiting) {
         `Step “${step}” needs approval`,
         h("blockquote", { tabIndex: 0 }, waiting.message),
         p(
-          "No later step runs while it waits, which the runbook's deadline may cut short. ",
-          until && ["Otherwise, if nobody decides, the step fails ", when(until), `. ${UNLESS_IT_CARRIES_ON}`],
+          "No later step runs while it waits. ",
+          deadline
+            ? ["If nobody decides, the workflow fails at its deadline, ", when(deadline), "."]
+            : until && ["If nobody decides, the step fails ", when(until), `. ${UNLESS_IT_CARRIES_ON}`],
         ),
         actions(visit, "approve", decisionButtons(visit, workflow, waiting)),
       );
@@ -123,7 +125,9 @@ function wait(visit, workflow, waiting) {
       return callout(
         "busy",
         `Step “${step}” is waiting for a timer`,
-        until && p("It goes on by itself ", when(until), `, at ${dateAndClock(until)}.`),
+        deadline
+          ? p("The workflow fails at its deadline, ", when(deadline), ", before the timer ends.")
+          : until && p("It goes on by itself ", when(until), `, at ${dateAndClock(until)}.`),
       );
   }
 }

@@ -33,6 +33,7 @@ interface Waiting {
   tool?: string;
   since?: string;
   until?: string;
+  deadline?: string;
 }
 interface Doubt {
   step: string;

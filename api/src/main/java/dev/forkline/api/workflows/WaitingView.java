@@ -13,21 +13,22 @@ record WaitingView(
     @Nullable String message,
     @Nullable String tool,
     @Nullable Instant since,
-    @Nullable Instant until) {
+    @Nullable Instant until,
+    @Nullable Instant deadline) {
 
   static @Nullable WaitingView of(@Nullable Phase phase, Lead lead) {
     return switch (phase) {
-      case Phase.Sleeping(var step, var since, var until) ->
-          new WaitingView("timer", step, null, null, time(since, lead), time(until, lead));
-      case Phase.Approving(var step, var message, var since, var until) ->
-          new WaitingView("approval", step, message, null, time(since, lead), time(until, lead));
-      case Phase.Held(var step, var tool) -> new WaitingView("hold", step, null, tool, null, null);
+      case Phase.Sleeping(var step, var since, var until, var deadline) ->
+          new WaitingView("timer", step, null, null, time(since, lead), time(until, lead), time(deadline, lead));
+      case Phase.Approving(var step, var message, var since, var until, var deadline) ->
+          new WaitingView("approval", step, message, null, time(since, lead), time(until, lead), time(deadline, lead));
+      case Phase.Held(var step, var tool) -> new WaitingView("hold", step, null, tool, null, null, null);
       case Phase.Running _, Phase.Doubting _, Phase.Ended _ -> null;
       case null -> null;
     };
   }
 
-  private static @Nullable Instant time(long millis, Lead lead) {
-    return millis == Long.MAX_VALUE ? null : Instant.ofEpochMilli(lead.timeOfDay(millis));
+  private static @Nullable Instant time(@Nullable Long millis, Lead lead) {
+    return millis == null || millis == Long.MAX_VALUE ? null : Instant.ofEpochMilli(lead.timeOfDay(millis));
   }
 }

@@ -45,6 +45,6 @@ public final class Abridging {
         row.startedAt(),
         row.endedAt(),
         row.committed(),
-        new Phase.Approving(asks.step(), LEFT_OUT, asks.since(), asks.until()));
+        new Phase.Approving(asks.step(), LEFT_OUT, asks.since(), asks.until(), asks.deadline()));
   }
 }

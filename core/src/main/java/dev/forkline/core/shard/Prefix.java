@@ -277,6 +277,11 @@ final class Prefix {
     return context.deadline(submission, runbook.deadlineMillis());
   }
 
+  /** The deadline, if it cuts short a wait until this time, and the log can say so. */
+  @Nullable Long deadlineBefore(long time) {
+    return deadline() < time && context.hasFormat(Formats.FOURTH) ? Long.valueOf(deadline()) : null;
+  }
+
   long bytes() {
     return bytes;
   }

@@ -13,11 +13,12 @@ final class WaitTurn implements Turn {
 
   WaitTurn(Run run, Entry entry, Demand.Wait demand) {
     this.run = run;
+    long until = entry.turnAt() + demand.millis();
     phase =
         run.progress().phase() instanceof Phase.Sleeping logged
             ? logged
             : new Phase.Sleeping(
-                entry.step().id(), entry.turnAt(), entry.turnAt() + demand.millis());
+                entry.step().id(), entry.turnAt(), until, run.prefix().deadlineBefore(until));
     endsAt = entry.context().endOf(phase.since(), phase.until());
     this.entry = entry.since(phase.since());
   }

@@ -13,11 +13,29 @@ public sealed interface Phase {
   /** Calling tools. */
   record Running() implements Phase {}
 
-  /** In a {@code wait} step. */
-  record Sleeping(String step, long since, long until) implements Phase {}
+  /**
+   * In a {@code wait} step.
+   *
+   * @param deadline the workflow's, if that comes first. It is only shown.
+   */
+  record Sleeping(String step, long since, long until, @Since(Formats.FOURTH) @Nullable Long deadline)
+      implements Phase {
+    public Sleeping(String step, long since, long until) {
+      this(step, since, until, null);
+    }
+  }
 
-  /** Waiting for a person. {@code until} is {@code Long.MAX_VALUE} without a time-out. */
-  record Approving(String step, String message, long since, long until) implements Phase {}
+  /**
+   * Waiting for a person. {@code until} is {@code Long.MAX_VALUE} without a time-out.
+   *
+   * @param deadline as for {@link Sleeping}
+   */
+  record Approving(String step, String message, long since, long until, @Since(Formats.FOURTH) @Nullable Long deadline)
+      implements Phase {
+    public Approving(String step, String message, long since, long until) {
+      this(step, message, since, until, null);
+    }
+  }
 
   /** An operator holds the write that comes next. */
   record Held(String step, String tool) implements Phase {}

@@ -234,6 +234,21 @@ class TruthTest extends Stage {
   }
 
   @Test
+  void aDeadlineThatComesFirstIsTheEndThatIsShown() throws Exception {
+    String late = "{'deadline': '630s', 'steps': [{'id': 'a', %s}]}";
+    send(at("runbooks", "ask").put(json(late.formatted("'approval': {'message': 'Go?', 'timeout': '5h'}"))));
+    send(at("runbooks", "nap").put(json(late.formatted("'wait': '5h'"))));
+    run("asks", "ask", "{}");
+    run("naps", "nap", "{}");
+
+    sees("Times out in 10 minutes");
+    visit("workflows/asks");
+    sees("fails at its deadline, in 10 minutes");
+    visit("workflows/naps");
+    sees("in 10 minutes, before the timer ends");
+  }
+
+  @Test
   void theListSaysThatAWorkflowIsBeingTriedAgainUntilItIsNot() throws Exception {
     var mended = new AtomicBoolean();
     tool("logs", "read", _ -> mended.get() ? OK : new Reply(503, "{}"));
