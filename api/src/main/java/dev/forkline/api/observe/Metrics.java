@@ -103,7 +103,7 @@ public final class Metrics implements Observer, Server.Listener {
     expose(
         Level.Kind.TOOL, Count.TOOL_MILLIS, "call_seconds", "The tool's time for committed steps.");
     for (Level.Kind kind : List.of(runbook, Level.Kind.TOOL)) {
-      expose(kind, Count.CALLS, "calls", "Attempts of committed steps.");
+      expose(kind, Count.CALLS, "calls", "Calls of committed steps, less the discarded.");
       expose(
           kind,
           Count.GUESSED_CALLS,
@@ -129,7 +129,7 @@ public final class Metrics implements Observer, Server.Listener {
 
   @Override
   public void observe(Submission workflow, Effect.Observation what) {
-    if (what instanceof Effect.Observation.StepCommitted(var step, _)
+    if (what instanceof Effect.Observation.StepCommitted(var step, _, _)
         && step.timing().attempts() > 0) {
       queues.observe(Timings.queueMillis(step.timing()) / 1000.0);
     } else if (what instanceof Effect.Observation.Prepared(var fate)) {

@@ -105,7 +105,7 @@ final class OtlpTracing implements Tracing {
     if (own == null) {
       return;
     }
-    if (what instanceof Effect.Observation.StepCommitted(var step, var tool)
+    if (what instanceof Effect.Observation.StepCommitted(var step, var tool, _)
         && step.result() != StepRecord.Result.SKIPPED) {
       exportStep(workflow, own, step, tool);
     } else if (what instanceof Effect.Observation.Entered(Phase.Ended ended)) {

@@ -29,7 +29,7 @@ public final class RepeatedSteps implements Observer {
 
   @Override
   public void observe(Submission workflow, Effect.Observation what) {
-    if (what instanceof Effect.Observation.StepCommitted(var step, var tool) && tool != null) {
+    if (what instanceof Effect.Observation.StepCommitted(var step, var tool, _) && tool != null) {
       count(workflow, step);
     }
   }

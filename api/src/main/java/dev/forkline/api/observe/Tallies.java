@@ -71,10 +71,10 @@ public final class Tallies implements Observer {
     String namespace = workflow.key().namespace();
     AtomicLongArray runbook = of(Level.runbook(namespace, workflow.runbook()));
     switch (what) {
-      case Effect.Observation.StepCommitted(var step, var tool) -> {
+      case Effect.Observation.StepCommitted(var step, var tool, int discarded) -> {
         if (tool != null) {
-          count(runbook, step);
-          count(of(Level.tool(namespace, tool)), step);
+          count(runbook, step, discarded);
+          count(of(Level.tool(namespace, tool)), step, discarded);
         }
       }
       case Effect.Observation.Entered(Phase.Ended ended) -> {
@@ -112,9 +112,9 @@ public final class Tallies implements Observer {
     return all;
   }
 
-  private static void count(AtomicLongArray tally, StepRecord step) {
+  private static void count(AtomicLongArray tally, StepRecord step, int discarded) {
     StepRecord.Timing timing = step.timing();
-    add(tally, Count.CALLS, timing.attempts());
+    add(tally, Count.CALLS, timing.attempts() - discarded);
     add(tally, Count.GUESSED_CALLS, timing.guessedCalls());
     add(tally, Count.FAILED_STEPS, step.result() == StepRecord.Result.FAILED ? 1 : 0);
     add(tally, Count.WAIT_MILLIS, timing.confirmedAt() - timing.dueAt());

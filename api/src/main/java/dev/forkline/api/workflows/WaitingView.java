@@ -19,16 +19,33 @@ record WaitingView(
   static @Nullable WaitingView of(@Nullable Phase phase, Lead lead) {
     return switch (phase) {
       case Phase.Sleeping(var step, var since, var until, var deadline) ->
-          new WaitingView("timer", step, null, null, time(since, lead), time(until, lead), time(deadline, lead));
+          new WaitingView(
+              "timer",
+              step,
+              null,
+              null,
+              time(since, lead),
+              time(until, lead),
+              time(deadline, lead));
       case Phase.Approving(var step, var message, var since, var until, var deadline) ->
-          new WaitingView("approval", step, message, null, time(since, lead), time(until, lead), time(deadline, lead));
-      case Phase.Held(var step, var tool) -> new WaitingView("hold", step, null, tool, null, null, null);
+          new WaitingView(
+              "approval",
+              step,
+              message,
+              null,
+              time(since, lead),
+              time(until, lead),
+              time(deadline, lead));
+      case Phase.Held(var step, var tool) ->
+          new WaitingView("hold", step, null, tool, null, null, null);
       case Phase.Running _, Phase.Doubting _, Phase.Ended _ -> null;
       case null -> null;
     };
   }
 
   private static @Nullable Instant time(@Nullable Long millis, Lead lead) {
-    return millis == null || millis == Long.MAX_VALUE ? null : Instant.ofEpochMilli(lead.timeOfDay(millis));
+    return millis == null || millis == Long.MAX_VALUE
+        ? null
+        : Instant.ofEpochMilli(lead.timeOfDay(millis));
   }
 }

@@ -86,7 +86,7 @@ class OtlpTracingTest {
       var step =
           new StepRecord(
               "look", StepRecord.Result.COMPLETED, secret, secret, null, null, null, false, timing);
-      first.observe(workflow, new Effect.Observation.StepCommitted(step, "logs"));
+      first.observe(workflow, new Effect.Observation.StepCommitted(step, "logs", 0));
     }
     try (var second = node()) {
       second.observe(

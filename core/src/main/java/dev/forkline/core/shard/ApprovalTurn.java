@@ -23,7 +23,12 @@ final class ApprovalTurn implements Turn {
     phase =
         run.progress().phase() instanceof Phase.Approving logged
             ? logged
-            : new Phase.Approving(entry.step().id(), demand.message(), entry.turnAt(), until, run.prefix().deadlineBefore(until));
+            : new Phase.Approving(
+                entry.step().id(),
+                demand.message(),
+                entry.turnAt(),
+                until,
+                run.prefix().deadlineBefore(until));
     endsAt = entry.context().endOf(phase.since(), phase.until());
     this.entry = entry.since(phase.since());
   }

@@ -37,8 +37,14 @@ public sealed interface Effect {
 
   /** What an operator may want to count. */
   sealed interface Observation {
-    /** A step is committed. {@code tool} is null for a wait or an approval. */
-    record StepCommitted(StepRecord step, @Nullable String tool) implements Observation {}
+    /**
+     * A step is committed.
+     *
+     * @param tool null for a wait or an approval
+     * @param discarded how many of its own attempts were, such as the slower of a hedged pair
+     */
+    record StepCommitted(StepRecord step, @Nullable String tool, int discarded)
+        implements Observation {}
 
     /** The workflow has entered another phase. */
     record Entered(Phase phase) implements Observation {}

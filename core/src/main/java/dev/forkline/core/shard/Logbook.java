@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,8 @@ final class Logbook {
     return progress.wasCancelled();
   }
 
-  void addStep(Step step, StepRecord record) {
+  /** {@code discarded} is asked once the step is committed. */
+  void addStep(Step step, StepRecord record, IntSupplier discarded) {
     context.journal.record(
         namespace(),
         new Fact.StepCommitted(submission.key(), step.index(), record),
@@ -74,7 +76,7 @@ final class Logbook {
         namespace(),
         () -> {
           committedAt.add(context.now());
-          observe(new Effect.Observation.StepCommitted(record, step.tool()));
+          observe(new Effect.Observation.StepCommitted(record, step.tool(), discarded.getAsInt()));
         });
     numbering = null;
     progress = progress.withRetries(null).withRound(null).withKeyWait(null);

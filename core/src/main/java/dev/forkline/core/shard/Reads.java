@@ -55,6 +55,7 @@ final class Reads {
   private final Map<Version, Call> calls = new LinkedHashMap<>(4);
   private final NavigableMap<Integer, StepRoom> rooms = new TreeMap<>();
   private final List<Phase.Discarded> discarded = new ArrayList<>(0);
+  private final Map<Integer, Integer> spareAttempts = new TreeMap<>();
   private final Errands errands;
   final Pauses pauses = new Pauses();
 
@@ -336,6 +337,9 @@ final class Reads {
         for (Attempt attempt : call.retire(needed.contains(call))) {
           spent.add(attempt);
           boolean wasted = !needed.contains(call) || !call.isWinner(attempt);
+          if (wasted && needed.contains(call)) {
+            spareAttempts.merge(call.version().step(), 1, Integer::sum);
+          }
           if (wasted && discarded.size() < MAX_DISCARDS_KEPT) {
             boolean refuted = attempt.guessed && !needed.contains(call);
             discarded.add(
@@ -445,6 +449,12 @@ final class Reads {
 
   void wakeAt(long time) {
     owner.wakeAt(time);
+  }
+
+  /** How many attempts at the calls that a step used were discarded. It answers once. */
+  int takeSpareAttempts(int step) {
+    Integer count = spareAttempts.remove(step);
+    return count == null ? 0 : count;
   }
 
   List<Phase.Discarded> discarded() {

@@ -430,7 +430,7 @@ final class Run implements ReadsOwner {
     boolean plain = calls.size() == 1 && Objects.equals(calls.getFirst().output(), record.output());
     Planner.Lookahead planner = lookahead(); // It must have seen the step as unconfirmed.
     prefix.extend(record, plain ? calls.getFirst().view() : null);
-    logbook.addStep(step, record);
+    logbook.addStep(step, record, () -> reads.takeSpareAttempts(step.index()));
     endTurn();
     if (record.result() != StepRecord.Result.SKIPPED) {
       reads.onStepRan(step);

@@ -18,7 +18,8 @@ public sealed interface Phase {
    *
    * @param deadline the workflow's, if that comes first. It is only shown.
    */
-  record Sleeping(String step, long since, long until, @Since(Formats.FOURTH) @Nullable Long deadline)
+  record Sleeping(
+      String step, long since, long until, @Since(Formats.FOURTH) @Nullable Long deadline)
       implements Phase {
     public Sleeping(String step, long since, long until) {
       this(step, since, until, null);
@@ -30,7 +31,12 @@ public sealed interface Phase {
    *
    * @param deadline as for {@link Sleeping}
    */
-  record Approving(String step, String message, long since, long until, @Since(Formats.FOURTH) @Nullable Long deadline)
+  record Approving(
+      String step,
+      String message,
+      long since,
+      long until,
+      @Since(Formats.FOURTH) @Nullable Long deadline)
       implements Phase {
     public Approving(String step, String message, long since, long until) {
       this(step, message, since, until, null);

@@ -25,8 +25,22 @@ class OperatorViewTest {
     assertThat(story.forOperators)
         .map(effect -> ((Effect.Observe) effect).what())
         .containsExactly(
-            new Effect.Observation.StepCommitted(ended.steps().getFirst(), "logs"),
+            new Effect.Observation.StepCommitted(ended.steps().getFirst(), "logs", 0),
             new Effect.Observation.Entered(ended.progress().phase()));
+  }
+
+  @Test
+  void theSlowerOfAHedgedPairIsObservedAsDiscarded() {
+    var story = new Story("steps: [{id: look, tool: logs}]");
+    story.submit("a");
+    story.guess("a", "look", "{}");
+    story.end(story.reads.get(1), Story.success("{}"));
+
+    var step = story.get("a").steps().getFirst();
+    assertThat(step.timing().attempts()).isEqualTo(2);
+    assertThat(story.forOperators)
+        .map(effect -> ((Effect.Observe) effect).what())
+        .contains(new Effect.Observation.StepCommitted(step, "logs", 1));
   }
 
   @Test

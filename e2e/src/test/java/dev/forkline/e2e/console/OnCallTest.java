@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.client.Request;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -42,6 +43,27 @@ class OnCallTest extends Stage {
     sees("No workflow fits these filters");
     browser.click("default");
     sees("No workflows yet");
+  }
+
+  @Test
+  void aDiscardedCallIsNotAlsoCountedAsCommitted() throws Exception {
+    var calls = new AtomicInteger();
+    tool(
+        "logs",
+        "read",
+        _ -> {
+          LockSupport.parkNanos(calls.incrementAndGet() % 25 == 0 ? 1_000_000_000 : 0);
+          return new Reply(200, "{}");
+        });
+    runbook("look", "{'id': 'look', 'tool': 'logs'}");
+    int runs = 0;
+    while (calls.get() == runs) { // Until a slow call has been hedged.
+      run("w" + runs++, "look", "{}");
+    }
+
+    visit("runbooks");
+
+    sees("Committed calls\n" + runs + "\n", "Discarded calls\n" + (calls.get() - runs) + "\n");
   }
 
   @Test

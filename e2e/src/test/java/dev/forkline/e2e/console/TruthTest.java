@@ -236,7 +236,9 @@ class TruthTest extends Stage {
   @Test
   void aDeadlineThatComesFirstIsTheEndThatIsShown() throws Exception {
     String late = "{'deadline': '630s', 'steps': [{'id': 'a', %s}]}";
-    send(at("runbooks", "ask").put(json(late.formatted("'approval': {'message': 'Go?', 'timeout': '5h'}"))));
+    send(
+        at("runbooks", "ask")
+            .put(json(late.formatted("'approval': {'message': 'Go?', 'timeout': '5h'}"))));
     send(at("runbooks", "nap").put(json(late.formatted("'wait': '5h'"))));
     run("asks", "ask", "{}");
     run("naps", "nap", "{}");

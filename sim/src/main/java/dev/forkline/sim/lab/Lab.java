@@ -144,7 +144,7 @@ public final class Lab {
     if (effect instanceof Effect.Tell(int shard, var message)) {
       nodes.get(shard).post(new Event.Told(message));
     } else if (effect
-        instanceof Effect.Observe(var workflow, Effect.Observation.StepCommitted(var step, _))) {
+        instanceof Effect.Observe(var workflow, Effect.Observation.StepCommitted(var step, _, _))) {
       audit.onCommitted(workflow.key().id(), step);
     } else if (effect instanceof Effect.Observe(var workflow, Effect.Observation.Entered(var phase))
         && (phase instanceof Phase.Ended || phase instanceof Phase.Doubting)) {
