@@ -11,3 +11,4 @@ Found by the tester of clients and connectors, a model. It is what remained of [
 - **Cost.** A refused runbook that shares a replaced tool with an applied one stays old, on the new tool. `apply` says so, and to hold its writes. Only storing all the documents in one change would avoid that, which needs a new format and was not tried. `StoppedApplyTest.aRefusedRunbookIsNotLeftOnANewTool` is expected to fail.
 - **Failed runs.** Three `api` tests failed with no leader or at a deadline, at a load average above 300, and passed at about 110.
 - **Closed.** `POST /apply` stores all the documents in [one change](../runbooks-and-their-tools.md), so nothing is undone. `ApplyTest` and `ApplyDuringUpgradeTest` replace `StoppedApplyTest`.
+- **A fault of that fix.** `Forkline-Request` counted on no POST, so a try of an `apply` that a proxy delivered late undid a later one. A tester found it. `LateCopiesTest.anApplyDoesNotUndoALaterOne` failed before.

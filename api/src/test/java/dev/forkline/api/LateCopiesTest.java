@@ -45,6 +45,19 @@ class LateCopiesTest {
   }
 
   @Test
+  void anApplyDoesNotUndoALaterOne() {
+    String tool =
+        "{'documents': [{'kind': 'tool', 'name': 'new', 'effect': 'write', 'url': '%s'}]}";
+    String old = tool.formatted(RIG.tools.url("/wrong")).replace('\'', '"');
+    team.send("POST", "/apply", old, SECOND).expect(200);
+    team.post("/apply", tool.formatted(RIG.tools.url("/mended"))).expect(200);
+
+    team.send("POST", "/apply", old, FIRST).expect(200);
+
+    assertThat(team.get("/tools/new").expect(200).at("/document/url").asText()).endsWith("/mended");
+  }
+
+  @Test
   void aDeletionThatWasRefusedDoesNotUndoALaterDefinition() {
     team.send("DELETE", "/tools/new", "", SECOND).expect(404);
     team.put("/tools/new", "effect: write\nurl: " + RIG.tools.url("/page")).expect(201);

@@ -20,18 +20,24 @@ import org.jspecify.annotations.Nullable;
 record RequestMark(String command, boolean again) {
   static final String HEADER = "Forkline-Request";
   private static final Pattern FORM = Pattern.compile("([A-Za-z0-9_-]{16,64})(; ?again)?");
+  private static final Pattern APPLY = Pattern.compile("/v1/namespaces/[^/]+/apply/?");
 
   static boolean saysAgain(HttpServerRequest request) {
     Matcher parts = FORM.matcher(requireNonNullElse(request.getHeader(HEADER), ""));
     return parts.matches() && parts.group(2) != null;
   }
 
-  /** Null if it has none. A POST has none: its repeat would show a secret that was never stored. */
+  /** Any other POST has none: the repeat of one could show a secret that was never stored. */
+  static boolean suits(HttpMethod method, String path) {
+    return method.equals(HttpMethod.POST)
+        ? APPLY.matcher(path).matches()
+        : !method.equals(HttpMethod.GET);
+  }
+
+  /** Null if it has none. */
   static @Nullable RequestMark of(HttpServerRequest request, Token token, byte[] body) {
     String header = request.getHeader(HEADER);
-    if (header == null
-        || request.method().equals(HttpMethod.POST)
-        || request.method().equals(HttpMethod.GET)) {
+    if (header == null || !suits(request.method(), requireNonNullElse(request.path(), ""))) {
       return null;
     }
     Matcher parts = FORM.matcher(header);

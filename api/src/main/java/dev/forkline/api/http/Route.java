@@ -91,8 +91,7 @@ public record Route(
    * RequestMark}.
    */
   boolean isAdminsChange() {
-    return access.role() == Role.ADMIN
-        && (method.equals(HttpMethod.PUT) || method.equals(HttpMethod.DELETE));
+    return access.role() == Role.ADMIN && RequestMark.suits(method, path);
   }
 
   @Override
