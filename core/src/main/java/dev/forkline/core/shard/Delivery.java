@@ -192,7 +192,10 @@ final class Delivery {
     change(machine -> machine.onDigest(told.digest()));
     if (waiting) {
       var goAhead = new Effect.Advise(original.worker(), new Downlink.GoAhead(original.call()));
-      context.journal.then(namespace(), () -> context.emit(goAhead));
+      context.journal.then(namespace(), () -> {
+context.emit(goAhead);
+senders.onFreeToLeave(original.call());
+});
     }
   }
 
@@ -559,6 +562,10 @@ final class Delivery {
       prepareForDigest(worker, release.call().original());
       context.send(worker, release);
       senders.onDispatched(call);
+      Write.Attempt waiting = machine().awaitingGoAhead();
+      if (waiting == null || !waiting.call().equals(call)) {
+        senders.onFreeToLeave(call);
+      }
     }
   }
 

@@ -48,6 +48,10 @@ final class Lease {
 
   void onDispatched() {
     undispatched = false;
+  }
+
+  /** Nothing that this leader waits for holds its call back any more, so its token is spent. */
+  void onFreeToLeave() {
     permit.dispatched();
   }
 

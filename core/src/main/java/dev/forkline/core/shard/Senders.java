@@ -91,6 +91,13 @@ final class Senders {
     watch(attempt.call(), context.now());
   }
 
+  void onFreeToLeave(CallId call) {
+    Contact contact = contacts.get(call);
+    if (contact != null) {
+      contact.lease.onFreeToLeave();
+    }
+  }
+
   void onDispatched(CallId call) {
     Contact contact = contacts.get(call);
     if (contact != null) {

@@ -30,6 +30,7 @@ final class Permits implements Gate {
 
   /** Permits that have not ended, queued or granted. */
   int open;
+  int dispatched;
 
   private final List<Runnable> queue = new ArrayList<>();
 
@@ -87,6 +88,11 @@ final class Permits implements Gate {
     @Override
     public boolean isGranted() {
       return granted;
+    }
+
+    @Override
+    public void dispatched() {
+      dispatched++;
     }
 
     @Override

@@ -112,6 +112,20 @@ class SecretInBytesTest {
     assertThat(story.advice).containsExactly(goAhead());
   }
 
+  /** Or all that a slow log has held up would reach the tool together, beside the next burst. */
+  @Test
+  void itsTokenTakesUpRoomInItsBucketUntilTheGoAhead() {
+    story.replicating = false;
+    tellDigest(Story.WORKER, "d");
+    story.pass(100);
+    assertThat(story.permits.dispatched).isZero();
+
+    story.replicating = true;
+    story.pass(1);
+
+    assertThat(story.permits.dispatched).isOne();
+  }
+
   @Test
   void aNewLeaderThatFindsNoDigestKnowsThatItNeverLeft() {
     story.replicating = false;
