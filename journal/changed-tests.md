@@ -170,6 +170,7 @@ With only the new rules on 467f7b0b, the four seeds below pass, and the three th
 | `PaceRules`, `Retry-After` (seed 30011919) | It blamed the leader for a hedge that was ordered before the 429, and then waited for room at its worker. | A call is judged as it reaches its worker, both ways: a wait there no longer hides an early order. Stricter too: under one leader, a guess's pause counts, and so does one from before a change of the tool's limits. |
 | `RetryRules`, crowding again (seed 42179566) | A guard counts a hedge as a guess, and the rule did not. | Either counts from when a guard admits it. Stricter too: nothing is excused in a seed with no guard. |
 | `RetryRules`, what a retry is (seed 43046684) | It took the serial run's first attempt for a retry of a hostile planner's read under another barrier. | A retry has the same barrier. |
+| `RetryRules`, hedges (seeds 44061793, 44125138, 44125359, 44275600, 44284759) | The rule always meant to leave hedges out, but knew one only if it left while its first attempt was open. Seeds with no guard showed that, once they had lost their excuse. | A call that reached its worker while an earlier one was open is no retry, and its own failure starts no retry time. |
 | `PaceRules`, a refusal that a bug took with it (seed 42287957) | A planted exception struck the leader as it heard a 429, and the workflow was set aside with that unlogged. | Excused only if the pause is in no log and a leader has thrown since that call. Stricter too: a logged pause is judged under every leader and definition. |
 | `WriteStepRules`, a resumed step's failed item (seeds 16744, 42022311, 42268038) | It looked to the parent only if a cancel or a deadline had cut its step short, and not if it had ended while set aside. | The item must be among those that the parent's log holds, and the parent's attempt must explain it as before. |
 | `GoBetweenTest`, a read that nobody wants | It asked for a relay, which [was undone](bugs/F413.md). | `CutOffJobTest`: the job is cancelled, and its place is freed. |

@@ -192,10 +192,12 @@ final class Delivery {
     change(machine -> machine.onDigest(told.digest()));
     if (waiting) {
       var goAhead = new Effect.Advise(original.worker(), new Downlink.GoAhead(original.call()));
-      context.journal.then(namespace(), () -> {
-context.emit(goAhead);
-senders.onFreeToLeave(original.call());
-});
+      context.journal.then(
+          namespace(),
+          () -> {
+            context.emit(goAhead);
+            senders.onFreeToLeave(original.call());
+          });
     }
   }
 

@@ -30,6 +30,7 @@ final class Permits implements Gate {
 
   /** Permits that have not ended, queued or granted. */
   int open;
+
   int dispatched;
 
   private final List<Runnable> queue = new ArrayList<>();
