@@ -191,14 +191,13 @@ final class Delivery {
     boolean waiting = original.equals(machine().awaitingGoAhead());
     change(machine -> machine.onDigest(told.digest()));
     if (waiting) {
-      var goAhead = new Effect.Advise(original.worker(), new Downlink.GoAhead(original.call()));
-      context.journal.then(
-          namespace(),
-          () -> {
-            context.emit(goAhead);
-            senders.onFreeToLeave(original.call());
-          });
+      context.journal.then(namespace(), () -> giveGoAhead(original));
     }
+  }
+
+  private void giveGoAhead(Write.Attempt original) {
+    context.emit(new Effect.Advise(original.worker(), new Downlink.GoAhead(original.call())));
+    senders.onFreeToLeave(original.call());
   }
 
   Senders senders() {
