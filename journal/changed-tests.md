@@ -124,7 +124,7 @@ A model that wrote none of them judged these by reading, and ran no test. The si
 | --- | --- | --- |
 | `FiringsTest`, the stories without the sender's clock; the case `silenced-alert-runs-again` (N5) | A later start time is a repeat if the firing had been heard of for long enough. | It pages. That estimate was Z6. |
 | `FiringsTest`, the pair's later start (F78) | Marked as a known bug | It pages, as the promise says. |
-| `FiringsTest`, deliveries after a resolved notice (F37); the cases `repeat-pages-at-the-end` and `late-repeat-swallows-relapse`; R125 | A known start time is a repeat, with 200, for ever. | 503, with no workflow, for a minute. Then it pages. The cases take a 503 for a broken probe, and must give it up as Alertmanager does. |
+| `FiringsTest`, deliveries after a resolved notice (F37); the cases `repeat-pages-at-the-end` and `late-repeat-swallows-relapse`; R125 | A known start time is a repeat, with 200, for ever. | 503, with no workflow, for a minute. Then it pages. The cases retry a 503 for that whole minute, and must give it up after 10 s as Alertmanager does. |
 | `ReroutedFiringTest`, an earlier firing that was refused | It runs under an id of its own, beside the later one. | The later one's workflow covers it. It still never takes that one's place while that is being delivered. |
 | `ReroutedFiringTest`, a mended route and an earlier start time | Only a delivery that is seen to fire still runs the mended runbook. | Any delivery of the span does, once, since the firing has paged nobody. |
 | `ClusterClockTest`, all suspended together (F415) | Marked as a known bug | `WallVotesTest` demands it, for one to five nodes. |

@@ -1810,8 +1810,14 @@ components:
                   properties:
                     id: {type: string}
                     results: {type: integer}
-                    accuracy: {type: number}
+                    accuracy: {type: number, description: That of the part which is hardest to guess.}
                     median_ms: {type: integer, description: The tool's usual time for this step.}
+                    parts:
+                      type: array
+                      description: What later steps ask of its output. Each is guessed by itself.
+                      items:
+                        type: object
+                        properties: {uses: {type: string}, results: {type: integer}, accuracy: {type: number}}
               repeated_steps:
                 type: array
                 description: How long each poll and each for_each has taken as a whole.
