@@ -199,7 +199,7 @@ With only the new rules on 467f7b0b, the four seeds below pass, and the three th
 | `RestoreTest`, F321 | It expects a doubt, and no write. | Now a stated limit. |
 | `RestoredSecretTest` | It demands the old key, where the marked story demanded a new one. | A new key repeated pages ([F414](bugs/F414.md)). |
 | `DeadlineTest` | Two stories of the tenth are gone, and the marked one must pass. | Stricter: such a write waits for no guess at all. |
-| `SmallServerTest`, F62 | The server's limit is declared, and the test must pass. | It was expected to fail. It now tests the cure that promise 5 names. |
+| `SmallServerTest`, F62 | The server's limit is declared, and the test must pass. | It was expected to fail. It now tests the cure that promise 5 names. **Weaker**, says a second reader: the undeclared server has no test now. |
 | `ItemLogTest`, `NextStepsTest`, `RedefinedWriteTest` | Their parts that ran in formats 1 and 2 are gone. | No shard is led in those. |
-| Fault runs, `ENTRIES_NEVER_CHANGE`; the checker's `end` event | Ended states are compared without `undelivered_notices` and `resolved_later`. | Both come after the end by design (J6, J2). All other fields are compared as before. |
+| Fault runs, `ENTRIES_NEVER_CHANGE`; the checker's `end` event | Ended states are compared without `undelivered_notices` and `resolved_later`. | Both come after the end by design (J6, J2). All other fields are compared as before. A second reader accepted it, and notes that no fault run judges those two. |
 | `ValueStories`, one row; the checker's R11 | `7 == '7'` was false. The story now compares the two types, and the checker demands an error, and false for `7 == '8'`. | Overturned by Z3's ruling. Both still show that a number and a text stay apart. |
