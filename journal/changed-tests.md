@@ -184,6 +184,7 @@ With only the new rules on 467f7b0b, the four seeds below pass, and the three th
 | --- | --- | --- |
 | `FingerprintsTest`, two in `RotatedSecretTest`, one in `SecretInBytesTest` | Deleted, or cut to the part that remains. | They tested the copying of digests between nodes, which is gone. `SecretInBytesTest` now demands the resend from the log alone. |
 | `WriteAsGivenTest`, two stories of F25 | Moved into `SecretInBytesTest`. | The one that was marked as failing now also demands that the write is never doubted. |
+| The case `founder-captures-workers` | It no longer runs as written. | It waits for a coordinator that is restarted alone to hear workers. That one has no catalog, so it leads nothing and cannot judge a worker's token. `FounderTest` checks the same with a worker that holds the cluster's. |
 | `RouteTableTest` | Its walks over the roles leave out `worker`. | Every route must answer that role with 401, which its first walk checks. |
 | `RestoreTest`, `StoredFormatTest`, the fault run's drill, the checker's restore | They keep or drop the backup's tokens before they release the cluster. | The release is refused otherwise. The first and the last also demand that refusal. |
 | `ExpressionsTest`, `DialectsTest` | Five rows that showed `7 == '7'` as false, `"9"` as the greatest sample, or the old error for `'7' > 1`, use other values. | Overturned by Z3's ruling. `MisreadNumbersTest` demands the error for those values, in both dialects. |

@@ -48,6 +48,9 @@ Coordinators derive it from their token with HMAC, and send it on each link ahea
 - From format 4 on, workers that still hold the cluster's token use it too. That is why they can be replaced under load with no doubt.
 - Format 3 keyed a digest by the token itself, which cannot be handed on. A resend by such a worker renews the digest under the new key. One that is first due after they have all gone is in doubt, and the changelog says to let those leave.
 
+On real processes, three coordinators and three workers of 467f7b0b were upgraded in turn, and the workers then given their own token, under 30 workflows a second. Each had a page with a secret
+that was refused twice, and a write that cannot be repeated. None of 2,492 was in doubt, and none was repeated. That is 1 run; [F25](bugs/F25.md) has the one before it, which failed.
+
 ## `up`
 
 It asks the running cluster for the token, and only then starts the workers. Putting one into the founding catalog would have started them sooner, but would have needed other paths for a directory
