@@ -3,6 +3,11 @@
 source bin/jdk.sh
 need_maven
 
+# Linux shares the cores among sessions, and each node of `forkline up` is one. In one session, all
+# the tests together would get a single node's share.
+own_share=(env)
+[[ $OSTYPE != linux* ]] || own_share=(setsid --wait)
+
 build() {
   # The optimizing compiler would double the cost of so short a run.
   export MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}"
@@ -21,7 +26,9 @@ class_path() { echo "$1/target/test-classes:$1/target/classes:$(<"$1/target/clas
 junit() {
   local module=$1 java=() stories=$((cores * 4 < 24 ? cores * 4 : 24))
   shift
-  if command -v timeout >/dev/null; then java+=(timeout --foreground --kill-after=10 "${LIMIT_SECONDS:-1800}"); fi
+  # `timeout` stays in the terminal's session, and passes on an interrupt.
+  [[ $OSTYPE != linux* ]] || java+=(timeout --foreground --kill-after=10 "${LIMIT_SECONDS:-1800}")
+  [[ ${module##*/} == sim ]] || java+=("${own_share[@]}")
   case ${module##*/} in
     # It keeps every core busy, so it gives way to clusters, which fail when starved.
     sim) java+=(nice -n 19 "$JAVA_HOME/bin/java" -XX:+UseParallelGC -Xmx4g) ;;

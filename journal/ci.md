@@ -1,0 +1,43 @@
+# CI in one build and a few queues
+
+CI took 35 minutes on 32 cores, and `bin/test` 21 on two. Most of that was waiting in line. Maven tests a module only after the tests of all that it needs.
+Spin and the planted bugs began after the last test, and 33 planted bugs and 31 controls each built the tree from nothing.
+
+## What it does now
+
+`bin/junit.sh` builds once and has Maven write each module's class path. `xargs` then feeds JUnit's console launcher from one queue, longest first.
+A slow class has its own JVM, and quick ones share one. Lint runs beside that queue, and so do Spin and the simulator, at low priority. A planted bug is
+compiled by itself, ahead of the built classes. Every control stays, the simulator's 20,000 seeds too, since they now cost little.
+
+## Options
+
+Other work shared the machine, at loads of 70 to 300, except in the whole runs. That can double a CPU time, so compare within a row.
+
+| Option | Result | Kept |
+| --- | --- | --- |
+| Surefire for all modules at once | The builds recompiled under each other, and `e2e` alone took 12 min 40 s in three forks. | no |
+| The quick compiler only, for Maven | The build took 40 CPU-seconds, against 124. | yes |
+| The same for `core`'s tests | 185 CPU-seconds, against 131 with both compilers. `RestoreTest` took 64 s, against 6. | no |
+| The same for the simulator's default tests | 183 against 213, which is not worth a second setting. | no |
+| The same for the stories' nodes, and one JVM for each module on under four cores | Together with `core`'s setting, `bin/test` went from 14 min 25 s to 11 min 27 s. They were not timed apart. | yes |
+| The three old releases built side by side | `.ci/install` took 37 s, against 79. | yes |
+| Lint as one `javac` over all sources | 85 CPU-seconds and 18 for the format, against 215 through Maven. But its flags would leave the pom, and it could not skip unchanged modules. It is the next gain on two cores. | no |
+| A larger code cache for lint | No change. | no |
+
+## The same tests
+
+Surefire ran 3,431 tests at 467f7b0b. The queue ran 3,691 at 097ecd8b, after a morning of fixes. Their reports were compared by class and method.
+Each method that only Surefire had run was gone from its class, and each test method in the sources was run, except the three manual tools that Surefire left out too.
+An entry that exits without a report fails, and so does a run of no tests.
+
+## What failed beside other tests
+
+| Failure | Cause |
+| --- | --- |
+| Every test of one console class | Its cluster drew port 10080, which Chromium refuses. `FreePorts` now starts above it. |
+| ChromeDriver exited at its start, once | Not proved. Selenium picks a port without regard to the claims of `FreePorts`, so it now gets one from there. |
+| `LateCopiesTest`, once: a hold was lifted by a client that had hung up | Not proved, and not repeated in 567 starved runs. The test counted on the order in which connections take the event loops. It now checks that its request waits on the paused loop, so another failure would be the product's. |
+| `MembershipTest`, once: no balance, since two coordinators rightly called themselves starved | Linux's autogroups share the cores among sessions, whatever `nice` says, and each detached node is a session. All test JVMs together had one node's share. Beside six busy sessions, a loop got 0.016 s of a core in the shared session, and 0.40 s in its own. Each entry now has its own. |
+| `RandomFaultsTest`, `SmallHeapTest` and the planted `count-a-wiped-followers-word` | Only in a rehearsal at low priority under a load of 300. The first elected nobody in a minute, the second's node exited, and the third was missed. They were not traced, and the same starvation is the likely cause. |
+
+[Changed tests](changed-tests.md) has the checks that were replaced.
