@@ -27,6 +27,7 @@ None was timed. Choosing a tool costs two more map look-ups, and a cache look-up
 - **`max_rate_per`** names an argument that the old steps still pass, so it counts as used. The limits are the current ones.
 - **Headers** can pick an operation (`X-Amz-Target`) or a tenant. Only credentials are current. A key written out in another header than `Authorization` stays old, and fails aloud.
 - **Declarations** such as `deduplicates` may be true only of the new request, which may carry the key in its body. With a changed request, only what both definitions declare counts.
+- **`affects`, `fresh_for`, `share_for` and `never_guess`** were first current if the request was the same. A tester renamed a read in one `apply`, and the old version's read passed the write and paged. The stricter of the two now always counts.
 - **A field that is added later** is part of the request unless `RequestShape` lists it, which is the safe side.
 - **Staleness.** A change carries a digest of the neighbours that it was judged with, and is judged again if one has changed.
 

@@ -69,11 +69,6 @@ public final class RequestShape {
   }
 
   private static Tool join(Tool older, Tool current) {
-    boolean bucketMoved =
-        older.maxRatePer() != null && !older.maxRatePer().equals(current.maxRatePer());
-    if (!differs(older, current) && !bucketMoved) {
-      return current;
-    }
     ObjectNode old = source(older);
     ObjectNode joined = source(older).remove(CURRENT).setAll(source(current).retain(CURRENT));
     joined.remove("headers");
@@ -83,10 +78,11 @@ public final class RequestShape {
     }
     keepFromGuessing(old.path("never_guess"), joined);
     joined.put("url", originOf(current.url()) + restOf(older.url()));
-    if (bucketMoved) {
+    if (older.maxRatePer() != null && !older.maxRatePer().equals(current.maxRatePer())) {
       // Its steps still pass that argument. The gate goes by the catalog's limits all the same.
       joined.setAll(source(older).retain("max_rate", "max_rate_per"));
     }
+    readAsFreshAsBoth(older, current, joined);
     if (!requestOf(older).equals(requestOf(current))) {
       declareOnlyWhatBothDo(older, current, joined);
     }
@@ -141,18 +137,31 @@ public final class RequestShape {
         });
   }
 
+  /**
+   * These may have been loosened for a newer version, whose reads decide less or have other names.
+   */
+  private static void readAsFreshAsBoth(Tool older, Tool current, ObjectNode joined) {
+    if (older.freshForMillis() < current.freshForMillis()) {
+      takeBack("fresh_for", older, joined);
+    }
+    if (older.shareForMillis() < current.shareForMillis()) {
+      takeBack("share_for", older, joined);
+    }
+    if (!source(older).path("affects").equals(joined.path("affects"))) {
+      joined.remove("affects");
+    }
+  }
+
+  private static void takeBack(String field, Tool older, ObjectNode joined) {
+    joined.remove(field);
+    joined.setAll(source(older).retain(field));
+  }
+
   /** What is declared of today's request, such as that it carries its key, is no proof. */
   private static void declareOnlyWhatBothDo(Tool older, Tool current, ObjectNode joined) {
     ObjectNode old = source(older);
     if (older.deduplicatesMillis() < current.deduplicatesMillis()) {
-      joined.remove("deduplicates");
-      joined.setAll(source(older).retain("deduplicates"));
-    }
-    if (!older.isShared()) {
-      joined.remove("share_for");
-    }
-    if (!old.path("affects").equals(joined.path("affects"))) {
-      joined.remove("affects");
+      takeBack("deduplicates", older, joined);
     }
     if (!old.path("not_applied").equals(joined.path("not_applied"))) {
       IntStream.rangeClosed(300, 599)

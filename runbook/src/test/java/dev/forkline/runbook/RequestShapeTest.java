@@ -19,6 +19,8 @@ class RequestShapeTest {
           url: 'http://a', query: {s: Failed} | url: 'http://a', query: {s: '${{ args.?s }}'}, timeout: 2s | url: 'http://a', query: {s: Failed}, timeout: 2s
           url: 'http://a/shop/pods?s=1' | url: 'https://b:8', path: '/${{ args.ns }}/pods' | url: 'https://b:8/shop/pods?s=1'
           url: 'http://a', headers: {X-Tenant: shop, X-Key: '${{ secrets.A }}'} | url: 'http://a', headers: {X-Tenant: '${{ args.?t }}', Authorization: new} | url: 'http://a', headers: {X-Tenant: shop, Authorization: new}
+          url: 'http://a', affects: [status] | url: 'http://a', affects: [health] | url: 'http://a'
+          url: 'http://a', never_guess: {args: [a]} | url: 'http://a', never_guess: {args: [b]} | url: 'http://a', never_guess: {args: [b, a]}
           url: 'http://a', mcp: {tool: stop} | url: 'http://a', mcp: {tool: kill} | url: 'http://a', mcp: {tool: stop}
           url: 'http://a', affects: [x] | url: 'http://a', body: {k: '${{ idempotency_key }}'}, deduplicates: 1h, not_applied: [429, 503], affects: [y] | url: 'http://a', not_applied: [429]
           url: 'http://a', path: /a, deduplicates: 1h | url: 'http://a', deduplicates: 1m | url: 'http://a', path: /a, deduplicates: 1m
@@ -29,6 +31,20 @@ class RequestShapeTest {
 
     assertThat(kept.source()).isEqualTo(write(expected).source());
     assertThat(RequestShape.keep(kept, write(current))).isEqualTo(kept);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'fresh_for: 5s', 'fresh_for: 1h, share_for: 1m', 'fresh_for: 5s'",
+    "'share_for: 1s', 'fresh_for: 2s, share_for: 1m', 'fresh_for: 2s, share_for: 1s'"
+  })
+  void aReadIsAsFreshAsEitherDefinitionAsks(String older, String current, String expected) {
+    assertThat(RequestShape.keep(read(older), read(current))).isEqualTo(read(expected));
+  }
+
+  private static Tool read(String fields) {
+    return Tool.of(
+        Fixtures.stored("{kind: tool, name: t, effect: read, url: 'http://a', " + fields + "}"));
   }
 
   private static Tool write(String fields) {
