@@ -60,4 +60,6 @@ So if a majority of all coordinators' wall clocks lie within 2 s of each other a
 The first version dropped the lead at a restart of all, as any start had taken the wall clocks. A tester showed the result: a blip of 6 s, and a later restart, made a window of 10 s swallow pages for two hours.
 The lead is now saved, told to peers, and put into backups. A start keeps only as much of it as jumps explain, since a lead over clocks that were wrongly slow would push the time ahead once they are mended.
 
+A second find: a later sleep only shrank the lead, and moved no time. Each node now votes with its wall clock plus the kept lead.
+
 Leaders' alarms run on the monotonic clock, so a `wait` would have slept through the jump. A leader with a timer now looks at the time once a second.

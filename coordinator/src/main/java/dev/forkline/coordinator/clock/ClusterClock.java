@@ -221,7 +221,7 @@ public final class ClusterClock {
           }
         });
     long median = medianWithOwn(latest);
-    Long wall = walls == null ? null : walls.offsetOfMost(voters());
+    Long wall = walls == null ? null : walls.offsetOfMost(jumps.keptLead(), voters());
     if (wall != null && wall - median > WallVotes.TOLERANCE_MILLIS) {
       return; // This node has only jumped first.
     }
@@ -284,16 +284,17 @@ public final class ClusterClock {
       vote = new CompletableFuture<Boolean>().completeOnTimeout(false, VOTE_MILLIS, MILLISECONDS);
     }
     votes.readOwn();
-    Long wall = agreed ? votes.offsetOfMost(voters()) : null;
+    Long wall = agreed ? votes.offsetOfMost(jumps.keptLead(), voters()) : null;
     if (wall != null && wall - offset > WallVotes.TOLERANCE_MILLIS) {
       jumpTo(wall);
     }
-    if (votes.own() - offset <= WallVotes.TOLERANCE_MILLIS) {
+    if (votes.own() + jumps.keptLead() - offset <= WallVotes.TOLERANCE_MILLIS) {
       vote.complete(true);
     }
-    Long lead = agreed ? votes.leadOverMost(offset, voters()) : null;
-    if (lead != null
-        && Math.abs(Math.max(0, lead) - lead().millis()) > WallVotes.TOLERANCE_MILLIS) {
+    Long seen = agreed ? votes.leadOverMost(offset, voters()) : null;
+    // Peers that have yet to follow a jump show less than the lead that is kept.
+    long lead = seen == null ? lead().millis() : Math.max(seen, jumps.keptLead());
+    if (Math.abs(lead - lead().millis()) > WallVotes.TOLERANCE_MILLIS) {
       long millis = lead > WallVotes.TOLERANCE_MILLIS ? Math.round(lead / 1000.0) * 1000 : 0;
       jumps = jumps.with(new Lead(Math.max(clusterMillis(), lead().since() + 1), millis));
     }

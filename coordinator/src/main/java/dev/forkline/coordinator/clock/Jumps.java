@@ -52,13 +52,22 @@ public record Jumps(List<Span> spans, Lead lead) {
     return new Jumps(spans, next);
   }
 
+  /** The part of the lead that earlier jumps explain. The rest is that of clocks which are slow. */
+  long keptLead() {
+    long skipped =
+        spans.stream()
+            .filter(span -> span.from() < lead.since())
+            .mapToLong(span -> span.to() - span.from())
+            .sum();
+    return Math.min(lead.millis(), skipped);
+  }
+
   /**
    * Where the time goes on after a restart of all. To fall back to the wall clocks would make each
    * open window and timer longer by the jumps that they have since taken back.
    */
   long resumedAt(long wall) {
-    long skipped = spans.stream().mapToLong(span -> span.to() - span.from()).sum();
-    long time = wall + Math.min(lead.millis(), skipped);
+    long time = wall + keptLead();
     // Clocks that were mended while the cluster was down have left no lead.
     for (Span span : spans.reversed()) {
       if (time + WallVotes.TOLERANCE_MILLIS < span.to()) {

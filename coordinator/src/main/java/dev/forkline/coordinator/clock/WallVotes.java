@@ -60,8 +60,10 @@ final class WallVotes {
     if (wall == null) {
       peers.remove(peer);
     } else {
+      // Its own, since a newer lead would pass for a jump beside a reading from before it.
+      long kept = reading.jumps() == null ? 0 : reading.jumps().keptLead();
       Long lead = reading.agreed() ? Long.valueOf(reading.millis() - wall) : null;
-      peers.put(peer, new Vote(wall - monotonicMillis.getAsLong(), lead));
+      peers.put(peer, new Vote(wall + kept - monotonicMillis.getAsLong(), lead));
     }
   }
 
@@ -69,9 +71,9 @@ final class WallVotes {
     peers.remove(peer);
   }
 
-  /** Null if no majority of so many agrees. */
-  @Nullable Long offsetOfMost(int coordinators) {
-    return reachedByMost(own, peers.values().stream().map(Vote::offset), coordinators);
+  /** With the lead that the time keeps over them. Null if no majority of so many agrees. */
+  @Nullable Long offsetOfMost(long keptLead, int coordinators) {
+    return reachedByMost(own + keptLead, peers.values().stream().map(Vote::offset), coordinators);
   }
 
   /** How far a time with this offset is ahead of them. Null if no majority agrees. */

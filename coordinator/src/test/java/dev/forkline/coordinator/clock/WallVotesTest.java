@@ -99,6 +99,36 @@ class WallVotesTest {
   }
 
   @Test
+  void aSleepMovesTheTimeThoughItHasALead() {
+    start(3);
+    setHours(24, 24, 24);
+    run(500);
+    setHours(0, 0, 24);
+    run(500);
+    setHours(0, 0, 0);
+    run(500);
+
+    setHours(2, 2, 2);
+    run(500);
+
+    assertAheadBy(26 * HOUR);
+    assertThat(nodes).allMatch(node -> node.clock.leadOverWallsMillis() == 24 * HOUR);
+  }
+
+  @Test
+  void clocksThatGoBackWronglyAndReturnMoveNothing() {
+    start(3);
+    setHours(-2, -2, -2);
+    run(500);
+
+    setHours(0, 0, 0);
+    run(500);
+
+    assertAheadBy(0);
+    assertThat(nodes).allMatch(node -> node.clock.leadOverWallsMillis() == 0);
+  }
+
+  @Test
   void aDecisionAfterAJumpWaitsToHearFromThePeers() {
     start(3);
     setHours(2, 2, 2);
