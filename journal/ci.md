@@ -9,9 +9,19 @@ Spin and the planted bugs began after the last test, and 33 planted bugs and 31 
 A slow class has its own JVM, and quick ones share one. Lint runs beside that queue, and so do Spin and the simulator, at low priority. A planted bug is
 compiled by itself, ahead of the built classes. Every control stays, the simulator's 20,000 seeds too, since they now cost little.
 
+## Whole runs, on 32 cores
+
+| Commit | Time | Result |
+| --- | --- | --- |
+| 097ecd8b | 12 min 35 s. All had ended after 9 min 22 s but two failing classes, which sat out their time-outs. | 14 failed: seven from that day's changes to the product, and the first three rows of the last table. |
+| 30ad4f7f | 11 min 19 s, while other work took about ten cores. | 2 failed: a field that the API's schema lacked, and `MembershipTest`. |
+
+The cores were full for nearly all of both, so the limit is now CPU and not a long test. The sessions of the last table came after these runs.
+`bin/test` on two cores took 11 min 27 s on a busy machine, with 17 CPU-minutes apart from its detached nodes. The goal was ten.
+
 ## Options
 
-Other work shared the machine, at loads of 70 to 300, except in the whole runs. That can double a CPU time, so compare within a row.
+Other work shared the machine, at loads of 70 to 300. That can double a CPU time, so compare within a row.
 
 | Option | Result | Kept |
 | --- | --- | --- |
