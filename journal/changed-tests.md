@@ -171,6 +171,8 @@ With only the new rules on 467f7b0b, the four seeds below pass, and the three th
 | `RetryRules`, crowding again (seed 42179566) | A guard counts a hedge as a guess, and the rule did not. | Either counts from when a guard admits it. Stricter too: nothing is excused in a seed with no guard. |
 | `RetryRules`, what a retry is (seed 43046684) | It took the serial run's first attempt for a retry of a hostile planner's read under another barrier. | A retry has the same barrier. |
 | `RetryRules`, hedges (seeds 44061793, 44125138, 44125359, 44275600, 44284759) | The rule always meant to leave hedges out, but knew one only if it left while its first attempt was open. Seeds with no guard showed that, once they had lost their excuse. | A call that reached its worker while an earlier one was open is no retry, and its own failure starts no retry time. |
+| `RetryRules`, a read with a step's `timeout` (seed 45129816) | The retry was ordered at that time-out, and waited for room at its worker until the first attempt had ended. The rule charged all of that attempt. | Where workers can be short of room, it charges the step's wait. |
+| `ReadRules`, a failure under skewed clocks (seeds 45154367, 45270496) | It counted `retry_for` from the turn as a later leader had dated it, with that leader's allowance for skew. In true time the steps had tried for 20.9 of 20 s, and 1.2 of 1 s. | Under skew it counts from the step's first real call after the last commit, if that was earlier. |
 | `PaceRules`, a refusal that a bug took with it (seed 42287957) | A planted exception struck the leader as it heard a 429, and the workflow was set aside with that unlogged. | Excused only if the pause is in no log and a leader has thrown since that call. Stricter too: a logged pause is judged under every leader and definition. |
 | `WriteStepRules`, a resumed step's failed item (seeds 16744, 42022311, 42268038) | It looked to the parent only if a cancel or a deadline had cut its step short, and not if it had ended while set aside. | The item must be among those that the parent's log holds, and the parent's attempt must explain it as before. |
 | `GoBetweenTest`, a read that nobody wants | It asked for a relay, which [was undone](bugs/F413.md). | `CutOffJobTest`: the job is cancelled, and its place is freed. |
