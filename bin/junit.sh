@@ -4,9 +4,10 @@ source bin/jdk.sh
 need_maven
 
 # Linux shares the cores among sessions, and each node of `forkline up` is one. In one session, all
-# the tests together would get a single node's share.
+# the tests together would get a single node's share. But `nice` works only within a session, and few
+# cores need it, so that lint and the simulator fill the time in which other tests wait.
 own_share=(env)
-[[ $OSTYPE != linux* ]] || own_share=(setsid --wait)
+if [[ $OSTYPE == linux* ]] && ((cores >= 4)); then own_share=(setsid --wait); fi
 
 build() {
   # The optimizing compiler would double the cost of so short a run.
