@@ -24,9 +24,9 @@
     <module>coordinator</module>
     <module>api</module>
     <module>client</module>
-    <module>bench</module>
-    <module>faults</module>
-    <module>sim</module>
+    <module>rigs/bench</module>
+    <module>rigs/faults</module>
+    <module>rigs/sim</module>
     <module>cli</module>
     <module>e2e</module>
   </modules>

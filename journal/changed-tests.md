@@ -103,7 +103,7 @@ A model that wrote none of them judged these by reading, and ran no test. The si
 | Test | What changed | Verdict, and why |
 | --- | --- | --- |
 | `OlderDoubtsTest`, a late resolve | It demands more writes than there were just before the resolve. It demanded exactly one more than before the upgrade. | **WEAKER.** The old check was right. A resend at the upgrade or the change of leader now passes, and so do two new pages. Count before the upgrade, and demand exactly one more. G4's story is unmarked, and a new one marks what remains. |
-| `HearingTest`, a deaf node | It recovers once all three members hear no worker, not two of three. | Rightly changed: the old answer was F407. But **WEAKER** in one case: nothing checks that a deaf node stops being deaf while a member is silent. Check `isDeaf` after `noneHeardBy(2)` first. |
+| `WorkerSilenceTest`, a deaf node | It recovers once all three members hear no worker, not two of three. | Rightly changed: the old answer was F407. But **WEAKER** in one case: nothing checks that a deaf node stops being deaf while a member is silent. Check `isDeaf` after `noneHeardBy(2)` first. |
 | `RareAnswersTest`, an undone `apply` | The undo follows a 409, not an unclear answer. | Rightly changed (F616). Both outcomes remain, and a new test demands that an unclear answer undoes nothing. |
 | `RotatedSecretTest` | Its leader gives each original a go-ahead. | Stricter (F25). The assertions are the same, and an original without one must not leave. |
 | `WriteAsGivenTest`, `KeyAcrossReleasesTest`, `RetryTimeTest` | One story in each lost its mark as a known bug. | Stricter. Their assertions are the same. New marked stories hold what remains of F25 and F74. |
@@ -142,7 +142,7 @@ A model that wrote none of them judged these by reading, and ran no test. The si
 | `PagesTest`, six tests of counts and cursors | A 404 ends a list if `next` seems to count and the last page is still there. | No 404 does, unless it is the tool's `end`. The tests of expired searches stay. |
 | `SharedReadsTest`, `PagedSortTest` | Two orders of arguments share a call, which has them sorted. | Each order has its own call, as written. |
 | `DialectsTest`, an empty list | A write of the original dialect leaves without it. | It fails unsent in every dialect. |
-| `RepliesTest`, an unknown charset | It fails the read. | It does if the bytes are not UTF-8. |
+| `ReplyReaderTest`, an unknown charset | It fails the read. | It does if the bytes are not UTF-8. |
 | `FormerKeysTest`, one row | A key `k/null` has no former spelling. | No such key is made. |
 | `UnsentArgsTest` | Its rows with whole objects expect a refusal when they are applied. A DELETE with a spare field and an absent one fails whatever their names, and a name that the tool's `outcome` asks for is sent whatever its spelling. | Overturned by F63's ruling that nothing is judged by likeness. Its two marked tests are rows now. |
 
@@ -175,7 +175,7 @@ With only the new rules on 467f7b0b, the four seeds below pass, and the three th
 | `ReadRules`, a failure under skewed clocks (seeds 45154367, 45270496) | It counted `retry_for` from the turn as a later leader had dated it, with that leader's allowance for skew. In true time the steps had tried for 20.9 of 20 s, and 1.2 of 1 s. | Under skew it counts from the step's first real call after the last commit, if that was earlier. |
 | `PaceRules`, a refusal that a bug took with it (seed 42287957) | A planted exception struck the leader as it heard a 429, and the workflow was set aside with that unlogged. | Excused only if the pause is in no log and a leader has thrown since that call. Stricter too: a logged pause is judged under every leader and definition. |
 | `WriteStepRules`, a resumed step's failed item (seeds 16744, 42022311, 42268038) | It looked to the parent only if a cancel or a deadline had cut its step short, and not if it had ended while set aside. | The item must be among those that the parent's log holds, and the parent's attempt must explain it as before. |
-| `GoBetweenTest`, a read that nobody wants | It asked for a relay, which [was undone](bugs/F413.md). | `CutOffJobTest`: the job is cancelled, and its place is freed. |
+| `WorkerRelayTest`, a read that nobody wants | It asked for a relay, which [was undone](bugs/F413.md). | `CutOffJobTest`: the job is cancelled, and its place is freed. |
 | `RetryTimeTest`, an early pause while its workflow rests | It demanded that the worker keep the refusal. | Stricter: the pause holds though no worker has it. |
 | `HeldPauseTest.endlessOnesAreBoundedInBytes` | Refusals had 8 MiB of their own. | They are within the 32 MiB of all results. |
 | `InheritedRetriesTest` and `RateThroughFaultsTest`, in format 2 | No shard is led in that format. | Removed. The same stories run in the newest. |

@@ -40,5 +40,5 @@ and so was `upgrade-stops-shard`. Both hold: the three open writes end in doubt,
 
 ## Tests that went with their code
 
-`SecondUpgradeTest`, `BalanceTest`, and single tests of `PlacementTest`, `VolumeStoreTest`, `AlikeNamesTest`, `UsesTest`, `VettingTest`, `HedgingTest`, `RefutationsTest`, `FoundLimitTest` and `ParcelTest` checked only what ran beside formats 1 and 2.
+`SecondUpgradeTest`, `BalanceTest`, and single tests of `PlacementTest`, `VolumeStoreTest`, `AlikeNamesTest`, `UsesTest`, `SubmissionCheckTest`, `HedgingTest`, `RefutationsTest`, `FoundLimitTest` and `ParcelTest` checked only what ran beside formats 1 and 2.
 `ShortRunTest` and `MixedReleasesTest` now roll from 467f7b0b. The latter also upgrades both older releases with all nodes stopped.

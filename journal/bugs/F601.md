@@ -11,7 +11,7 @@ Found by a model that went through `docs/bounds.md`, and tried each suspect on a
 | 1,500 requests whose headers never end, with no token | 6,000 short headers take 900 KB. | `MeteredDecoder` counts them as unread answers are. Connections are bounded by the heap too. |
 | 10,000 long polls that are answered at once | A request kept its whole reply while its stream lasted. | It lets go, and answers count while they wait for their thread. |
 
-- **Test.** `SmallHeapTest`. Before the fixes, its first version ended the node in each way but the last; some of its counts were lowered afterwards, to save time. `TurnsTest` and `ServerTest` test the parts. Its tests of lists and of unread answers were not seen to end the node.
+- **Test.** `SmallHeapTest`. Before the fixes, its first version ended the node in each way but the last; some of its counts were lowered afterwards, to save time. `RouteThrottleTest` and `ServerTest` test the parts. Its tests of lists and of unread answers were not seen to end the node.
 - **Cost.** More 503s in a storm of alerts, bulk requests or lists. With 1 GiB, about a dozen previews run at once.
 
 ## Runs that failed

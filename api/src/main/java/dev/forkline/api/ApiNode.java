@@ -7,13 +7,13 @@ import dev.forkline.api.http.Gatekeeper;
 import dev.forkline.api.http.Route;
 import dev.forkline.api.http.Server;
 import dev.forkline.api.observe.Advice;
+import dev.forkline.api.observe.CommitCounts;
 import dev.forkline.api.observe.Metrics;
 import dev.forkline.api.observe.Observers;
 import dev.forkline.api.observe.RepeatedSteps;
 import dev.forkline.api.observe.Statistics;
-import dev.forkline.api.observe.Tallies;
 import dev.forkline.api.observe.Tracing;
-import dev.forkline.api.workflows.Workflows;
+import dev.forkline.api.workflows.WorkflowRoutes;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.shard.Observer;
@@ -58,8 +58,8 @@ public final class ApiNode implements AutoCloseable {
           "The config of " + config.id() + " is not a coordinator's.");
     }
     this.tracing = tracing;
-    var tallies = new Tallies(Tallies.NAMES_IN_STATISTICS, ClusterClock::monotonicMillis);
-    var exposed = new Tallies(Tallies.NAMES_IN_METRICS, ClusterClock::monotonicMillis);
+    var tallies = new CommitCounts(CommitCounts.NAMES_IN_STATISTICS, ClusterClock::monotonicMillis);
+    var exposed = new CommitCounts(CommitCounts.NAMES_IN_METRICS, ClusterClock::monotonicMillis);
     var repeated = new RepeatedSteps();
     var metrics = new Metrics(exposed);
     coordinator =
@@ -69,7 +69,7 @@ public final class ApiNode implements AutoCloseable {
     metrics.watch(coordinator);
     routes =
         new Routes(
-                new Workflows(tracing),
+                new WorkflowRoutes(tracing),
                 new Webhook(tracing),
                 new Statistics(coordinator, tallies, repeated),
                 metrics)

@@ -1,6 +1,6 @@
 package dev.forkline.api;
 
-import dev.forkline.api.http.Answer;
+import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ProblemException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,17 +23,17 @@ final class Assets {
           "png", "image/png",
           "yaml", "application/yaml");
 
-  private static final Map<String, Answer> READ = new ConcurrentHashMap<>();
+  private static final Map<String, ApiAnswer> READ = new ConcurrentHashMap<>();
 
   private Assets() {}
 
   /** One file, directly in the directory. All who ask share one copy, as they need no token. */
-  static CompletableFuture<Answer> serve(String directory, String file) {
+  static CompletableFuture<ApiAnswer> serve(String directory, String file) {
     return CompletableFuture.completedFuture(
         READ.computeIfAbsent(directory + file, _ -> read(directory, file)));
   }
 
-  private static Answer read(String directory, String file) {
+  private static ApiAnswer read(String directory, String file) {
     Matcher name = FILE.matcher(file);
     String type = name.matches() ? TYPES.get(name.group(1)) : null;
     try (InputStream in =
@@ -41,7 +41,7 @@ final class Assets {
       if (type == null || in == null) {
         throw ProblemException.missing("such file");
       }
-      return new Answer.Content(type, in.readAllBytes());
+      return new ApiAnswer.Content(type, in.readAllBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -3,9 +3,9 @@ package dev.forkline.api;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.api.http.Access;
+import dev.forkline.api.http.ApiJson;
 import dev.forkline.api.http.Route;
-import dev.forkline.api.http.Wire;
+import dev.forkline.api.http.RouteAccess;
 import dev.forkline.coordinator.catalog.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,14 +47,14 @@ class RouteTableTest {
                     }));
 
     assertThat(RIG.node.routes())
-        .map(route -> route + " " + Wire.word(route.access()).replace('_', ' '))
+        .map(route -> route + " " + ApiJson.word(route.access()).replace('_', ' '))
         .containsExactlyInAnyOrderElementsOf(described);
   }
 
   @Test
   void onlyProbesAndShippedFilesNeedNoToken() {
     assertThat(RIG.node.routes())
-        .filteredOn(route -> route.access() == Access.NONE)
+        .filteredOn(route -> route.access() == RouteAccess.NONE)
         .map(Route::path)
         .containsExactlyInAnyOrder("/healthz", "/readyz", "/openapi.yaml", "/", "/console/{file}");
   }
@@ -79,7 +79,7 @@ class RouteTableTest {
   @Test
   void everyRouteTakesExactlyTheRolesFromItsOwnUpward() {
     for (Role role : EnumSet.range(Role.READ, Role.ADMIN)) {
-      String token = RIG.root.under("/v1").as("cluster-" + role, Wire.word(role)).token();
+      String token = RIG.root.under("/v1").as("cluster-" + role, ApiJson.word(role)).token();
       for (Route route : guarded()) {
         expect(route, token, role.includes(requireNonNull(route.access().role())));
       }
@@ -90,16 +90,16 @@ class RouteTableTest {
   void aNamespacesTokenOpensOnlyThatNamespace() {
     String stranger = RIG.root.under("/v1/namespaces/elsewhere").as("stranger", "admin").token();
     for (Route route : guarded()) {
-      expect(route, stranger, route.access() == Access.ANY);
+      expect(route, stranger, route.access() == RouteAccess.ANY);
     }
     for (Role role : EnumSet.range(Role.READ, Role.ADMIN)) {
-      String token = RIG.root.under(HOME).as("local-" + role, Wire.word(role)).token();
+      String token = RIG.root.under(HOME).as("local-" + role, ApiJson.word(role)).token();
       for (Route route : guarded()) {
-        Access access = route.access();
+        RouteAccess access = route.access();
         expect(
             route,
             token,
-            access == Access.ANY
+            access == RouteAccess.ANY
                 || (access.isInNamespace() && role.includes(requireNonNull(access.role()))));
       }
     }
@@ -136,7 +136,7 @@ class RouteTableTest {
   }
 
   private static List<Route> guarded() {
-    return RIG.node.routes().stream().filter(route -> route.access() != Access.NONE).toList();
+    return RIG.node.routes().stream().filter(route -> route.access() != RouteAccess.NONE).toList();
   }
 
   private static void expect(Route route, @Nullable String token, boolean admitted) {

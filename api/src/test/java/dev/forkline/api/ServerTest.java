@@ -3,21 +3,21 @@ package dev.forkline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.forkline.api.admin.Cluster;
-import dev.forkline.api.http.Access;
-import dev.forkline.api.http.Answer;
+import dev.forkline.api.admin.ClusterRoutes;
+import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ApiLimits;
-import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.Gatekeeper;
 import dev.forkline.api.http.Handler;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.Route;
+import dev.forkline.api.http.RouteAccess;
 import dev.forkline.api.http.Server;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.TlsFiles;
-import dev.forkline.transport.certs.Authority;
+import dev.forkline.transport.certs.CertificateAuthority;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -69,7 +69,7 @@ class ServerTest {
 
   private final int port = FreePorts.one();
   private final CountDownLatch parked = new CountDownLatch(1);
-  private final CompletableFuture<Answer> awaited = new CompletableFuture<>();
+  private final CompletableFuture<ApiAnswer> awaited = new CompletableFuture<>();
   private HttpClient client = Client.HTTP;
   private String scheme = "http";
 
@@ -202,7 +202,7 @@ class ServerTest {
   @Test
   void everyAnswerArrivesWholeOverAConnectionThatFillsWhileRequestsCome(@TempDir Path directory)
       throws IOException, TimeoutException {
-    TlsFiles tls = Authority.in(directory).issue("c0", List.of("127.0.0.1"));
+    TlsFiles tls = CertificateAuthority.in(directory).issue("c0", List.of("127.0.0.1"));
     Vertx vertx = Vertx.vertx();
     try (Server _ = start(tls)) {
       var http =
@@ -243,7 +243,7 @@ class ServerTest {
 
     var stopped = CompletableFuture.runAsync(server::close, Thread::startVirtualThread);
     Rig.until(() -> ask("/healthz").handle((_, failure) -> failure != null).join());
-    awaited.complete(Answer.NO_CONTENT);
+    awaited.complete(ApiAnswer.NO_CONTENT);
 
     assertThat(waiting.join().statusCode()).isEqualTo(204);
     stopped.join();
@@ -299,7 +299,7 @@ class ServerTest {
 
   /** From now on {@link #ask} speaks HTTP/2 over TLS, for which the server has other code. */
   private TlsFiles useTls(Path directory) throws IOException, GeneralSecurityException {
-    TlsFiles tls = Authority.in(directory).issue("c0", List.of("127.0.0.1"));
+    TlsFiles tls = CertificateAuthority.in(directory).issue("c0", List.of("127.0.0.1"));
     client = HttpClient.newBuilder().sslContext(trusting(tls.ca())).build();
     scheme = "https";
     return tls;
@@ -324,20 +324,20 @@ class ServerTest {
     Coordinator coordinator = Rig.shared().coordinator();
     List<Route> routes =
         List.of(
-            Route.of(HttpMethod.GET, "/healthz", Access.NONE, Cluster::health),
-            Route.of(HttpMethod.GET, "/bytes/{size}", Access.NONE, ServerTest::bytes),
+            Route.of(HttpMethod.GET, "/healthz", RouteAccess.NONE, ClusterRoutes::health),
+            Route.of(HttpMethod.GET, "/bytes/{size}", RouteAccess.NONE, ServerTest::bytes),
             Route.of(
                 HttpMethod.GET,
                 "/download",
-                Access.NONE,
+                RouteAccess.NONE,
                 Handler.blocking(ServerTest::failPartWay)),
             Route.of(
                 HttpMethod.GET,
                 "/wait",
-                Access.NONE,
-                exchange -> {
+                RouteAccess.NONE,
+                apiRequest -> {
                   parked.countDown();
-                  return exchange.park(() -> awaited);
+                  return apiRequest.park(() -> awaited);
                 }));
     var settings = new Server.Settings(new Address("127.0.0.1", port), tls, patience, memory);
     return Server.start(
@@ -345,18 +345,19 @@ class ServerTest {
   }
 
   /** Some at once, as submissions are answered, and some later, as long polls are. */
-  private static CompletableFuture<Answer> bytes(Exchange exchange) {
-    Answer answer =
-        new Answer.Content("text/plain", new byte[Integer.parseInt(exchange.path("size"))]);
+  private static CompletableFuture<ApiAnswer> bytes(ApiRequest apiRequest) {
+    ApiAnswer answer =
+        new ApiAnswer.Content("text/plain", new byte[Integer.parseInt(apiRequest.path("size"))]);
     long millis = ThreadLocalRandom.current().nextLong(-150, 300);
     return millis < 0
         ? CompletableFuture.completedFuture(answer)
-        : new CompletableFuture<Answer>().completeOnTimeout(answer, millis, TimeUnit.MILLISECONDS);
+        : new CompletableFuture<ApiAnswer>()
+            .completeOnTimeout(answer, millis, TimeUnit.MILLISECONDS);
   }
 
-  private static Answer failPartWay(Exchange exchange) {
+  private static ApiAnswer failPartWay(ApiRequest apiRequest) {
     try {
-      exchange.download("application/zip").write(new byte[1 << 20]);
+      apiRequest.download("application/zip").write(new byte[1 << 20]);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

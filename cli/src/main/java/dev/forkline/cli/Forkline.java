@@ -25,7 +25,7 @@ import dev.forkline.cli.node.InitCommand;
 import dev.forkline.cli.node.NodeCommand;
 import dev.forkline.cli.node.RestoreCommand;
 import dev.forkline.cli.remote.ClientCommand;
-import dev.forkline.cli.remote.Connection;
+import dev.forkline.cli.remote.ConnectionOptions;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.cli.trial.TestCommand;
@@ -86,17 +86,17 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "5:The cluster is unreachable or not ready."
     })
 public final class Forkline {
-  private static final List<Topic> TOPICS =
+  private static final List<HelpSection> TOPICS =
       List.of(
-          Topic.of("Try it", DemoCommand.class, UpCommand.class, DownCommand.class),
-          Topic.of(
+          HelpSection.of("Try it", DemoCommand.class, UpCommand.class, DownCommand.class),
+          HelpSection.of(
               "Write runbooks",
               ValidateCommand.class,
               TestCommand.class,
               ExplainCommand.class,
               ApplyCommand.class,
               McpToolsCommand.class),
-          Topic.of(
+          HelpSection.of(
               "Run workflows",
               RunCommand.class,
               GetCommand.class,
@@ -106,7 +106,7 @@ public final class Forkline {
               ResolveCommand.class,
               ResumeCommand.class,
               CancelCommand.class),
-          Topic.of(
+          HelpSection.of(
               "Watch and steer a cluster",
               StatusCommand.class,
               StatisticsCommand.class,
@@ -117,7 +117,7 @@ public final class Forkline {
               NamespacesCommand.class,
               TokenCommand.class,
               AuditCommand.class),
-          Topic.of(
+          HelpSection.of(
               "Run nodes",
               CertsCommand.class,
               InitCommand.class,
@@ -126,7 +126,7 @@ public final class Forkline {
               RecoverCommand.class,
               BackupCommand.class,
               RestoreCommand.class),
-          Topic.of(
+          HelpSection.of(
               "Test Forkline itself",
               BenchCommand.class,
               FaultsCommand.class,
@@ -157,10 +157,10 @@ public final class Forkline {
     var root = new CommandLine(new Forkline());
     List<Class<?>> named =
         COMMANDS.stream()
-            .filter(type -> args.length > 0 && Topic.name(type).equals(args[0]))
+            .filter(type -> args.length > 0 && HelpSection.name(type).equals(args[0]))
             .toList();
     if (named.stream().anyMatch(ClientCommand.class::isAssignableFrom)) {
-      Connection.preload();
+      ConnectionOptions.preload();
     }
     for (Class<?> type : named.isEmpty() ? COMMANDS : named) {
       root.addSubcommand(type);
@@ -174,7 +174,7 @@ public final class Forkline {
           .description("Print completion for bash and zsh: source <(forkline completion)");
       root.addSubcommand(completion);
       root.getHelpSectionMap()
-          .put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, help -> Topic.list(TOPICS, help));
+          .put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, help -> HelpSection.list(TOPICS, help));
     }
     offerHelp(root);
     return root.setExpandAtFiles(false) // An input such as @oncall is text, not a file to read.

@@ -1,6 +1,6 @@
 package dev.forkline.coordinator;
 
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.transport.Link;
 
 /** Lets workers and coordinators share one port. */
@@ -16,12 +16,12 @@ record ByRole(Link.Handler coordinators, Link.Handler workers) implements Link.H
   }
 
   @Override
-  public Room room(Link link) {
+  public ByteBudget room(Link link) {
     return handler(link).room(link);
   }
 
   @Override
-  public void received(Link link, byte[] message, Room.Portion portion) {
+  public void received(Link link, byte[] message, ByteBudget.Reservation portion) {
     handler(link).received(link, message, portion);
   }
 

@@ -88,7 +88,7 @@ public interface Coordinator extends AutoCloseable {
 
   /** Starts listening. Joining, catching up and leading follow in the background. */
   static Coordinator start(NodeConfig config, Observer observer) throws IOException {
-    return new Node(Parts.start(config, observer));
+    return new RunningCoordinator(CoordinatorWiring.start(config, observer));
   }
 
   String id();

@@ -11,8 +11,8 @@ import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataSnapshot;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
-import dev.forkline.coordinator.process.Sealed;
-import dev.forkline.coordinator.process.Trees;
+import dev.forkline.coordinator.process.ChecksummedFile;
+import dev.forkline.coordinator.process.FileTrees;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.replication.host.Hosts;
 import dev.forkline.transport.config.NodeConfig;
@@ -84,7 +84,7 @@ final class DataDirectory implements AutoCloseable {
     return root.resolve("checkpoints");
   }
 
-  Path allegiance() {
+  Path clusterBinding() {
     return root.resolve("cluster");
   }
 
@@ -118,8 +118,8 @@ final class DataDirectory implements AutoCloseable {
   @Nullable Metadata founding() throws IOException {
     requireNoHalfRestore();
     try {
-      return Sealed.read(foundingFile(), Metadata.class);
-    } catch (Sealed.DamagedException e) {
+      return ChecksummedFile.read(foundingFile(), Metadata.class);
+    } catch (ChecksummedFile.DamagedException e) {
       LOG.warn("{}. The metadata group has what it held.", e.getMessage());
       return null;
     }
@@ -166,9 +166,9 @@ final class DataDirectory implements AutoCloseable {
           new Founding(id, founders, old.shards(), Founding.replicasOf(config)).topology();
       requireFounder(self, topology);
       requireRoom(Files.size(file) / topology.shards() * shardsOf(self, topology));
-      Trees.delete(unpacked);
+      FileTrees.delete(unpacked);
       Files.createFile(restoring());
-      Sealed.sync(root);
+      ChecksummedFile.sync(root);
       try {
         backup.unpack(manifest, shard -> topology.group(shard).isHeldBy(self), unpacked);
         if (manifest.jumps() != null) {
@@ -179,12 +179,12 @@ final class DataDirectory implements AutoCloseable {
         MetadataSnapshot.write(unpacked.resolve(Integer.toString(Topology.METADATA)), restored);
         found(self, restored, unpacked);
         Files.delete(restoring());
-        Sealed.sync(root);
+        ChecksummedFile.sync(root);
       } catch (IOException e) {
         undoRestore();
         throw e;
       } finally {
-        Trees.delete(unpacked);
+        FileTrees.delete(unpacked);
       }
     }
   }
@@ -195,8 +195,8 @@ final class DataDirectory implements AutoCloseable {
   }
 
   private void undoRestore() throws IOException {
-    Trees.delete(checkpoints());
-    Trees.delete(replication());
+    FileTrees.delete(checkpoints());
+    FileTrees.delete(replication());
     Files.deleteIfExists(foundingFile());
     Files.deleteIfExists(restoring());
   }
@@ -223,7 +223,7 @@ final class DataDirectory implements AutoCloseable {
   }
 
   private void requireFounder(String self, Topology topology) throws IOException {
-    if (Files.exists(replication()) || isFounder() || Files.exists(allegiance())) {
+    if (Files.exists(replication()) || isFounder() || Files.exists(clusterBinding())) {
       throw new IOException(root + " has been used. A new cluster needs an empty data directory.");
     }
     if (!topology.coordinators().containsKey(self)) {
@@ -234,7 +234,7 @@ final class DataDirectory implements AutoCloseable {
   private void found(String self, Metadata founding, @Nullable Path snapshots) throws IOException {
     Topology topology = founding.topology();
     format.raiseTo(founding.format());
-    Sealed.write(foundingFile(), founding);
+    ChecksummedFile.write(foundingFile(), founding);
     for (int group : topology.groups().keySet()) {
       if (topology.group(group).isHeldBy(self)) {
         Path state = snapshots == null ? null : snapshots.resolve(Integer.toString(group));

@@ -71,7 +71,7 @@ class BackupFileTest {
         var tool = new Change.PutTool("default", "t" + i, noise(i), ToolEffect.READ, List.of());
         assertThat(cluster.change(tool)).isInstanceOf(Verdict.Accepted.class);
       }
-      Parts node = cluster.any().parts;
+      CoordinatorWiring node = cluster.any().parts;
       Peers peers = beforeEachMessage(node.mesh, () -> toldAt.add(out.size()));
 
       Backup.write(peers, node.metadata, "token", node.clock, out);

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.coordinator.backup.Backup;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Question;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
@@ -46,7 +46,7 @@ class BackupOfDeletionTest {
       old.change(new Change.PutRunbook("team", "nap", nap, Map.of()));
       old.ask(
           new Request.Submit(OPEN, "nap", Json.parse("{}"), Mode.SPECULATIVE, false, "t", null));
-      Parts parts = old.any().parts;
+      CoordinatorWiring parts = old.any().parts;
       Backup.write(
           deletingAfterCheckpoint(old), parts.metadata, parts.config.token(), parts.clock, out);
     }
@@ -67,7 +67,7 @@ class BackupOfDeletionTest {
         (_, method, args) -> {
           Object answer = method.invoke(cluster.any().parts.mesh, args);
           if (method.getName().equals("ask")
-              && ((Question<?, ?>) args[1]).name().equals("checkpoint")
+              && ((PeerQuestion<?, ?>) args[1]).name().equals("checkpoint")
               && !deleted.getAndSet(true)) {
             Object taken = ((CompletableFuture<?>) answer).join();
             cluster.ask(new Request.Cancel(OPEN, "test"));

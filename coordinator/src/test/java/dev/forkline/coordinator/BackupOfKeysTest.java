@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.coordinator.backup.Backup;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Level;
+import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Question;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Status;
@@ -110,7 +110,7 @@ class BackupOfKeysTest {
 
   /** Backs up so that {@code meanwhile} runs after the other shard is copied, and before this. */
   private void restoreWithLateCopyOf(int shard, Callable<Status> meanwhile) throws IOException {
-    Parts parts = old.any().parts;
+    CoordinatorWiring parts = old.any().parts;
     var otherCopied = new CompletableFuture<Void>();
     var asked = new AtomicInteger();
     InvocationHandler delaying =
@@ -142,7 +142,7 @@ class BackupOfKeysTest {
   }
 
   private static boolean isForCheckpoint(Object argument) {
-    return argument instanceof Question<?, ?> question && question.name().equals("checkpoint");
+    return argument instanceof PeerQuestion<?, ?> question && question.name().equals("checkpoint");
   }
 
   private static CompletableFuture<?> after(Callable<Status> first, Callable<Object> ask) {

@@ -74,7 +74,7 @@ class BackupTest {
     }
   }
 
-  private static void assertOnlyTheAgreedTimeDatesIt(Parts node) {
+  private static void assertOnlyTheAgreedTimeDatesIt(CoordinatorWiring node) {
     ClusterClock justStarted = ClusterClock.ofThisMachine();
     OutputStream nowhere = OutputStream.nullOutputStream();
     assertThatThrownBy(() -> Backup.write(node.mesh, node.metadata, "token", justStarted, nowhere))

@@ -61,7 +61,7 @@ class BugsTest {
   }
 
   private static void logAndElect(int shard, Batch batch) {
-    Node node = cluster.node("c0");
+    RunningCoordinator node = cluster.node("c0");
     Log log = requireNonNull(node.parts.host.log(shard));
     TestCluster.await("a leader", () -> node.peers().leader(shard) == null ? "none" : null);
     long term = log.status().term();
@@ -78,7 +78,7 @@ class BugsTest {
 
   @Test
   void aLogThatNoLeaderCanLoadStopsOnlyItsShard() {
-    Node node = cluster.node("c0");
+    RunningCoordinator node = cluster.node("c0");
     List<Fact> facts = workflowWithoutItsProgram(idIn(0, "w")).facts();
     logAndElect(0, new Batch(List.of(facts.getLast()))); // A progress without its submission
 

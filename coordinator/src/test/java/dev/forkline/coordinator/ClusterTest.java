@@ -52,7 +52,7 @@ class ClusterTest {
     var query =
         new Query(
             "default", Set.of(Status.COMPLETED), "listed", false, 0, Long.MAX_VALUE, null, 100);
-    for (Node node : cluster.nodes()) {
+    for (RunningCoordinator node : cluster.nodes()) {
       for (String id : ids) {
         assertThat(found(node.ask(untilNot(Status.RUNNING, id)).join()).progress().status())
             .isEqualTo(Status.COMPLETED);
@@ -67,7 +67,7 @@ class ClusterTest {
     for (int i = 0; i < 20; i++) {
       String namespace = "team" + i;
       cluster.change(new Change.PutNamespace(namespace));
-      for (Node node : cluster.nodes()) {
+      for (RunningCoordinator node : cluster.nodes()) {
         if (node.catalogIsCurrent()) {
           assertThat(node.catalog().state().namespaces()).containsKey(namespace);
         }
@@ -94,7 +94,7 @@ class ClusterTest {
     int shard = key("parked").shard(SHARDS);
     TestCluster.await("a leader", () -> cluster.any().peers().leader(shard) == null ? shard : null);
     String leader = Objects.requireNonNullElse(cluster.any().peers().leader(shard), "c0");
-    Node door = cluster.node(leader.equals("c0") ? "c1" : "c0");
+    RunningCoordinator door = cluster.node(leader.equals("c0") ? "c1" : "c0");
     var parked = door.ask(untilNot(Status.WAITING, "parked"), TestCluster.PATIENCE_MILLIS);
 
     cluster.stop(leader);
@@ -114,7 +114,7 @@ class ClusterTest {
     cluster.stop("c0");
     cluster.wipe("c0");
     traffic.awaitMore();
-    Node wiped = cluster.start("c0");
+    RunningCoordinator wiped = cluster.start("c0");
     cluster.awaitReady();
 
     traffic.finish();

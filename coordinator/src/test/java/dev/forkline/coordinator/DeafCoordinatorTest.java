@@ -11,8 +11,8 @@ import dev.forkline.transport.Address;
 import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -65,7 +65,7 @@ class DeafCoordinatorTest {
 
     Beating(String token) throws IOException {
       network =
-          new Network(new Peer("w", Role.WORKER, "a", Incarnations.current()), token, null, 1);
+          new Network(new Peer("w", NodeRole.WORKER, "a", Incarnations.current()), token, null, 1);
     }
 
     void reach(Contact coordinator) {

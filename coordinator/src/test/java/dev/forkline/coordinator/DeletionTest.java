@@ -18,7 +18,7 @@ class DeletionTest {
   void aTokenFromANodeWhoseClockIsAheadDeletesANamespace(@TempDir Path directory)
       throws IOException {
     try (var cluster = TestCluster.start(directory, 1, 1)) {
-      Node node = cluster.any();
+      RunningCoordinator node = cluster.any();
       cluster.change(new Change.PutNamespace("team"));
       var token = new Change.CreateToken("hash", "ops", null, Role.ADMIN);
       node.change(Command.of("root", node.now() + 60_000, token)).join();

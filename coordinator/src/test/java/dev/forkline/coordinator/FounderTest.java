@@ -60,7 +60,7 @@ class FounderTest {
   @Test
   void itGivesWorkersNoListOfItsOwnWhileItWaits() throws Exception {
     Coordinator.found(config, new Founding("test", alone, 1, 3));
-    Node founder = cluster.start("c0");
+    RunningCoordinator founder = cluster.start("c0");
     var worker =
         new NodeConfig(
             "w0", "a", config.coordinators(), config.token(), null, new NodeConfig.Worker(null, 1));
@@ -129,7 +129,7 @@ class FounderTest {
         .satisfies(hold -> assertThat(hold.reason()).contains("Restored", "change freeze"));
   }
 
-  private static void awaitWorker(Node node) {
+  private static void awaitWorker(RunningCoordinator node) {
     TestCluster.await(
         node.id() + " to hear the worker",
         () -> node.parts.status().workers().isEmpty() ? "none" : null);

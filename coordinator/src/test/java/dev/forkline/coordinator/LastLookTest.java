@@ -14,7 +14,7 @@ import dev.forkline.coordinator.process.Threads;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.ToolEffect;
@@ -22,8 +22,8 @@ import dev.forkline.transport.Address;
 import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LastLookTest {
   private static final long WORKERS_CLOCK = 1;
 
-  private record Arrival(ToWorker.Release order, Room.Portion portion) {}
+  private record Arrival(ToWorker.Release order, ByteBudget.Reservation portion) {}
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -81,14 +81,14 @@ class LastLookTest {
 
   /** A worker that has room for one large order, and makes no call. */
   private static final class Cramped implements Link.Handler, AutoCloseable {
-    final Room room = new Room(1 << 10);
+    final ByteBudget room = new ByteBudget(1 << 10);
     final Network network;
     private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
     private final ScheduledExecutorService timer = Threads.pool("beats", 1);
 
     Cramped(String token) throws Exception {
       network =
-          new Network(new Peer("w", Role.WORKER, "a", Incarnations.current()), token, null, 1);
+          new Network(new Peer("w", NodeRole.WORKER, "a", Incarnations.current()), token, null, 1);
     }
 
     Arrival next() throws InterruptedException {
@@ -102,7 +102,7 @@ class LastLookTest {
     }
 
     @Override
-    public Room room(Link link) {
+    public ByteBudget room(Link link) {
       return room;
     }
 
@@ -110,7 +110,7 @@ class LastLookTest {
     public void received(Link link, byte[] message) {}
 
     @Override
-    public void received(Link link, byte[] message, Room.Portion portion) {
+    public void received(Link link, byte[] message, ByteBudget.Reservation portion) {
       var packed = (Downlink.Packed) Codec.decode(message, Downlink.class);
       arrivals.add(new Arrival((ToWorker.Release) packed.message(), portion));
     }

@@ -42,7 +42,7 @@ class ManyNamespacesTest {
       cluster.start(outsider);
       cluster.awaitReady();
 
-      Node node = cluster.node(outsider);
+      RunningCoordinator node = cluster.node(outsider);
       assertThat(node.catalog().state()).isEqualTo(cluster.node("c0").catalog().state());
       assertThat(node.ask(submission("t1499")).join()).isInstanceOf(Reply.Found.class);
       assertThat(node.deleteNamespace("t1499", "root", "first").join())
@@ -60,7 +60,7 @@ class ManyNamespacesTest {
   }
 
   private static void forEach(TestCluster cluster, IntFunction<Change> change) {
-    Node node = cluster.any();
+    RunningCoordinator node = cluster.any();
     var answers =
         IntStream.range(0, NAMESPACES)
             .mapToObj(i -> node.change(Command.of("root", 0, change.apply(i))))

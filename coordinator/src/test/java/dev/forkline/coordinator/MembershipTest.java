@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.placement.Topology;
-import dev.forkline.coordinator.process.Trees;
+import dev.forkline.coordinator.process.FileTrees;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.protocol.Reply;
@@ -60,7 +60,7 @@ class MembershipTest {
         cluster.ask(TestCluster.submission("waiting-" + i, "ask-first"));
       }
       cluster.stop("c0");
-      Node restarted = cluster.start("c0");
+      RunningCoordinator restarted = cluster.start("c0");
       awaitBalance(cluster, 3);
 
       TestCluster.await(
@@ -74,7 +74,7 @@ class MembershipTest {
     }
   }
 
-  private static boolean hasLeft(Node asked, String id) {
+  private static boolean hasLeft(RunningCoordinator asked, String id) {
     var status = asked.status().join();
     return status.removed().contains(id)
         && status.coordinators().stream().noneMatch(node -> node.contact().id().equals(id));
@@ -83,7 +83,7 @@ class MembershipTest {
   @Test
   void oneCoordinatorGrowsToSixAndLosesItsFounder() throws IOException {
     try (var cluster = TestCluster.start(directory, 1, 6)) {
-      Node door = cluster.start("c1");
+      RunningCoordinator door = cluster.start("c1");
       introduce(cluster, "c1");
       cluster.awaitReady();
       var traffic = new Traffic(cluster, door);
@@ -94,7 +94,7 @@ class MembershipTest {
 
       assertThat(door.removeCoordinator("c0", "removal").join())
           .isInstanceOf(Verdict.Accepted.class);
-      Node founder = cluster.node("c0");
+      RunningCoordinator founder = cluster.node("c0");
       TestCluster.await(
           "c0 to empty", () -> founder.nodeStatus().replicas().stream().findAny().orElse(null));
       assertThat(founder.whyNotReady()).contains("removed");
@@ -130,7 +130,7 @@ class MembershipTest {
   @Test
   void aDeadCoordinatorIsReplacedByANewOne() throws IOException {
     try (var cluster = TestCluster.start(directory, 3, 6)) {
-      Node door = cluster.node("c1");
+      RunningCoordinator door = cluster.node("c1");
       var traffic = new Traffic(cluster, door);
       cluster.stop("c0");
       assertThat(door.removeCoordinator("c0", "removal").join())
@@ -154,7 +154,7 @@ class MembershipTest {
     try (var cluster = TestCluster.start(directory, 3, 3)) {
       List<String> before = new Traffic(cluster, cluster.node("c0")).finish();
       List.of("c2", "c1", "c0").forEach(cluster::stop);
-      Node door = cluster.start("c0");
+      RunningCoordinator door = cluster.start("c0");
       cluster.start("c1");
       TestCluster.await("both to meet", () -> door.peers().live().size() == 2 ? null : "alone");
       assertThat(door.whyNotReady()).isNotNull();
@@ -199,7 +199,7 @@ class MembershipTest {
   @Test
   void aFounderTakesNoFirstPeerThatItsConfigDoesNotName() throws IOException {
     try (var cluster = TestCluster.start(directory, 1, 3)) {
-      Node newcomer = cluster.start("c1");
+      RunningCoordinator newcomer = cluster.start("c1");
 
       awaitReason(newcomer, "its first peer must be under \"coordinators\"");
       new Traffic(cluster, cluster.node("c0")).finish();
@@ -233,7 +233,7 @@ class MembershipTest {
       Path shard = directory.resolve("c0/replication/group-2");
       copy(shard, directory.resolve("old"));
       List<String> later = growToThreeAndStop(cluster);
-      Trees.delete(shard);
+      FileTrees.delete(shard);
       copy(directory.resolve("old"), shard);
 
       assertFounderWaitsAndRefills(cluster, later);
@@ -252,7 +252,7 @@ class MembershipTest {
         cluster.seed(id, "c0", "c1", "c2");
       }
       cluster.start("c1");
-      Node founder = cluster.start("c0");
+      RunningCoordinator founder = cluster.start("c0");
       awaitReason(founder, "still forming");
       TestCluster.await("a catalog", () -> founder.catalogIsCurrent() ? null : "none");
 
@@ -287,7 +287,7 @@ class MembershipTest {
       cluster.ask(TestCluster.submission("open", "ask-first"));
       cluster.ask(TestCluster.untilNot(Status.RUNNING, "open"));
       String keeper = founding.topology().group(Topology.METADATA).leader();
-      Node leader = cluster.node(founding.topology().group(0).leader());
+      RunningCoordinator leader = cluster.node(founding.topology().group(0).leader());
       assertThat(leader.id()).isNotEqualTo(keeper);
 
       cluster.stop(keeper);
@@ -326,7 +326,7 @@ class MembershipTest {
 
   private static void assertFounderWaitsAndRefills(TestCluster cluster, List<String> later)
       throws IOException {
-    Node founder = cluster.start("c0");
+    RunningCoordinator founder = cluster.start("c0");
     for (int look = 0; look < 40; look++) {
       LockSupport.parkNanos(MILLISECONDS.toNanos(100));
       NodeStatus status = founder.nodeStatus();
@@ -339,7 +339,7 @@ class MembershipTest {
     assertAllKept(cluster, later);
   }
 
-  private static void awaitReason(Node node, String words) {
+  private static void awaitReason(RunningCoordinator node, String words) {
     TestCluster.await(
         node.id() + " to say " + words,
         () -> {

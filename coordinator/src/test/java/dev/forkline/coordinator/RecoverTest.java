@@ -21,8 +21,8 @@ class RecoverTest {
     try (var cluster = TestCluster.start(directory, 3, 1)) {
       List.of("c2", "c1", "c0").forEach(cluster::stop);
       cluster.wipe("c1");
-      Node survivor = cluster.start("c0");
-      Node empty = cluster.start("c1");
+      RunningCoordinator survivor = cluster.start("c0");
+      RunningCoordinator empty = cluster.start("c1");
       TestCluster.await(
           "their link",
           () ->

@@ -19,7 +19,7 @@ class RepairTest {
   void twoOfFiveDieInTurnWithNobodyToHelpAndOneReturnsWithItsOldDisk(@TempDir Path directory)
       throws IOException {
     try (var cluster = TestCluster.start(new TestCluster(directory, 5, 3_000), 5)) {
-      Node door = cluster.node("c0");
+      RunningCoordinator door = cluster.node("c0");
       assertThat(door.parts.metadata.requireTopology().group(Topology.METADATA).members())
           .hasSize(5);
       var traffic = new Traffic(cluster, door);
@@ -37,7 +37,7 @@ class RepairTest {
     }
   }
 
-  private static void awaitReplicas(Node door, String id, boolean some) {
+  private static void awaitReplicas(RunningCoordinator door, String id, boolean some) {
     TestCluster.await(
         id + (some ? " to hold replicas" : " to be replaced"),
         () -> {

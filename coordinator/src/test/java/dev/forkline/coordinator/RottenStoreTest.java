@@ -35,7 +35,7 @@ class RottenStoreTest {
       Json input = Json.parse("{\"name\":\"%s\"}".formatted(HexFormat.of().formatHex(noise)));
       cluster.ask(new Request.Submit(key("one"), "page", input, Mode.SERIAL, false, "test", null));
       cluster.ask(untilNot(Status.RUNNING, "one"));
-      Node door = cluster.node("c0");
+      RunningCoordinator door = cluster.node("c0");
       TestCluster.await("balance", () -> door.status().join().balanced() ? null : "moves");
       door.backup(OutputStream.nullOutputStream()); // It has the leader write its files.
       Path leader = directory.resolve(requireNonNull(door.parts.mesh.leader(0)));

@@ -20,7 +20,7 @@ class SoleReplicaTest {
       Coordinator.found(
           cluster.configs().getFirst(),
           new Founding("test", List.of(cluster.contacts().getFirst()), 1, 1));
-      Node founder = cluster.start("c0");
+      RunningCoordinator founder = cluster.start("c0");
       String reason = "an answer from " + other.linkAddress();
       TestCluster.await(
           "the reason",

@@ -9,7 +9,7 @@ import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Contact;
-import dev.forkline.coordinator.process.Trees;
+import dev.forkline.coordinator.process.FileTrees;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -48,7 +48,7 @@ final class TestCluster implements AutoCloseable {
   private final long replaceAfterMillis;
   private final String token = UUID.randomUUID().toString();
   private final Map<String, NodeConfig> configs = new TreeMap<>();
-  private final Map<String, Node> running = new ConcurrentHashMap<>();
+  private final Map<String, RunningCoordinator> running = new ConcurrentHashMap<>();
   private final List<Address> seeds = new ArrayList<>();
   private final List<Worker> workers = new ArrayList<>();
 
@@ -100,9 +100,9 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Starts a coordinator with whatever its directory holds. A new id makes a new one. */
-  Node start(String id) throws IOException {
+  RunningCoordinator start(String id) throws IOException {
     NodeConfig config = configs.containsKey(id) ? requireNonNull(configs.get(id)) : describe(id);
-    var node = new Node(Parts.start(config, Observer.NONE));
+    var node = new RunningCoordinator(CoordinatorWiring.start(config, Observer.NONE));
     running.put(id, node);
     return node;
   }
@@ -119,16 +119,16 @@ final class TestCluster implements AutoCloseable {
     configs.put(id, new NodeConfig(id, old.zone(), addresses, token, null, old.duties()));
   }
 
-  Node node(String id) {
+  RunningCoordinator node(String id) {
     return requireNonNull(running.get(id));
   }
 
-  Collection<Node> nodes() {
+  Collection<RunningCoordinator> nodes() {
     return running.values();
   }
 
-  Node any() {
-    List<Node> all = List.copyOf(running.values());
+  RunningCoordinator any() {
+    List<RunningCoordinator> all = List.copyOf(running.values());
     return all.get(ThreadLocalRandom.current().nextInt(all.size()));
   }
 
@@ -143,7 +143,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   void wipe(String id) throws IOException {
-    Trees.delete(root.resolve(id));
+    FileTrees.delete(root.resolve(id));
   }
 
   void damageFounding(String id) throws IOException {
@@ -151,7 +151,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   void awaitReady() {
-    for (Node node : nodes()) {
+    for (RunningCoordinator node : nodes()) {
       await(node.id() + " to be ready", node::whyNotReady);
     }
   }
@@ -203,7 +203,7 @@ final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     workers.forEach(Worker::close);
-    running.values().parallelStream().forEach(Node::close);
+    running.values().parallelStream().forEach(RunningCoordinator::close);
     tools.close();
   }
 

@@ -3,7 +3,7 @@ package dev.forkline.replication;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.replication.wire.Message;
-import dev.forkline.replication.wire.Network;
+import dev.forkline.replication.wire.ReplicaNetwork;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,7 @@ final class Wires {
   }
 
   private final List<Rule> rules = new CopyOnWriteArrayList<>();
-  private final Map<String, Network> networks = new ConcurrentHashMap<>();
+  private final Map<String, ReplicaNetwork> networks = new ConcurrentHashMap<>();
 
   /** Sees every call, whatever becomes of it. */
   volatile Consumer<Call> watcher = _ -> {};
@@ -94,7 +94,7 @@ final class Wires {
     return requireNonNull(networks.get(from)).call(to, Cluster.GROUP, request, 10_000);
   }
 
-  Network around(String from, Network real) {
+  ReplicaNetwork around(String from, ReplicaNetwork real) {
     networks.put(from, real);
     return (to, group, request, timeout) -> {
       var call = new Call(from, to.id(), request);

@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
-import dev.forkline.runbook.expression.Ration;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
+import dev.forkline.runbook.expression.WorkRation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -76,9 +76,9 @@ sealed interface Action {
 
     private Demand each(JsonNode items, ScopeBindings bindings) {
       // Writing out an item's arguments takes far longer than its expressions' own cost says.
-      Ration.spendHere(items.size() * Ration.ITEM);
+      WorkRation.spendHere(items.size() * WorkRation.ITEM);
       var invocations = new ArrayList<Invocation>(items.size());
-      var roster = new ArrayList<Roster.Item>();
+      var roster = new ArrayList<ItemRows.Item>();
       long bytes = 0;
       for (int index = 0; index < items.size(); index++) {
         String error = null;
@@ -92,7 +92,8 @@ sealed interface Action {
           error = e.getMessage();
         }
         if (continuesPerItem) {
-          roster.add(new Roster.Item(Rendering.item(items.get(index), bindings.dialect()), error));
+          roster.add(
+              new ItemRows.Item(Rendering.item(items.get(index), bindings.dialect()), error));
           bytes += roster.getLast().value().size();
         }
         if (bytes > Limits.MAX_FOR_EACH_BYTES) {
@@ -105,7 +106,7 @@ sealed interface Action {
       return new Demand.Calls(
           List.copyOf(invocations),
           true,
-          continuesPerItem ? new Roster(List.copyOf(roster)) : null);
+          continuesPerItem ? new ItemRows(List.copyOf(roster)) : null);
     }
 
     private Invocation invocation(ScopeBindings bindings) {

@@ -16,7 +16,7 @@ final class CredentialsReader {
 
   private CredentialsReader() {}
 
-  static @Nullable Credentials read(Field tool) {
+  static @Nullable ToolCredentials read(Field tool) {
     Field oauth = tool.get("oauth");
     Field aws = tool.get("aws");
     if (!oauth.present() && !aws.present()) {
@@ -32,14 +32,14 @@ final class CredentialsReader {
     return oauth(oauth);
   }
 
-  private static Credentials oauth(Field oauth) {
+  private static ToolCredentials oauth(Field oauth) {
     oauth.object(
         List.of("token_url", "client_id", "client_secret", "client_auth", "params", "tls"));
     URI url = AddressReader.url(oauth.required("token_url", "Say where tokens come from."));
     var parameters = new TreeMap<String, String>();
     oauth.get("params").members().forEach((name, value) -> parameters.put(name, literal(value)));
     oauth.get("params").forbid("is set by Forkline", OUR_PARAMETERS.toArray(String[]::new));
-    return new Credentials.OAuth(
+    return new ToolCredentials.OAuth(
         url,
         AddressReader.tls(oauth.get("tls"), url),
         literal(oauth.required("client_id", "Give the client's id.")),
@@ -48,9 +48,9 @@ final class CredentialsReader {
         "form".equals(oauth.get("client_auth").oneOf(List.of("basic", "form"))));
   }
 
-  private static Credentials aws(Field aws) {
+  private static ToolCredentials aws(Field aws) {
     aws.object(List.of("region", "service", "access_key_id", "secret_access_key", "session_token"));
-    return new Credentials.Aws(
+    return new ToolCredentials.Aws(
         Objects.toString(
             aws.required("region", "Give one such as eu-west-1.").matching(AWS_NAME), ""),
         Objects.toString(aws.required("service", "Give one such as ssm.").matching(AWS_NAME), ""),

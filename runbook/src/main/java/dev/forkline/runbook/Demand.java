@@ -18,7 +18,8 @@ public sealed interface Demand {
    *
    * @param roster set if the step carries on after an item fails
    */
-  record Calls(List<Invocation> items, boolean forEach, @Nullable Roster roster) implements Demand {
+  record Calls(List<Invocation> items, boolean forEach, @Nullable ItemRows roster)
+      implements Demand {
     public Calls(List<Invocation> items, boolean forEach) {
       this(items, forEach, null);
     }

@@ -2,7 +2,7 @@ package dev.forkline.runbook;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Lexemes;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public record Endpoint(
     URI url,
     Tool.@Nullable Tls tls,
-    @Nullable Credentials credentials,
+    @Nullable ToolCredentials credentials,
     @Nullable String mcpTool,
     String method,
     Template.@Nullable Text path,
@@ -61,7 +61,7 @@ public record Endpoint(
 
   /** Every origin that a call can reach, since no redirect or page leaves its own. */
   public List<Destination> destinations() {
-    return credentials instanceof Credentials.OAuth oauth
+    return credentials instanceof ToolCredentials.OAuth oauth
         ? List.of(Destination.of(url), Destination.of(oauth.tokenUrl()))
         : List.of(Destination.of(url));
   }
@@ -87,13 +87,13 @@ public record Endpoint(
   }
 
   /** How those read the arguments. */
-  List<Access> argsReadByRequest() {
+  List<AccessPath> argsReadByRequest() {
     return request().accesses().filter(access -> access.variable() == Variable.ARGS).toList();
   }
 
   /** How the expressions over its replies read the arguments. */
-  Stream<Access> argsReadWithReplies() {
-    Stream<Access> own =
+  Stream<AccessPath> argsReadWithReplies() {
+    Stream<AccessPath> own =
         Stream.concat(
                 Stream.of(output, outcome, pages == null ? null : pages.next()),
                 job == null ? Stream.empty() : job.expressions())

@@ -2,7 +2,7 @@ package dev.forkline.runbook;
 
 import dev.forkline.runbook.Endpoint.Body;
 import dev.forkline.runbook.Endpoint.ReplyForm;
-import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import java.net.URI;
@@ -135,7 +135,7 @@ final class EndpointReader {
     return request.get("query").present() ? templates.object(request.get("query")) : null;
   }
 
-  private void checkSecret(Access access, Field field) {
+  private void checkSecret(AccessPath access, Field field) {
     if (access.variable() != Variable.SECRETS) {
       return;
     }

@@ -2,7 +2,7 @@ package dev.forkline.runbook;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
@@ -41,7 +41,7 @@ public enum KeyBasis {
       this.tools = tools;
     }
 
-    boolean isPlain(Access access, Step reader) {
+    boolean isPlain(AccessPath access, Step reader) {
       return switch (access.variable()) {
         case ITEM, INDEX -> hasPlainList(reader);
         case STEPS ->

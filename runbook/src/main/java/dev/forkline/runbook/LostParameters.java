@@ -1,7 +1,7 @@
 package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.expression.WrittenNames;
@@ -80,11 +80,11 @@ public final class LostParameters {
   }
 
   private static @Nullable String optionalArgument(Template value) {
-    Access path = value.path();
+    AccessPath path = value.path();
     return path != null && isOfArgs(path) && path.isOptional() ? path.member() : null;
   }
 
-  private static boolean isOfArgs(Access access) {
+  private static boolean isOfArgs(AccessPath access) {
     return access.variable() == Variable.ARGS;
   }
 }

@@ -10,7 +10,7 @@ import java.util.function.Function;
 
 /**
  * Follows the outputs that tools mark {@code never_guess} through one runbook. The rows of a {@link
- * Roster} hold them one level down, and copy them from other steps as items and in errors.
+ * ItemRows} hold them one level down, and copy them from other steps as items and in errors.
  *
  * <p>It remembers what it has found, so make a new one when a tool may have been redefined.
  */

@@ -2,7 +2,7 @@ package dev.forkline.runbook;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Usage;
@@ -29,13 +29,13 @@ final class Outline {
   private final BitSet withRows = new BitSet();
   private final Map<String, Integer> indexes = new HashMap<>();
   private final Inputs inputs;
-  private final Catalog catalog;
+  private final KnownTools catalog;
   private final Set<String> toolsUsed = new TreeSet<>();
   private final @Nullable Usage[] usages;
   private final NeededParts needed = new NeededParts();
   private boolean readsWorkflow;
 
-  Outline(List<Field> steps, Inputs inputs, Catalog catalog) {
+  Outline(List<Field> steps, Inputs inputs, KnownTools catalog) {
     this.inputs = inputs;
     this.catalog = catalog;
     ids = steps.stream().map(step -> step.node().path("id").asText()).toList();
@@ -58,7 +58,7 @@ final class Outline {
     return indexes.getOrDefault(id, -1);
   }
 
-  /** Whether a step's output is a {@link Roster}'s. */
+  /** Whether a step's output is a {@link ItemRows}'s. */
   boolean hasRows(int step) {
     return withRows.get(step);
   }
@@ -138,7 +138,7 @@ final class Outline {
         });
   }
 
-  private void readStep(Access access, Field field, int position, BitSet reads) {
+  private void readStep(AccessPath access, Field field, int position, BitSet reads) {
     String id = access.member();
     if (id == null) {
       reads.set(0, position);
@@ -177,7 +177,7 @@ final class Outline {
     }
   }
 
-  private static void checkMember(Access access, Field field, List<String> members) {
+  private static void checkMember(AccessPath access, Field field, List<String> members) {
     String member = access.member();
     if (member != null && !members.contains(member)) {
       field.reject(

@@ -29,7 +29,7 @@ public final class OutputCheck {
    * @param row its place in the output of a {@code for_each}
    * @param earlier what became of the step's calls before it
    */
-  public record Place(int row, List<Roster.Row> earlier) {}
+  public record Place(int row, List<ItemRows.Row> earlier) {}
 
   /** The tools that later steps call. */
   public interface Callee {
@@ -66,7 +66,7 @@ public final class OutputCheck {
     String failure =
         whole == null
             ? null
-            : new Rehearsal(
+            : new DryEvaluation(
                     step, row, scope.with(step.index(), step.view(whole)), place != null, callee)
                 .firstFailure();
     return failure == null ? lack : "would fail " + failure;
@@ -82,7 +82,7 @@ public final class OutputCheck {
       return null;
     }
     while (rows.size() < calls.items().size()) {
-      rows.add(Roster.Row.completed(reply));
+      rows.add(ItemRows.Row.completed(reply));
     }
     return calls.roster() != null
         ? calls.roster().output(rows)

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a runbook: an ordered list of steps. */
-public final class Runbook extends Definition {
+public final class Runbook extends ParsedDefinition {
   static final List<String> FIELDS =
       List.of(
           "kind",
@@ -44,7 +44,7 @@ public final class Runbook extends Definition {
   private final @Nullable Notice onFailure;
   private final @Nullable Notice onDoubt;
 
-  private Runbook(Json source, Field runbook, Catalog catalog) {
+  private Runbook(Json source, Field runbook, KnownTools catalog) {
     super("runbook", FIELDS, source, runbook);
     inputs = new Inputs(runbook.get("inputs"));
     deadlineMillis = deadlineIn(runbook);
@@ -89,7 +89,7 @@ public final class Runbook extends Definition {
   private static Runbook compile(Json source) {
     var mistakes = new ArrayList<Mistake>();
     var runbook =
-        new Runbook(source, Field.root(source.tree(), "a runbook", mistakes), Catalog.OPEN);
+        new Runbook(source, Field.root(source.tree(), "a runbook", mistakes), KnownTools.OPEN);
     Mistake.requireNone(mistakes);
     return runbook;
   }
@@ -104,7 +104,7 @@ public final class Runbook extends Definition {
   }
 
   /** Every mistake in a definition. */
-  public static List<Mistake> check(JsonNode definition, Catalog catalog) {
+  public static List<Mistake> check(JsonNode definition, KnownTools catalog) {
     var mistakes = new ArrayList<Mistake>();
     var _ = new Runbook(Json.NULL, Field.root(definition, "a runbook", mistakes), catalog);
     return mistakes;

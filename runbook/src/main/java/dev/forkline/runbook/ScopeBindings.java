@@ -5,13 +5,13 @@ import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Budget;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.ExpressionException;
-import dev.forkline.runbook.expression.Ration;
 import dev.forkline.runbook.expression.Variable;
+import dev.forkline.runbook.expression.WorkRation;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Masks;
 import java.util.stream.IntStream;
@@ -86,7 +86,7 @@ record ScopeBindings(
   }
 
   @Override
-  public boolean quotesMask(Access access) {
+  public boolean quotesMask(AccessPath access) {
     return switch (access.variable()) {
       case FAILURE -> true;
       case STEPS ->
@@ -122,7 +122,7 @@ record ScopeBindings(
       return view;
     }
     if (!lazy.isQuick()) {
-      Ration.spendHere(lazy.textBytes());
+      WorkRation.spendHere(lazy.textBytes());
     }
     return lazy.tree();
   }

@@ -71,7 +71,7 @@ public final class Step {
     return action instanceof Action.Finish || action instanceof Action.Fail;
   }
 
-  /** Whether it carries on after an item fails, so that its output is a {@link Roster}'s. */
+  /** Whether it carries on after an item fails, so that its output is a {@link ItemRows}'s. */
   public boolean continuesPerItem() {
     return action instanceof Action.Call call && call.continuesPerItem();
   }

@@ -1,7 +1,7 @@
 package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Placeholders;
@@ -67,7 +67,7 @@ public final class SuspectExpressions {
     }
   }
 
-  private Known known(Access path) {
+  private Known known(AccessPath path) {
     return switch (path.variable()) {
       case STATUS, INDEX -> Known.INTEGER;
       case HEADERS -> Known.TEXT;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
-import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Placeholders;
@@ -28,12 +28,12 @@ final class TemplateReader {
   private static final Pattern CURLY_QUOTE = Pattern.compile("[‘’“”„]");
 
   private final List<Variable> allowed;
-  private final BiConsumer<Access, Field> onAccess;
-  private final List<Access> accesses = new ArrayList<>();
+  private final BiConsumer<AccessPath, Field> onAccess;
+  private final List<AccessPath> accesses = new ArrayList<>();
   private final List<Expression> expressions = new ArrayList<>();
 
   /** {@code onAccess} sees each access to an allowed variable, and may reject its field. */
-  TemplateReader(List<Variable> allowed, BiConsumer<Access, Field> onAccess) {
+  TemplateReader(List<Variable> allowed, BiConsumer<AccessPath, Field> onAccess) {
     this.allowed = allowed;
     this.onAccess = onAccess;
   }
@@ -42,7 +42,7 @@ final class TemplateReader {
   @Nullable Usage usage(Variable variable) {
     return accesses.stream()
         .filter(each -> each.variable() == variable)
-        .map(Access::usage)
+        .map(AccessPath::usage)
         .reduce(Usage::and)
         .orElse(null);
   }
@@ -161,7 +161,7 @@ final class TemplateReader {
     try {
       Expression expression = Expression.compile(source);
       expressions.add(expression);
-      for (Access access : expression.accesses()) {
+      for (AccessPath access : expression.accesses()) {
         if (allowed.contains(access.variable())) {
           accesses.add(access);
           onAccess.accept(access, field);

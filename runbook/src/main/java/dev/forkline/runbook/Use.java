@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Questions;
@@ -91,7 +91,7 @@ public final class Use {
     return uses;
   }
 
-  private static Stream<Access> stepAccesses(Expression question) {
+  private static Stream<AccessPath> stepAccesses(Expression question) {
     return question.accesses().stream().filter(access -> access.variable() == Variable.STEPS);
   }
 
@@ -126,7 +126,7 @@ public final class Use {
 
   /** What it reads of the output. */
   public Usage usage() {
-    Usage ofSteps = stepAccesses(question).map(Access::usage).reduce(Usage::and).orElseThrow();
+    Usage ofSteps = stepAccesses(question).map(AccessPath::usage).reduce(Usage::and).orElseThrow();
     return requireNonNull(ofSteps.part(outline.ids().get(step)));
   }
 

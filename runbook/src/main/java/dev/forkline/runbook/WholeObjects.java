@@ -1,6 +1,6 @@
 package dev.forkline.runbook;
 
-import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.WrittenNames;
 import dev.forkline.runbook.json.Usage;
@@ -49,14 +49,15 @@ final class WholeObjects {
   /** For each object that is not sent whole, a name that the request can do without. */
   private static Map<List<String>, String> optionalPicks(Tool tool) {
     var picks = new LinkedHashMap<List<String>, String>();
-    for (Access access : tool.endpoint().argsReadByRequest()) {
-      List<String> keys = access.hops().stream().map(Access.Hop::key).toList();
+    for (AccessPath access : tool.endpoint().argsReadByRequest()) {
+      List<String> keys = access.hops().stream().map(AccessPath.Hop::key).toList();
       Usage sent = tool.argsSent();
       boolean optional = false;
       for (int i = 0; i < keys.size() && sent != null && !sent.isWhole(); i++) {
-        Access.Hop hop = access.hops().get(i);
+        AccessPath.Hop hop = access.hops().get(i);
         optional |=
-            hop.optional() || (i == keys.size() - 1 && access.purpose() == Access.Purpose.PRESENCE);
+            hop.optional()
+                || (i == keys.size() - 1 && access.purpose() == AccessPath.Purpose.PRESENCE);
         if (optional && !hop.isIndex()) {
           picks.putIfAbsent(keys.subList(0, i), hop.key());
         }

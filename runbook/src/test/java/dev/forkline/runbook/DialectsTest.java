@@ -11,12 +11,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.tool.MediaType;
-import dev.forkline.runbook.tool.Outcome;
 import dev.forkline.runbook.tool.Payload;
-import dev.forkline.runbook.tool.Replies;
+import dev.forkline.runbook.tool.ReplyReader;
+import dev.forkline.runbook.tool.RequestBuilder;
 import dev.forkline.runbook.tool.RequestException;
-import dev.forkline.runbook.tool.Requests;
 import dev.forkline.runbook.tool.ToolReply;
+import dev.forkline.runbook.tool.WriteVerdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,10 +80,10 @@ class DialectsTest {
     var refusal =
         new ToolReply(200, _ -> null, new Payload.Value(json("{'ok':false}")), new byte[0]);
 
-    assertThat(new Replies(chat, Dialect.ORIGINAL, json("{}"), it -> it, 9).outcome(refusal))
-        .isEqualTo(Outcome.APPLIED);
-    assertThat(new Replies(chat, Dialect.REVISED, json("{}"), it -> it, 9).outcome(refusal))
-        .isEqualTo(Outcome.FAILED);
+    assertThat(new ReplyReader(chat, Dialect.ORIGINAL, json("{}"), it -> it, 9).outcome(refusal))
+        .isEqualTo(WriteVerdict.APPLIED);
+    assertThat(new ReplyReader(chat, Dialect.REVISED, json("{}"), it -> it, 9).outcome(refusal))
+        .isEqualTo(WriteVerdict.FAILED);
   }
 
   @ParameterizedTest
@@ -107,13 +107,18 @@ class DialectsTest {
     Json none = json("{'names':[]}");
 
     assertThatThrownBy(
-            () -> Requests.build(tool(request + "write"), Dialect.REVISED, none, "k", _ -> null))
+            () ->
+                RequestBuilder.build(
+                    tool(request + "write"), Dialect.REVISED, none, "k", _ -> null))
         .hasMessageContaining("is empty");
     assertThatThrownBy(
-            () -> Requests.build(tool(request + "write"), Dialect.ORIGINAL, none, "k", _ -> null))
+            () ->
+                RequestBuilder.build(
+                    tool(request + "write"), Dialect.ORIGINAL, none, "k", _ -> null))
         .hasMessageContaining("is empty");
     assertThat(
-            Requests.build(tool(request + "read"), Dialect.REVISED, none, null, _ -> null).target())
+            RequestBuilder.build(tool(request + "read"), Dialect.REVISED, none, null, _ -> null)
+                .target())
         .isEqualTo("/");
   }
 

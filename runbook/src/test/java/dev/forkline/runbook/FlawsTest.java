@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.tool.RequestBuilder;
 import dev.forkline.runbook.tool.RequestException;
-import dev.forkline.runbook.tool.Requests;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,9 +75,10 @@ class FlawsTest {
     Tool stored = Tool.of(stored(yaml));
 
     assertThat(problems(yaml)).singleElement().asString().contains("raw string");
-    assertThatThrownBy(() -> Requests.build(stored, Dialect.REVISED, json("{}"), "k", _ -> null))
+    assertThatThrownBy(
+            () -> RequestBuilder.build(stored, Dialect.REVISED, json("{}"), "k", _ -> null))
         .hasMessageContaining("raw string");
-    assertThat(Requests.build(stored, Dialect.ORIGINAL, json("{}"), "k", _ -> null).method())
+    assertThat(RequestBuilder.build(stored, Dialect.ORIGINAL, json("{}"), "k", _ -> null).method())
         .isEqualTo("POST");
   }
 

@@ -9,9 +9,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.expression.Dialect;
-import dev.forkline.runbook.tool.Request;
+import dev.forkline.runbook.tool.RequestBuilder;
 import dev.forkline.runbook.tool.RequestException;
-import dev.forkline.runbook.tool.Requests;
+import dev.forkline.runbook.tool.ToolRequest;
 import java.net.URLDecoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,8 +78,8 @@ class KeyOrderTest {
   }
 
   private static String sent(Tool tool, Dialect dialect) throws RequestException {
-    Request request =
-        Requests.build(tool, dialect, json("{'sort':" + WRITTEN + "}"), null, _ -> null);
+    ToolRequest request =
+        RequestBuilder.build(tool, dialect, json("{'sort':" + WRITTEN + "}"), null, _ -> null);
     return URLDecoder.decode(request.target() + new String(request.body(), UTF_8), UTF_8);
   }
 
@@ -132,7 +132,7 @@ class KeyOrderTest {
   private static String body(Runbook runbook, Tool tool, Dialect dialect) throws RequestException {
     Demand demand = runbook.steps().getFirst().evaluate(scope(runbook, "{}").in(dialect));
     Json args = ((Demand.Calls) demand).items().getFirst().args();
-    return new String(Requests.build(tool, dialect, args, null, _ -> null).body(), UTF_8);
+    return new String(RequestBuilder.build(tool, dialect, args, null, _ -> null).body(), UTF_8);
   }
 
   @Test

@@ -24,11 +24,11 @@ import org.rocksdb.WriteBatch;
 
 /** One open RocksDB database, as a sorted map of records. No call may overlap {@link #close}. */
 final class Database implements AutoCloseable {
-  private final Engine engine;
+  private final RocksOptions engine;
   private final Map<Family, ColumnFamilyHandle> handles = new EnumMap<>(Family.class);
   private final RocksDB rocks;
 
-  Database(Engine engine, Path directory) throws RocksDBException {
+  Database(RocksOptions engine, Path directory) throws RocksDBException {
     this.engine = engine;
     var opened = new ArrayList<ColumnFamilyHandle>();
     this.rocks = RocksDB.open(engine.options, directory.toString(), engine.families, opened);
@@ -124,7 +124,7 @@ final class Database implements AutoCloseable {
           compactMoving(from, to, 1);
         }
       } finally {
-        moveBlobsOutOf(family, Engine.INDEX_BLOBS_MOVED);
+        moveBlobsOutOf(family, RocksOptions.INDEX_BLOBS_MOVED);
       }
     }
   }

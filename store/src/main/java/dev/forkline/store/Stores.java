@@ -29,7 +29,7 @@ public final class Stores implements AutoCloseable {
   private final Path directory;
   private final Retention retention;
   private final LongSupplier clock;
-  private final Engine engine;
+  private final RocksOptions engine;
   private final Map<Integer, ShardStore> shards = new ConcurrentHashMap<>();
   private final ScheduledExecutorService expiry =
       Executors.newSingleThreadScheduledExecutor(
@@ -41,7 +41,7 @@ public final class Stores implements AutoCloseable {
     this.directory = directory;
     this.retention = retention;
     this.clock = clock;
-    this.engine = new Engine(directory);
+    this.engine = new RocksOptions(directory);
   }
 
   /**

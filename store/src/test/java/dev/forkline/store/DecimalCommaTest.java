@@ -36,7 +36,7 @@ class DecimalCommaTest {
     private InTheLocale() {}
 
     static void main(String[] args) throws Exception {
-      try (var _ = new Engine(Path.of(args[0], "library"));
+      try (var _ = new RocksOptions(Path.of(args[0], "library"));
           var rocks = RocksDB.open(args[0] + "/data")) {
         rocks.setOptions(
             MutableColumnFamilyOptions.builder().setBlobGarbageCollectionAgeCutoff(0.25).build());

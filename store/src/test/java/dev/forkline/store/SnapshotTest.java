@@ -76,7 +76,7 @@ class SnapshotTest extends StoreFixture {
 
   @Test
   void newerFormatIsRefusedAndNotTakenForDamage() throws Exception {
-    Path label = snapshot("s").resolve(Snapshots.LABEL);
+    Path label = snapshot("s").resolve(StoreSnapshots.LABEL);
     Files.writeString(label, Files.readString(label).replace("format=1", "format=2"));
 
     assertThatThrownBy(() -> store.restore(label.getParent()))

@@ -126,7 +126,7 @@ final class StoreBenchmark {
     unsnapshotted[shard] = 0;
     snapshots[shard]++;
     stores.shard(shard).snapshot(snapshot(shard, 0));
-    Snapshots.delete(snapshot(shard, 1));
+    StoreSnapshots.delete(snapshot(shard, 1));
   }
 
   private Path snapshot(int shard, int age) {

@@ -135,7 +135,7 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   }
 
   private void judgeListener(ChannelHandlerContext context, Peer peer, byte[] proof) {
-    for (Standing.Refused refused : Standing.Refused.values()) {
+    for (TokenStanding.Refused refused : TokenStanding.Refused.values()) {
       if (proof.length == 1 && proof[0] == refused.code) {
         refuse(context, refused.reason);
         return;
@@ -157,7 +157,7 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   }
 
   private void judgeWorker(ChannelHandlerContext context, Hello hello, byte[] proof) {
-    if (hello.peer().role() != Role.WORKER) {
+    if (hello.peer().role() != NodeRole.WORKER) {
       refuse(context, "it has only a worker's token");
       return;
     }
@@ -165,11 +165,11 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
     context.channel().attr(TOKEN_HASH).set(hello.tokenHash());
     switch (terms.standingOf(hello.tokenHash())) {
       case null -> waitingProof = proof;
-      case Standing.Refused refused -> {
+      case TokenStanding.Refused refused -> {
         send(context, new byte[] {refused.code});
         refuse(context, refused.reason);
       }
-      case Standing.Valid(String name, LinkKeys keys) ->
+      case TokenStanding.Valid(String name, LinkKeys keys) ->
           SIGNER.execute(() -> countersign(context, hello.peer().holding(name), keys, proof));
     }
   }

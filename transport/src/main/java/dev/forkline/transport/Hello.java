@@ -51,7 +51,7 @@ record Hello(Peer peer, String tokenHash) {
     var peer =
         new Peer(
             in.readUTF(),
-            Role.valueOf(in.readUTF()),
+            NodeRole.valueOf(in.readUTF()),
             in.readUTF(),
             in.readUTF(),
             in.available() > 0 ? in.readInt() : Formats.FIRST);

@@ -2,7 +2,7 @@ package dev.forkline.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** The parcels that one end of a link has been offered. Only the link's thread uses it. */
 final class IncomingParcels {
   private static final class Arrival {
-    final Room.Portion portion;
+    final ByteBudget.Reservation portion;
     final Runnable go;
     volatile boolean accepted;
     @Nullable ByteBuf message;
 
-    Arrival(Room.Portion portion, Runnable go) {
+    Arrival(ByteBudget.Reservation portion, Runnable go) {
       this.portion = portion;
       this.go = go;
     }
@@ -44,7 +44,7 @@ final class IncomingParcels {
   }
 
   void offered(Signal.Offer offer) {
-    Room.Portion portion = handler.room(link).portion(offer.line());
+    ByteBudget.Reservation portion = handler.room(link).portion(offer.line());
     var arrival = new Arrival(portion, () -> signals.accept(new Signal.Go(offer.id())));
     arrivals.put(offer.id(), arrival);
     if (portion.growTo(offer.bytes(), arrival::accept)) {

@@ -1,6 +1,6 @@
 package dev.forkline.transport;
 
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import java.util.function.UnaryOperator;
 
 /** One authenticated connection. Once closed it stays closed: a redial makes a new link. */
@@ -55,12 +55,12 @@ public interface Link {
     void received(Link link, byte[] message);
 
     /** Where the parcels that this link offers wait to be let in. */
-    default Room room(Link link) {
-      return Room.unlimited();
+    default ByteBudget room(Link link) {
+      return ByteBudget.unlimited();
     }
 
     /** An offered parcel has come. Closing its portion lets others in. */
-    default void received(Link link, byte[] message, Room.Portion portion) {
+    default void received(Link link, byte[] message, ByteBudget.Reservation portion) {
       try (portion) {
         received(link, message);
       }

@@ -13,7 +13,7 @@ final class LinkTerms {
   volatile int neededFormat = Formats.FIRST;
 
   /** By a token's hash. Null until this node knows the workers' tokens. */
-  volatile @Nullable Function<String, Standing> workerTokens;
+  volatile @Nullable Function<String, TokenStanding> workerTokens;
 
   LinkTerms(Peer self, String token) {
     if (WorkerToken.isIn(token)) {
@@ -27,8 +27,8 @@ final class LinkTerms {
   }
 
   /** Null until this node knows. */
-  @Nullable Standing standingOf(String tokenHash) {
-    Function<String, Standing> known = workerTokens;
+  @Nullable TokenStanding standingOf(String tokenHash) {
+    Function<String, TokenStanding> known = workerTokens;
     return known == null ? null : known.apply(tokenHash);
   }
 }

@@ -44,7 +44,7 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   private final OutgoingParcels outgoing;
   private final IncomingParcels incoming;
   private final AtomicBoolean flushQueued = new AtomicBoolean();
-  private final Bustle bustle = new Bustle(System.nanoTime());
+  private final FlushCoalescer coalescer = new FlushCoalescer(System.nanoTime());
   private volatile boolean open = true;
   private boolean wrote;
   private int silentChecks;
@@ -218,9 +218,11 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   /** While {@code flushQueued} stays set, senders only add to the backlog, and wake nobody. */
   private void flushInTurn() {
     int sent = flush();
-    boolean gathers = sent > 0 && bustle.isBusyAfter(sent, System.nanoTime());
+    boolean gathers = sent > 0 && coalescer.isBusyAfter(sent, System.nanoTime());
     if (gathers && !hasAnyReady()) {
-      channel.eventLoop().schedule(this::flushInTurn, Bustle.GATHER_MILLIS, TimeUnit.MILLISECONDS);
+      channel
+          .eventLoop()
+          .schedule(this::flushInTurn, FlushCoalescer.GATHER_MILLIS, TimeUnit.MILLISECONDS);
       return;
     }
     flushQueued.set(false);

@@ -2,7 +2,7 @@ package dev.forkline.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.RoundRobin;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -38,10 +38,10 @@ final class OutgoingParcels {
   }
 
   private final Consumer<Signal> signals;
-  private final RoundRobin<Room.Line, Parcel> whole = new RoundRobin<>();
-  private final Map<Room.Line, Lane> lanes = new HashMap<>();
+  private final RoundRobin<ByteBudget.Line, Parcel> whole = new RoundRobin<>();
+  private final Map<ByteBudget.Line, Lane> lanes = new HashMap<>();
   private final Map<Long, Transfer> offered = new HashMap<>();
-  private final RoundRobin<Room.Line, Transfer> accepted = new RoundRobin<>();
+  private final RoundRobin<ByteBudget.Line, Transfer> accepted = new RoundRobin<>();
   private long ids;
 
   OutgoingParcels(Consumer<Signal> signals) {

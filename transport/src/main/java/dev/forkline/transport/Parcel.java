@@ -1,6 +1,6 @@
 package dev.forkline.transport;
 
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import java.util.function.Supplier;
 
 /**
@@ -10,4 +10,5 @@ import java.util.function.Supplier;
  * @param content called on the link's thread when its turn has come, so nothing waits as a copy
  * @param onGone runs there once, when it has left or its link has closed
  */
-public record Parcel(Room.Line line, int offeredBytes, Supplier<byte[]> content, Runnable onGone) {}
+public record Parcel(
+    ByteBudget.Line line, int offeredBytes, Supplier<byte[]> content, Runnable onGone) {}

@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  *     holds the cluster's. All else is its own word.
  */
 public record Peer(
-    String id, Role role, String zone, String incarnation, int format, @Nullable String token) {
-  public Peer(String id, Role role, String zone, String incarnation, int format) {
+    String id, NodeRole role, String zone, String incarnation, int format, @Nullable String token) {
+  public Peer(String id, NodeRole role, String zone, String incarnation, int format) {
     this(id, role, zone, incarnation, format, null);
   }
 
   /** A node of this release. */
-  public Peer(String id, Role role, String zone, String incarnation) {
+  public Peer(String id, NodeRole role, String zone, String incarnation) {
     this(id, role, zone, incarnation, Formats.NEWEST);
   }
 

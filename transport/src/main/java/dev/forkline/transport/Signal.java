@@ -2,13 +2,13 @@ package dev.forkline.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 
 /** A frame by which the ends of a link move a large {@link Parcel}. Format 1 has none. */
 sealed interface Signal {
-  record Offer(long id, int bytes, Room.Line line) implements Signal {}
+  record Offer(long id, int bytes, ByteBudget.Line line) implements Signal {}
 
   /** The receiver has room for what was offered. */
   record Go(long id) implements Signal {}
@@ -37,7 +37,9 @@ sealed interface Signal {
     return switch (in.readByte()) {
       case 'O' ->
           new Offer(
-              in.readLong(), in.readInt(), new Room.Line(text(in), text(in), in.readBoolean()));
+              in.readLong(),
+              in.readInt(),
+              new ByteBudget.Line(text(in), text(in), in.readBoolean()));
       case 'G' -> new Go(in.readLong());
       case 'P' -> new Piece(in.readLong(), in.readInt(), in);
       default -> throw new IllegalArgumentException("it does not speak Forkline's protocol");

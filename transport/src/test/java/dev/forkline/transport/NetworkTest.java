@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.testkit.FreePorts;
-import dev.forkline.transport.certs.Authority;
+import dev.forkline.transport.certs.CertificateAuthority;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -73,10 +73,11 @@ class NetworkTest {
 
   @Test
   void aLargeMessageCrossesMutualTls() throws Exception {
-    var authority = Authority.in(directory);
+    var authority = CertificateAuthority.in(directory);
     TlsFiles files = authority.issue("c0", List.of("c0.example.test"));
     Address address = node("c0", TOKEN, files).listen(ANY_PORT, server);
-    node("w0", TOKEN, Authority.in(directory).issue("w0", List.of())).dial(address, client);
+    node("w0", TOKEN, CertificateAuthority.in(directory).issue("w0", List.of()))
+        .dial(address, client);
     var large = new byte[20 << 20];
     new Random(1).nextBytes(large);
 
@@ -90,9 +91,9 @@ class NetworkTest {
 
   @Test
   void onlyANodeWithBothTheTokenAndACertificateGetsALink() throws Exception {
-    var ours = Authority.in(directory.resolve("ours"));
+    var ours = CertificateAuthority.in(directory.resolve("ours"));
     TlsFiles good = ours.issue("w0", List.of());
-    TlsFiles foreign = Authority.in(directory.resolve("theirs")).issue("w0", List.of());
+    TlsFiles foreign = CertificateAuthority.in(directory.resolve("theirs")).issue("w0", List.of());
     Address address = node("c0", TOKEN, ours.issue("c0", List.of())).listen(ANY_PORT, server);
     var refused = new Ear();
 
@@ -113,7 +114,8 @@ class NetworkTest {
       node("w0").dial(new Address("127.0.0.1", listener.getLocalPort()), client);
       try (Socket socket = listener.accept()) {
         frame(
-            socket, new Hello(new Peer("c0", Role.COORDINATOR, "a", "1"), "").write(Formats.FIRST));
+            socket,
+            new Hello(new Peer("c0", NodeRole.COORDINATOR, "a", "1"), "").write(Formats.FIRST));
         frame(socket, new byte[32]);
 
         assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
@@ -128,7 +130,7 @@ class NetworkTest {
   void aRiseOfTheFormatShutsOlderNodesOut() throws Exception {
     Network coordinator = node("c0");
     Address address = coordinator.listen(ANY_PORT, server);
-    var older = new Peer("old", Role.WORKER, "a", "1", Formats.FIRST);
+    var older = new Peer("old", NodeRole.WORKER, "a", "1", Formats.FIRST);
     try (var worker = new Network(older, TOKEN, null, 1)) {
       worker.dial(address, client);
       Link link = next(server.opened);
@@ -147,7 +149,7 @@ class NetworkTest {
   void garbageIsDroppedAndTheNodeGoesOn() throws Exception {
     Address address = node("c0").listen(ANY_PORT, server);
     byte[] newerFormat =
-        new Hello(new Peer("w9", Role.WORKER, "a", "1"), "").write(Formats.NEWEST + 1);
+        new Hello(new Peer("w9", NodeRole.WORKER, "a", "1"), "").write(Formats.NEWEST + 1);
     byte[] framed =
         ByteBuffer.allocate(4 + newerFormat.length)
             .putInt(newerFormat.length)
@@ -252,7 +254,7 @@ class NetworkTest {
 
   private Network node(String id, String token, @Nullable TlsFiles tls) {
     networks.add(
-        new Network(new Peer(id, Role.WORKER, "a", Incarnations.current()), token, tls, 1));
+        new Network(new Peer(id, NodeRole.WORKER, "a", Incarnations.current()), token, tls, 1));
     return networks.getLast();
   }
 

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Formats;
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,10 +24,10 @@ import org.junit.jupiter.api.Timeout;
 class ParcelTest {
   private static final int MIB = 1 << 20;
 
-  private record Arrival(byte[] message, Room.@Nullable Portion portion) {}
+  private record Arrival(byte[] message, ByteBudget.@Nullable Reservation portion) {}
 
   private final List<Network> networks = new ArrayList<>();
-  private final Room room = new Room(4 * MIB);
+  private final ByteBudget room = new ByteBudget(4 * MIB);
   private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
   private final Semaphore gone = new Semaphore(0);
   private final Semaphore reading = new Semaphore(1);
@@ -85,7 +85,7 @@ class ParcelTest {
     linkTo(Formats.NEWEST)
         .send(
             new Parcel(
-                new Room.Line("heavy", "logs"),
+                new ByteBudget.Line("heavy", "logs"),
                 message.length,
                 () -> {
                   paused.release();
@@ -119,7 +119,7 @@ class ParcelTest {
 
   private Parcel parcel(String namespace, byte[] message) {
     return new Parcel(
-        new Room.Line(namespace, "logs"), message.length, () -> message, gone::release);
+        new ByteBudget.Line(namespace, "logs"), message.length, () -> message, gone::release);
   }
 
   private Arrival next() throws InterruptedException {
@@ -134,7 +134,8 @@ class ParcelTest {
   }
 
   private Network node(String id, int format) {
-    networks.add(new Network(new Peer(id, Role.WORKER, "a", "first", format), "token", null, 1));
+    networks.add(
+        new Network(new Peer(id, NodeRole.WORKER, "a", "first", format), "token", null, 1));
     return networks.getLast();
   }
 
@@ -147,7 +148,7 @@ class ParcelTest {
     }
 
     @Override
-    public Room room(Link from) {
+    public ByteBudget room(Link from) {
       return room;
     }
 
@@ -159,7 +160,7 @@ class ParcelTest {
     }
 
     @Override
-    public void received(Link from, byte[] message, Room.Portion portion) {
+    public void received(Link from, byte[] message, ByteBudget.Reservation portion) {
       arrivals.add(new Arrival(message, portion));
     }
 

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import dev.forkline.core.codec.Formats;
-import dev.forkline.transport.certs.Authority;
+import dev.forkline.transport.certs.CertificateAuthority;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -35,7 +35,7 @@ class WorkerLinksTest {
   private final List<Network> networks = new ArrayList<>();
   private final Ear server = new Ear();
   private final Ear client = new Ear();
-  private final Network coordinator = node("c0", Role.COORDINATOR, ROOT, null);
+  private final Network coordinator = node("c0", NodeRole.COORDINATOR, ROOT, null);
   private final Address address = coordinator.listen(ANY_PORT, server);
 
   WorkerLinksTest() throws IOException {}
@@ -48,14 +48,14 @@ class WorkerLinksTest {
   @Test
   void itsHolderIsKnownByItsNameUntilItIsRevoked() throws Exception {
     admit(coordinator, fleet.forCoordinators());
-    node("w0", Role.WORKER, secret, null).dial(address, client);
+    node("w0", NodeRole.WORKER, secret, null).dial(address, client);
     Link link = next(server.opened);
     assertThat(link.peer().token()).isEqualTo("fleet");
-    node("w1", Role.WORKER, ROOT, null).dial(address, new Ear());
+    node("w1", NodeRole.WORKER, ROOT, null).dial(address, new Ear());
     Link other = next(server.opened);
     assertThat(other.peer().token()).isNull();
 
-    coordinator.admitWorkers(_ -> Standing.Refused.UNKNOWN);
+    coordinator.admitWorkers(_ -> TokenStanding.Refused.UNKNOWN);
 
     assertThat(next(server.closed)).isSameAs(link);
     assertThat(server.opened.poll(1, SECONDS)).isNull();
@@ -65,7 +65,7 @@ class WorkerLinksTest {
   @Test
   void aNodeThatDoesNotKnowTheTokensYetAnswersOnceItDoes() throws Exception {
     try (Socket socket = greet(new ClusterTokens("a guess"))) {
-      node("w0", Role.WORKER, secret, null).dial(address, client);
+      node("w0", NodeRole.WORKER, secret, null).dial(address, client);
       assertThat(server.opened.poll(500, MILLISECONDS)).isNull();
 
       admit(coordinator, fleet.forCoordinators());
@@ -79,17 +79,17 @@ class WorkerLinksTest {
   void itDoesNotLetItsHolderJoinAsACoordinator() throws Exception {
     admit(coordinator, fleet.forCoordinators());
 
-    node("c1", Role.COORDINATOR, secret, null).dial(address, client);
+    node("c1", NodeRole.COORDINATOR, secret, null).dial(address, client);
 
     assertThat(server.opened.poll(1, SECONDS)).isNull();
   }
 
   @Test
   void norPassForOneToAnotherHolder() throws Exception {
-    Network impostor = node("c1", Role.COORDINATOR, ROOT, null);
+    Network impostor = node("c1", NodeRole.COORDINATOR, ROOT, null);
     admit(impostor, new LinkKeys(fleet.token().keys().own(), fleet.forCoordinators().other()));
 
-    node("w0", Role.WORKER, secret, null).dial(impostor.listen(ANY_PORT, server), client);
+    node("w0", NodeRole.WORKER, secret, null).dial(impostor.listen(ANY_PORT, server), client);
 
     assertThat(next(server.closed).peer().id()).as("it hangs up on the answer").isEqualTo("w0");
     assertThat(client.opened).isEmpty();
@@ -108,22 +108,22 @@ class WorkerLinksTest {
 
   @Test
   void aRefusedWorkerIsToldWhy() throws Exception {
-    coordinator.admitWorkers(_ -> Standing.Refused.RESTORED);
+    coordinator.admitWorkers(_ -> TokenStanding.Refused.RESTORED);
 
     try (Socket socket = greet(new ClusterTokens("a guess"))) {
-      assertThat(read(socket)).containsExactly(Standing.Refused.RESTORED.code);
+      assertThat(read(socket)).containsExactly(TokenStanding.Refused.RESTORED.code);
     }
   }
 
   @Test
   void aWorkersCertificateDialsButDoesNotServe(@TempDir Path directory) throws Exception {
-    var authority = Authority.in(directory);
+    var authority = CertificateAuthority.in(directory);
     TlsFiles workers = authority.issueToWorker("w0");
-    Network real = node("c1", Role.COORDINATOR, ROOT, authority.issue("c1", List.of()));
-    Network posing = node("c2", Role.COORDINATOR, ROOT, workers);
+    Network real = node("c1", NodeRole.COORDINATOR, ROOT, authority.issue("c1", List.of()));
+    Network posing = node("c2", NodeRole.COORDINATOR, ROOT, workers);
     admit(real, fleet.forCoordinators());
     admit(posing, fleet.forCoordinators());
-    Network worker = node("w0", Role.WORKER, secret, workers);
+    Network worker = node("w0", NodeRole.WORKER, secret, workers);
 
     worker.dial(posing.listen(ANY_PORT, server), client);
     worker.dial(real.listen(ANY_PORT, server), client);
@@ -136,14 +136,14 @@ class WorkerLinksTest {
     listener.admitWorkers(
         hash ->
             hash.equals(fleet.token().hash())
-                ? new Standing.Valid("fleet", keys)
-                : Standing.Refused.UNKNOWN);
+                ? new TokenStanding.Valid("fleet", keys)
+                : TokenStanding.Refused.UNKNOWN);
   }
 
   /** Names the fleet's token, and offers this proof of it. */
   private Socket greet(Credential held) throws IOException {
     var socket = new Socket(address.host(), address.port());
-    var self = new Peer("w9", Role.WORKER, "a", "1");
+    var self = new Peer("w9", NodeRole.WORKER, "a", "1");
     byte[] hello = new Hello(self, fleet.token().hash()).write(Formats.THIRD);
     byte[] proof = held.prove(Bytes.concat("DIALER".getBytes(UTF_8), hello, read(socket)));
     var out = new DataOutputStream(socket.getOutputStream());
@@ -159,7 +159,7 @@ class WorkerLinksTest {
     return in.readNBytes(in.readInt());
   }
 
-  private Network node(String id, Role role, String token, @Nullable TlsFiles tls) {
+  private Network node(String id, NodeRole role, String token, @Nullable TlsFiles tls) {
     networks.add(new Network(new Peer(id, role, "a", Incarnations.current()), token, tls, 1));
     return networks.getLast();
   }

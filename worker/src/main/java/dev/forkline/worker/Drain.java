@@ -1,7 +1,7 @@
 package dev.forkline.worker;
 
-import dev.forkline.core.worker.Desk;
 import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.WorkerState;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
@@ -37,19 +37,19 @@ final class Drain {
     shardCount = clear.shardCount();
   }
 
-  boolean isOver(Desk desk, Coordinators coordinators, long now) {
-    if (desk.openCalls() > 0) {
+  boolean isOver(WorkerState state, Coordinators coordinators, long now) {
+    if (state.openCalls() > 0) {
       busyAt = now;
       return false;
     }
-    return isClean(desk, coordinators, now) || now - busyAt >= GIVE_UP_MILLIS;
+    return isClean(state, coordinators, now) || now - busyAt >= GIVE_UP_MILLIS;
   }
 
   /** A shard that is stalled may still commit an intent, however long ago it was logged. */
-  boolean isClean(Desk desk, Coordinators coordinators, long now) {
+  boolean isClean(WorkerState state, Coordinators coordinators, long now) {
     boolean allClear =
         clearShards.cardinality() >= shardCount
             && (answered.containsAll(coordinators.linked()) || now - beganAt >= ANSWER_MILLIS);
-    return desk.isSettled() && (allClear || coordinators.unlinkedForMillis(now) >= ALONE_MILLIS);
+    return state.isSettled() && (allClear || coordinators.unlinkedForMillis(now) >= ALONE_MILLIS);
   }
 }

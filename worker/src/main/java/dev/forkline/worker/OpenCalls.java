@@ -7,11 +7,11 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
-import dev.forkline.core.worker.Desk;
-import dev.forkline.core.worker.DeskEvent;
 import dev.forkline.core.worker.Uplink;
+import dev.forkline.core.worker.WorkerEvent;
+import dev.forkline.core.worker.WorkerState;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
 import dev.forkline.worker.call.Caller;
@@ -41,15 +41,16 @@ final class OpenCalls {
   private static final long MAX_REPLY_BYTES = 48 << 20;
 
   // The workers of one process share its heap.
-  static final Room ORDERS = new Room(HEAP_BYTES / 20);
-  private static final Room CONNECTIONS = new Room(HEAP_BYTES / 4);
-  private static final Room REPLIES = new Room(Math.min(HEAP_BYTES / 12, MAX_REPLY_BYTES));
+  static final ByteBudget ORDERS = new ByteBudget(HEAP_BYTES / 20);
+  private static final ByteBudget CONNECTIONS = new ByteBudget(HEAP_BYTES / 4);
+  private static final ByteBudget REPLIES =
+      new ByteBudget(Math.min(HEAP_BYTES / 12, MAX_REPLY_BYTES));
 
   /** About what a connection reads before its reply asks for room. */
-  private static final int CONNECTION_BYTES = Room.SMALL_BYTES;
+  private static final int CONNECTION_BYTES = ByteBudget.SMALL_BYTES;
 
   /** For results that pass to a new leader. Their namespaces are no longer known here. */
-  private static final Room.Line HANDED_OVER = new Room.Line("", "");
+  private static final ByteBudget.Line HANDED_OVER = new ByteBudget.Line("", "");
 
   private record Shipment(Link link, CallId call) {}
 
@@ -57,22 +58,26 @@ final class OpenCalls {
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Stalls stalls;
-  private final Consumer<DeskEvent> desk;
+  private final Consumer<WorkerEvent> events;
   private final Map<CallId, OpenCall> calls = new HashMap<>();
   private final Set<Shipment> largeOutcomesOnTheirWay = new HashSet<>();
 
   OpenCalls(
-      Caller caller, EventLoop loop, LongSupplier clock, Stalls stalls, Consumer<DeskEvent> desk) {
+      Caller caller,
+      EventLoop loop,
+      LongSupplier clock,
+      Stalls stalls,
+      Consumer<WorkerEvent> events) {
     this.caller = caller;
     this.loop = loop;
     this.clock = clock;
     this.stalls = stalls;
-    this.desk = desk;
+    this.events = events;
   }
 
   void read(ToolCall call, long deadline, String coordinator) {
     var open = new OpenCall(call, false, coordinator);
-    Room.Portion connection = CONNECTIONS.portion(open.room.line());
+    ByteBudget.Reservation connection = CONNECTIONS.portion(open.room.line());
     open.heldUntilEnd.add(connection);
     Runnable start =
         () -> {
@@ -122,7 +127,7 @@ final class OpenCalls {
   }
 
   /** Keeps the room of a large order for as long as its call is open. */
-  void keepUntilEnd(CallId call, Room.Portion order) {
+  void keepUntilEnd(CallId call, ByteBudget.Reservation order) {
     OpenCall open = calls.get(call);
     if (open == null || open.hasEnded) {
       order.close();
@@ -169,7 +174,7 @@ final class OpenCalls {
     CallId call = ended.call();
     boolean large = isLarge(ended.outcome());
     OpenCall open = calls.get(call);
-    Runnable waitEnds = large ? () -> tellLater(new DeskEvent.WaitEnded(call)) : () -> {};
+    Runnable waitEnds = large ? () -> tellLater(new WorkerEvent.WaitEnded(call)) : () -> {};
     int offered = large ? ended.outcome().bytes() : 0;
     Parcel parcel;
     if (open == null || open.leaving != null) {
@@ -196,7 +201,7 @@ final class OpenCalls {
     if (largeOutcomesOnTheirWay.add(shipment)) {
       link.send(
           new Parcel(
-              new Room.Line(ended.write().workflow().namespace(), ended.write().step(), true),
+              new ByteBudget.Line(ended.write().workflow().namespace(), ended.write().step(), true),
               ended.outcome().bytes(),
               () -> encode(ended),
               () -> largeOutcomesOnTheirWay.remove(shipment)));
@@ -208,12 +213,12 @@ final class OpenCalls {
     }
   }
 
-  private void tellLater(DeskEvent event) {
-    loop.execute(() -> desk.accept(event));
+  private void tellLater(WorkerEvent event) {
+    loop.execute(() -> events.accept(event));
   }
 
   private static boolean isLarge(Outcome outcome) {
-    return outcome.bytes() > Room.SMALL_BYTES;
+    return outcome.bytes() > ByteBudget.SMALL_BYTES;
   }
 
   private static byte[] encode(FromWorker report) {
@@ -225,7 +230,7 @@ final class OpenCalls {
     final boolean write;
     final ReplyRoom room;
     final Sending sending;
-    final List<Room.Portion> heldUntilEnd = new ArrayList<>(1);
+    final List<ByteBudget.Reservation> heldUntilEnd = new ArrayList<>(1);
     final CompletableFuture<Outcome> stopped = new CompletableFuture<>();
     boolean hasEnded;
     @Nullable Future<?> cutting;
@@ -244,7 +249,7 @@ final class OpenCalls {
               clock,
               stalls::millis,
               began ->
-                  tellLater(began ? new DeskEvent.WaitBegan(id) : new DeskEvent.WaitEnded(id)));
+                  tellLater(began ? new WorkerEvent.WaitBegan(id) : new WorkerEvent.WaitEnded(id)));
       sending = new Sending(write && call.wantsTimes() != null ? this : null);
       calls.put(id, this);
       stalls.watch();
@@ -252,16 +257,16 @@ final class OpenCalls {
 
     @Override
     public void left() {
-      tellLater(new DeskEvent.WriteLeft(id));
+      tellLater(new WorkerEvent.WriteLeft(id));
     }
 
     @Override
     public void overdue(long timeoutMillis) {
-      tellLater(new DeskEvent.WriteOverdue(id, timeoutMillis));
+      tellLater(new WorkerEvent.WriteOverdue(id, timeoutMillis));
     }
 
     void askedToWait(long millis) {
-      tellLater(new DeskEvent.AskedToWait(id, millis));
+      tellLater(new WorkerEvent.AskedToWait(id, millis));
     }
 
     /**
@@ -280,10 +285,10 @@ final class OpenCalls {
       if (sending.isWatched() && !(outcome instanceof Outcome.Succeeded)) {
         sending.cut(); // Its leader takes this report for the end of its sender.
       }
-      heldUntilEnd.forEach(Room.Portion::close);
-      desk.accept(new DeskEvent.CallEnded(id, outcome));
+      heldUntilEnd.forEach(ByteBudget.Reservation::close);
+      events.accept(new WorkerEvent.CallEnded(id, outcome));
       if (write && outcome instanceof Outcome.Unknown) {
-        var _ = loop.schedule(this::close, Desk.LATE_REPLY_MILLIS, MILLISECONDS);
+        var _ = loop.schedule(this::close, WorkerState.LATE_REPLY_MILLIS, MILLISECONDS);
       } else if (write ? !isLarge(outcome) : leaving == null) {
         close();
       }

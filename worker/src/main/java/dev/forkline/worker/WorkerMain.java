@@ -97,7 +97,7 @@ public final class WorkerMain {
 
   private static void rehearse() {
     try {
-      if (!Rehearsal.run()) {
+      if (!WorkerWarmUp.run()) {
         LOG.info("The rehearsal did not finish, so the first call may be slow");
       }
     } catch (IOException e) {

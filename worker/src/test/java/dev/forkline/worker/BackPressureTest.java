@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
 import java.io.ByteArrayOutputStream;
@@ -41,8 +41,9 @@ class BackPressureTest {
               default -> request.reply(200, "1");
             }
           };
-      leader.room = new Room(1);
-      Room.Portion blocker = leader.room.portion(new Room.Line("default", "logs c0"));
+      leader.room = new ByteBudget(1);
+      ByteBudget.Reservation blocker =
+          leader.room.portion(new ByteBudget.Line("default", "logs c0"));
       assertThat(blocker.growTo(100, () -> {})).isTrue();
       Json tool = StandInLeader.tool("read", server.url(), "timeout: " + TIMEOUT_SECONDS + "s");
       Process worker = leader.startProcess(directory, flags);

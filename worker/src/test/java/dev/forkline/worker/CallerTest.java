@@ -7,8 +7,8 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
 import dev.forkline.transport.Network;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import dev.forkline.worker.call.Caller;
 import dev.forkline.worker.call.Originals;
 import dev.forkline.worker.http.Http;
@@ -38,7 +38,7 @@ class CallerTest {
 
   @AutoClose
   private final Network network =
-      new Network(new Peer("w0", Role.WORKER, "a", "1"), StandInLeader.TOKEN, null, 1);
+      new Network(new Peer("w0", NodeRole.WORKER, "a", "1"), StandInLeader.TOKEN, null, 1);
 
   private final AtomicLong clock = new AtomicLong();
 

@@ -3,12 +3,12 @@ package dev.forkline.worker;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.runbook.tool.Request;
-import dev.forkline.worker.http.Ending;
+import dev.forkline.runbook.tool.ToolRequest;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.Origin;
 import dev.forkline.worker.http.Proxies;
+import dev.forkline.worker.http.RequestEnding;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -106,10 +106,10 @@ class NamesTest {
     clock.set(30_000);
     var hanging = send("tool.test", true, 600_000);
     point("other.test", second.port());
-    assertThat(send("other.test", true, 600_000).get()).isInstanceOf(Ending.Replied.class);
+    assertThat(send("other.test", true, 600_000).get()).isInstanceOf(RequestEnding.Replied.class);
     assertThat(hanging).isNotDone();
     assertThat(send("tool.test", true, 50).get())
-        .isEqualTo(new Ending.NoConnection("tool.test could not be looked up in time"));
+        .isEqualTo(new RequestEnding.NoConnection("tool.test could not be looked up in time"));
   }
 
   private void point(String name, int... ports) {
@@ -122,14 +122,14 @@ class NamesTest {
 
   private void assertAnswered(boolean... writes) throws Exception {
     for (boolean write : writes) {
-      assertThat(send("tool.test", write, 600_000).get()).isInstanceOf(Ending.Replied.class);
+      assertThat(send("tool.test", write, 600_000).get()).isInstanceOf(RequestEnding.Replied.class);
     }
   }
 
-  private CompletableFuture<Ending> send(String name, boolean write, long timeoutMillis) {
+  private CompletableFuture<RequestEnding> send(String name, boolean write, long timeoutMillis) {
     var origin = Origin.of(URI.create("http://" + name), null);
-    var request = new Request("POST", "/", Map.of(), new byte[0]);
-    var ending = new CompletableFuture<Ending>();
+    var request = new ToolRequest("POST", "/", Map.of(), new byte[0]);
+    var ending = new CompletableFuture<RequestEnding>();
     http.send(
         new Order(origin, request, write, Long.MAX_VALUE, clock.get() + timeoutMillis),
         ending::complete);

@@ -2,7 +2,7 @@ package dev.forkline.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.worker.http.ReplyRoom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -18,7 +18,8 @@ class StallsTest {
       var stalls = new Stalls(loop, clock::get, () -> false);
       Callable<Long> pausedCall =
           () -> {
-            Room.Portion portion = Room.unlimited().portion(new Room.Line("", ""));
+            ByteBudget.Reservation portion =
+                ByteBudget.unlimited().portion(new ByteBudget.Line("", ""));
             var room = new ReplyRoom(portion, clock::get, stalls::millis, _ -> {});
             stalls.watch();
             clock.addAndGet(1_100);

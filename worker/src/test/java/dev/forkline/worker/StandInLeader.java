@@ -11,7 +11,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.protocol.Version;
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
@@ -25,8 +25,8 @@ import dev.forkline.transport.Address;
 import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import dev.forkline.transport.config.NodeConfig;
 import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;
@@ -52,7 +52,7 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
   final CompletableFuture<Link> link = new CompletableFuture<>();
   WorkflowKey workflow = WORKFLOW;
   Map<String, String> environment = Map.of();
-  volatile Room room = Room.unlimited();
+  volatile ByteBudget room = ByteBudget.unlimited();
   private final BlockingQueue<Uplink> heard = new LinkedBlockingQueue<>();
   private final Network network;
   private long calls;
@@ -63,7 +63,8 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
 
   StandInLeader(String id, String tokens) throws IOException {
     network =
-        new Network(new Peer(id, Role.COORDINATOR, "a", Incarnations.current()), tokens, null, 1);
+        new Network(
+            new Peer(id, NodeRole.COORDINATOR, "a", Incarnations.current()), tokens, null, 1);
     address = network.listen(Address.parse("0"), this);
   }
 
@@ -218,7 +219,7 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
   }
 
   @Override
-  public Room room(Link from) {
+  public ByteBudget room(Link from) {
     return room;
   }
 

@@ -3,12 +3,12 @@ package dev.forkline.worker;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.runbook.tool.Request;
-import dev.forkline.worker.http.Ending;
+import dev.forkline.runbook.tool.ToolRequest;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.Origin;
 import dev.forkline.worker.http.Proxies;
+import dev.forkline.worker.http.RequestEnding;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -69,14 +69,14 @@ class StuckWriteTest {
 
     assertThat(connectionsUsed()).containsExactly(0, 1, 0, 2, 2);
     tool.seen.get(1).reply(200, "{}");
-    assertThat(write.get()).isInstanceOf(Ending.Replied.class);
+    assertThat(write.get()).isInstanceOf(RequestEnding.Replied.class);
   }
 
   @Test
   void aSlowWriteCostsNoConnectionIfALaterOneWasAnswered() throws Exception {
     read();
     sendUnansweredWrite();
-    assertThat(send("/answered", true).get()).isInstanceOf(Ending.Replied.class);
+    assertThat(send("/answered", true).get()).isInstanceOf(RequestEnding.Replied.class);
 
     clock.set(LATER_MILLIS);
     read();
@@ -86,19 +86,19 @@ class StuckWriteTest {
   }
 
   private void read() throws Exception {
-    assertThat(send("/answered", false).get()).isInstanceOf(Ending.Replied.class);
+    assertThat(send("/answered", false).get()).isInstanceOf(RequestEnding.Replied.class);
   }
 
-  private CompletableFuture<Ending> sendUnansweredWrite() throws InterruptedException {
+  private CompletableFuture<RequestEnding> sendUnansweredWrite() throws InterruptedException {
     var ending = send("/unanswered", true);
     Rig.until(() -> tool.seen.getLast().line().contains("/unanswered"));
     return ending;
   }
 
-  private CompletableFuture<Ending> send(String path, boolean write) {
+  private CompletableFuture<RequestEnding> send(String path, boolean write) {
     var origin = Origin.of(URI.create(tool.url()), null);
-    var request = new Request("POST", path, Map.of(), new byte[0]);
-    var ending = new CompletableFuture<Ending>();
+    var request = new ToolRequest("POST", path, Map.of(), new byte[0]);
+    var ending = new CompletableFuture<RequestEnding>();
     http.send(new Order(origin, request, write, Long.MAX_VALUE, TIMEOUT_MILLIS), ending::complete);
     return ending;
   }

@@ -7,7 +7,7 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
 import dev.forkline.transport.TlsFiles;
-import dev.forkline.transport.certs.Authority;
+import dev.forkline.transport.certs.CertificateAuthority;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -95,7 +95,7 @@ class TlsCallsTest extends Rig {
   }
 
   private String serveTls(String host) throws IOException {
-    var authority = Authority.in(directory.resolve("certs"));
+    var authority = CertificateAuthority.in(directory.resolve("certs"));
     TlsFiles own = authority.issue("tool", List.of());
     TlsFiles client = authority.issue("client", List.of());
     putSecret("ca", Files.readString(client.ca()));

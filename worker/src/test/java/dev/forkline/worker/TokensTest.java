@@ -3,10 +3,10 @@ package dev.forkline.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.runbook.Credentials;
 import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.tool.Request;
+import dev.forkline.runbook.ToolCredentials;
+import dev.forkline.runbook.tool.ToolRequest;
 import dev.forkline.worker.auth.AwsSigner;
 import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;
@@ -97,14 +97,14 @@ class TokensTest extends Rig {
     putSecret("KEY", "an-aws-key");
     var signer =
         new AwsSigner(
-            new Credentials.Aws("eu-west-1", service, "KEY", "KEY", null),
+            new ToolCredentials.Aws("eu-west-1", service, "KEY", "KEY", null),
             new Destination(true, "h", 443),
             new Secrets(directory, Map.of()).keyring("default"));
     Map<String, String> one;
     Map<String, String> other;
     do {
-      one = signer.sign(new Request("GET", spelt, Map.of(), new byte[0])).headers();
-      other = signer.sign(new Request("GET", canonical, Map.of(), new byte[0])).headers();
+      one = signer.sign(new ToolRequest("GET", spelt, Map.of(), new byte[0])).headers();
+      other = signer.sign(new ToolRequest("GET", canonical, Map.of(), new byte[0])).headers();
     } while (!Objects.equals(one.get("X-Amz-Date"), other.get("X-Amz-Date")));
 
     assertThat(one).isEqualTo(other);

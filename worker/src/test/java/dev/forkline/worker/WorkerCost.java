@@ -52,7 +52,7 @@ final class WorkerCost {
     Json tool = StandInLeader.tool(effect, url);
     Json first = StandInLeader.tool("read", url);
     // This side's own first call must not be counted as the worker's.
-    Rehearsal.run();
+    WorkerWarmUp.run();
     URI.create(url).toURL().openStream().close();
     long began = System.nanoTime();
     Process worker = leader.startProcess(Files.createTempDirectory("worker-cost"), flags);

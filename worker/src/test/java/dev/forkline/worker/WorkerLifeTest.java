@@ -149,7 +149,7 @@ class WorkerLifeTest extends Rig {
 
   @Test
   void theRehearsalMakesBothItsCalls() throws Exception {
-    assertThat(Rehearsal.run()).isTrue();
+    assertThat(WorkerWarmUp.run()).isTrue();
   }
 
   private CountDownLatch holdReplies() {

@@ -1,7 +1,7 @@
 package dev.forkline.api.admin;
 
-import dev.forkline.api.http.Answer;
-import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.ApiAnswer;
+import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.core.codec.Formats;
@@ -29,16 +29,16 @@ public final class Apply {
    */
   private record OlderRequests(String runbook, @Nullable Instant before, Set<String> tools) {}
 
-  public static Answer post(Exchange exchange) {
-    if (exchange.coordinator().format() < Formats.FOURTH) {
+  public static ApiAnswer post(ApiRequest apiRequest) {
+    if (apiRequest.coordinator().format() < Formats.FOURTH) {
       throw new ProblemException(503, Formats.needsUpgrade("Applying documents together"));
     }
-    Namespace before = exchange.definitions();
-    List<Document> documents = Sources.readAll(exchange, before);
-    exchange.change(Proposal.judge(exchange.namespace(), before, documents));
+    Namespace before = apiRequest.definitions();
+    List<Document> documents = DefinitionBodies.readAll(apiRequest, before);
+    apiRequest.change(ProposedDefinitions.judge(apiRequest.namespace(), before, documents));
 
-    Namespace after = exchange.definitions();
-    return Answer.ok(
+    Namespace after = apiRequest.definitions();
+    return ApiAnswer.ok(
         new View(
             views(documents, Document.Kind.TOOL, after),
             views(documents, Document.Kind.RUNBOOK, after),

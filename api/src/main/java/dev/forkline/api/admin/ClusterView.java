@@ -6,7 +6,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.health.Ailment;
-import dev.forkline.coordinator.health.Health;
+import dev.forkline.coordinator.health.HealthMonitor;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
 import java.util.List;
@@ -73,7 +73,7 @@ record ClusterView(
           status.waitingFor(),
           status.refusing(),
           Optional.ofNullable(status.health())
-              .map(Health.Finding::ailment)
+              .map(HealthMonitor.Finding::ailment)
               .map(Ailment::words)
               .orElse(null),
           status.replicas().size(),

@@ -1,6 +1,6 @@
 package dev.forkline.api.admin;
 
-import dev.forkline.api.http.Wire;
+import dev.forkline.api.http.ApiJson;
 import dev.forkline.coordinator.catalog.Definition;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.runbook.Json;
@@ -32,7 +32,7 @@ record DefinitionView(
   }
 
   static DefinitionView ofTool(String name, Namespace.ToolEntry tool) {
-    return of(name, tool.current(), Wire.word(tool.effect()).replace('_', '-'), null);
+    return of(name, tool.current(), ApiJson.word(tool.effect()).replace('_', '-'), null);
   }
 
   static DefinitionView ofRunbook(String name, Namespace.RunbookEntry runbook, Definition version) {

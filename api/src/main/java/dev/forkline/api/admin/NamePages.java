@@ -1,7 +1,7 @@
 package dev.forkline.api.admin;
 
-import dev.forkline.api.http.Answer;
-import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.ApiAnswer;
+import dev.forkline.api.http.RequestFields;
 import dev.forkline.runbook.Names;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +17,8 @@ final class NamePages {
    * @param usualSize as many as the first release could have, since its clients do not page
    * @param after gives those that follow a name
    */
-  static <T> Answer answer(
-      Fields query,
+  static <T> ApiAnswer answer(
+      RequestFields query,
       String list,
       int usualSize,
       Function<String, Stream<T>> after,
@@ -26,7 +26,7 @@ final class NamePages {
     int size = query.has("limit") ? query.pageSize() : usualSize;
     String cursor = query.has("cursor") ? query.text("cursor", Names.NAME) : "";
     List<T> found = after.apply(cursor).limit(size + 1L).toList();
-    return Answer.ok(
+    return ApiAnswer.ok(
         found.size() > size
             ? Map.of(list, found.subList(0, size), "next", name.apply(found.get(size - 1)))
             : Map.of(list, found));

@@ -1,7 +1,7 @@
 package dev.forkline.api.admin;
 
-import dev.forkline.api.http.Answer;
-import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.ApiAnswer;
+import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.Change;
 import java.time.Instant;
@@ -22,10 +22,10 @@ public final class ServerLimits {
 
   private ServerLimits() {}
 
-  public static Answer list(Exchange exchange) {
-    return Answer.ok(
+  public static ApiAnswer list(ApiRequest apiRequest) {
+    return ApiAnswer.ok(
         new View(
-            exchange.catalog().serverLimits().stream()
+            apiRequest.catalog().serverLimits().stream()
                 .map(
                     it ->
                         new Limit(
@@ -36,23 +36,24 @@ public final class ServerLimits {
                 .toList()));
   }
 
-  public static Answer put(Exchange exchange) {
+  public static ApiAnswer put(ApiRequest apiRequest) {
     return set(
-        exchange, exchange.body().only("max_concurrency").integer("max_concurrency", 1, MAX_CALLS));
+        apiRequest,
+        apiRequest.body().only("max_concurrency").integer("max_concurrency", 1, MAX_CALLS));
   }
 
-  public static Answer delete(Exchange exchange) {
-    return set(exchange, 0);
+  public static ApiAnswer delete(ApiRequest apiRequest) {
+    return set(apiRequest, 0);
   }
 
-  private static Answer set(Exchange exchange, int limit) {
-    String server = exchange.path("server").toLowerCase(Locale.ROOT);
+  private static ApiAnswer set(ApiRequest apiRequest, int limit) {
+    String server = apiRequest.path("server").toLowerCase(Locale.ROOT);
     var parts = SERVER.matcher(server);
     if (!parts.matches() || Integer.parseInt(parts.group(1)) > MAX_PORT) {
       throw ProblemException.invalid(
           "Name the server by the host and port in its tools' URLs, such as prometheus:9090.");
     }
-    exchange.change(new Change.LimitServer(server, limit));
-    return list(exchange);
+    apiRequest.change(new Change.LimitServer(server, limit));
+    return list(apiRequest);
   }
 }

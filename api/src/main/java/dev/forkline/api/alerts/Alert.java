@@ -1,6 +1,6 @@
 package dev.forkline.api.alerts;
 
-import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.RequestFields;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -42,7 +42,7 @@ record Alert(
     RESOLVED
   }
 
-  static Alert read(Fields alert) {
+  static Alert read(RequestFields alert) {
     Map<String, String> annotations = alert.texts("annotations");
     String seenAt = annotations.getOrDefault(SEEN_AT, "").strip();
     boolean firing = alert.choice("status", State.class) == State.FIRING;
@@ -62,7 +62,7 @@ record Alert(
   }
 
   /** Go writes a time that is not set as the year 1. */
-  private static @Nullable Long endOf(Fields alert, long startsAt) {
+  private static @Nullable Long endOf(RequestFields alert, long startsAt) {
     long endsAt = alert.has("endsAt") ? alert.epochMillis("endsAt") : Long.MIN_VALUE;
     return endsAt < startsAt ? null : endsAt;
   }

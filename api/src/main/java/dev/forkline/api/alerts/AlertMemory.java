@@ -50,7 +50,7 @@ final class AlertMemory {
             && (firing.startsAt() < coordinator.lead().timeOfDay(restore.at())
                 || firing.firstHeardAt() < restore.at());
     // The delivery that chose an id may never say that its workflow has started.
-    Fate begun = firing.chosen() == null ? null : fate(firing.chosen());
+    AlertWorkflowState begun = firing.chosen() == null ? null : fate(firing.chosen());
     Firing.Response last =
         begun == null ? responseOf(firing) : begun.asResponse(requireNonNull(firing.chosen()));
     if (last == null) {
@@ -75,7 +75,7 @@ final class AlertMemory {
     if (last.status().isEnded() && last.status() != Status.FAILED) {
       return last;
     }
-    Fate fate = fate(last.workflow());
+    AlertWorkflowState fate = fate(last.workflow());
     if (fate == null && beforeRestore) {
       return null; // A backup copies its shards in turn, so it can hold one without the other.
     }
@@ -123,11 +123,11 @@ final class AlertMemory {
     tell(new Request.AlertAnswered(key, firing.startsAt(), response));
   }
 
-  @Nullable Fate fate(String workflow) {
-    return Fate.of(coordinator, new WorkflowKey(key.namespace(), workflow));
+  @Nullable AlertWorkflowState fate(String workflow) {
+    return AlertWorkflowState.of(coordinator, new WorkflowKey(key.namespace(), workflow));
   }
 
   private @Nullable Firing tell(Request news) {
-    return ((Reply.Heard) Fate.ask(coordinator, news)).firing();
+    return ((Reply.Heard) AlertWorkflowState.ask(coordinator, news)).firing();
   }
 }

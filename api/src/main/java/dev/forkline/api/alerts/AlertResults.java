@@ -1,6 +1,6 @@
 package dev.forkline.api.alerts;
 
-import dev.forkline.api.http.Answer;
+import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ProblemException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +56,7 @@ final class AlertResults {
     return listed.size() * 256L;
   }
 
-  Answer answer() {
+  ApiAnswer answer() {
     if (whyPostponed != null) {
       // Alertmanager retries a 503, and would drop the delivery on a 429.
       throw new ProblemException(503, whyPostponed);
@@ -67,7 +67,7 @@ final class AlertResults {
           "%d of %d alerts could not start their runbook. Fix the route's input, or the runbook's. %s"
               .formatted(unfit, all, whyUnfit));
     }
-    return Answer.ok(
+    return ApiAnswer.ok(
         Map.of("alerts", listed, "unlisted", all - listed.size(), "warnings", warnings));
   }
 }

@@ -1,9 +1,9 @@
 package dev.forkline.api.alerts;
 
-import dev.forkline.api.http.Answer;
-import dev.forkline.api.http.Exchange;
-import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.ApiAnswer;
+import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
+import dev.forkline.api.http.RequestFields;
 import dev.forkline.coordinator.catalog.AlertRoute;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
@@ -30,18 +30,18 @@ public final class AlertRoutes {
 
   private AlertRoutes() {}
 
-  public static Answer get(Exchange exchange) {
-    return Answer.ok(Map.of("routes", exchange.definitions().alertRoutes()));
+  public static ApiAnswer get(ApiRequest apiRequest) {
+    return ApiAnswer.ok(Map.of("routes", apiRequest.definitions().alertRoutes()));
   }
 
-  public static Answer put(Exchange exchange) {
+  public static ApiAnswer put(ApiRequest apiRequest) {
     List<AlertRoute> routes =
-        exchange.body().only("routes").objects("routes", MAX_ROUTES).stream()
-            .map(route -> checked(route, read(route), exchange.definitions()))
+        apiRequest.body().only("routes").objects("routes", MAX_ROUTES).stream()
+            .map(route -> checked(route, read(route), apiRequest.definitions()))
             .toList();
-    exchange.change(new Change.PutAlertRoutes(exchange.namespace(), routes));
-    List<String> warnings = warnings(routes, exchange.definitions());
-    return Answer.ok(
+    apiRequest.change(new Change.PutAlertRoutes(apiRequest.namespace(), routes));
+    List<String> warnings = warnings(routes, apiRequest.definitions());
+    return ApiAnswer.ok(
         warnings.isEmpty()
             ? Map.of("routes", routes)
             : Map.of("routes", routes, "warnings", warnings));
@@ -81,7 +81,7 @@ public final class AlertRoutes {
         .map(entry -> Runbook.of(entry.current().source()));
   }
 
-  private static AlertRoute read(Fields route) {
+  private static AlertRoute read(RequestFields route) {
     route.only("match", "runbook", "input", "mode", "priority", "prepare");
     Map<String, String> input = route.texts("input");
     input.forEach(
@@ -101,7 +101,7 @@ public final class AlertRoutes {
         route.has("prepare") ? source(route.object("prepare")) : null);
   }
 
-  private static PendingSource source(Fields prepare) {
+  private static PendingSource source(RequestFields prepare) {
     prepare.only("tool", "ahead", "labels");
     long ahead = prepare.has("ahead") ? prepare.durationMillis("ahead") : MAX_AHEAD_MILLIS;
     if (ahead < MIN_AHEAD_MILLIS || ahead > MAX_AHEAD_MILLIS) {
@@ -114,7 +114,7 @@ public final class AlertRoutes {
   }
 
   /** Refuses what no alert could start, or no firing adopt. The catalog judges the rest. */
-  private static AlertRoute checked(Fields text, AlertRoute route, Namespace definitions) {
+  private static AlertRoute checked(RequestFields text, AlertRoute route, Namespace definitions) {
     Runbook runbook = runbook(route.runbook(), definitions).orElse(null);
     if (runbook == null) {
       return route;

@@ -1,8 +1,8 @@
 package dev.forkline.api.alerts;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.api.http.Fields;
 import dev.forkline.api.http.ProblemException;
+import dev.forkline.api.http.RequestFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +30,12 @@ record RuleGroups(List<Pending> pending, long intervalMillis) {
     var pending = new ArrayList<Pending>();
     long shortest = Long.MAX_VALUE;
     for (JsonNode group : groups) {
-      long interval = Math.max(1, millis(Fields.of("groups[]", group), "interval"));
+      long interval = Math.max(1, millis(RequestFields.of("groups[]", group), "interval"));
       shortest = Math.min(shortest, interval);
       for (JsonNode rule : group.path("rules")) {
         for (JsonNode alert : rule.path("alerts")) {
           if (alert.path("state").asText().equals("pending")) {
-            long holdsFor = millis(Fields.of("rules[]", rule), "duration");
+            long holdsFor = millis(RequestFields.of("rules[]", rule), "duration");
             // It fires at the first evaluation that finds it active for long enough.
             pending.add(pending(alert, Math.ceilDiv(holdsFor, interval) * interval));
           }
@@ -46,14 +46,14 @@ record RuleGroups(List<Pending> pending, long intervalMillis) {
   }
 
   private static Pending pending(JsonNode text, long firesAfterMillis) {
-    Fields alert = Fields.of("alerts[]", text);
+    RequestFields alert = RequestFields.of("alerts[]", text);
     return new Pending(
         alert.texts("labels"),
         alert.texts("annotations"),
         alert.epochMillis("activeAt") + firesAfterMillis);
   }
 
-  private static long millis(Fields object, String seconds) {
+  private static long millis(RequestFields object, String seconds) {
     return Math.round(object.number(seconds, 0, MAX_SECONDS) * 1000);
   }
 }

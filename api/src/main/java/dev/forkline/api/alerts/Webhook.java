@@ -4,10 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.alerts.AlertResults.Outcome;
 import dev.forkline.api.alerts.AlertResults.Result;
 import dev.forkline.api.alerts.AlertResults.Taken;
-import dev.forkline.api.http.Answer;
-import dev.forkline.api.http.Exchange;
-import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.ApiAnswer;
+import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
+import dev.forkline.api.http.RequestFields;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.coordinator.catalog.AlertRoute;
 import dev.forkline.core.protocol.Reply;
@@ -48,45 +48,45 @@ public final class Webhook {
     this.tracing = tracing;
   }
 
-  public Answer receive(Exchange exchange) {
+  public ApiAnswer receive(ApiRequest apiRequest) {
     var results = new AlertResults();
-    exchange.hold(STREAM_BYTES);
+    apiRequest.hold(STREAM_BYTES);
     var counted = new AtomicLong();
     long truncated =
         AlertStream.read(
-            exchange.upload(),
+            apiRequest.upload(),
             batch -> {
-              exchange.readmit(); // One delivery can go on for ever.
+              apiRequest.readmit(); // One delivery can go on for ever.
               long needed = batch.size() * THREAD_BYTES + results.bytes();
-              exchange.hold(needed - counted.getAndAccumulate(needed, Math::max));
+              apiRequest.hold(needed - counted.getAndAccumulate(needed, Math::max));
               batch.stream()
                   .gather(
                       Gatherers.mapConcurrent(
-                          AlertStream.BATCH_ALERTS, alert -> outcome(exchange, alert)))
+                          AlertStream.BATCH_ALERTS, alert -> outcome(apiRequest, alert)))
                   .forEach(results::add);
             });
     if (truncated > 0) {
       String warning =
           "Alertmanager left %d alerts out of a delivery (truncatedAlerts), so they start nothing. Remove max_alerts from its webhook."
               .formatted(truncated);
-      LOG.warn("In namespace {}: {}", exchange.namespace(), warning);
+      LOG.warn("In namespace {}: {}", apiRequest.namespace(), warning);
       results.warn(warning);
     }
     return results.answer();
   }
 
-  private Outcome outcome(Exchange exchange, JsonNode text) {
+  private Outcome outcome(ApiRequest apiRequest, JsonNode text) {
     if (text.equals(AlertStream.TOO_LARGE)) {
       return new AlertResults.Unfit("An alert may have at most 15 MiB and 50,000 labels.");
     }
     Alert alert;
     try {
-      alert = Alert.read(Fields.of("alerts[]", text));
+      alert = Alert.read(RequestFields.of("alerts[]", text));
     } catch (ProblemException malformed) {
       return new AlertResults.Unfit(malformed.detail());
     }
     try {
-      return take(exchange, alert);
+      return take(apiRequest, alert);
     } catch (IllegalArgumentException unfit) {
       return new AlertResults.Unfit("Alert " + alert.fingerprint() + ": " + unfit.getMessage());
     } catch (ProblemException | CompletionException failure) {
@@ -98,14 +98,14 @@ public final class Webhook {
     }
   }
 
-  private Outcome take(Exchange exchange, Alert alert) {
-    AlertRoute route = route(exchange, alert);
+  private Outcome take(ApiRequest apiRequest, Alert alert) {
+    AlertRoute route = route(apiRequest, alert);
     if (route == null) {
       return new Taken(
           alert.fingerprint(), alert.firing() ? Result.NO_ROUTE : Result.RESOLVED, null);
     }
     var memory =
-        new AlertMemory(exchange.coordinator(), catalogAlerts, exchange.namespace(), alert);
+        new AlertMemory(apiRequest.coordinator(), catalogAlerts, apiRequest.namespace(), alert);
     if (!alert.firing()) {
       memory.resolved();
       return new Taken(alert.fingerprint(), Result.RESOLVED, null);
@@ -120,15 +120,15 @@ public final class Webhook {
       return new Taken(alert.fingerprint(), Result.REPEAT, null);
     }
     // An alert that cannot start must not choose an id, which the next route's workflow would get.
-    Json input = input(exchange, route, alert);
+    Json input = input(apiRequest, route, alert);
     String id = memory.choose(known, route.runbook());
-    var key = new WorkflowKey(exchange.namespace(), id);
-    if (start(exchange, key, route, alert, input, known.possibleRepeat())) {
+    var key = new WorkflowKey(apiRequest.namespace(), id);
+    if (start(apiRequest, key, route, alert, input, known.possibleRepeat())) {
       memory.answered(firing, new Firing.Response(route.runbook(), id, Status.RUNNING));
       return new Taken(alert.fingerprint(), Result.STARTED, id);
     }
     // Another delivery came first, perhaps with another runbook.
-    Fate fate = memory.fate(id);
+    AlertWorkflowState fate = memory.fate(id);
     if (fate != null) {
       memory.answered(firing, fate.asResponse(id));
     }
@@ -150,16 +150,16 @@ public final class Webhook {
   }
 
   /** By a catalog that is behind, "no route" would be taken for delivered, and lose the page. */
-  private static @Nullable AlertRoute route(Exchange exchange, Alert alert) {
-    return exchange.definitions().alertRoutes().stream()
+  private static @Nullable AlertRoute route(ApiRequest apiRequest, Alert alert) {
+    return apiRequest.definitions().alertRoutes().stream()
         .filter(each -> each.matches(alert.labels()))
         .findFirst()
         .orElse(null);
   }
 
-  private static Json input(Exchange exchange, AlertRoute route, Alert alert) {
-    var catalog = exchange.coordinator().catalog();
-    Program program = catalog.program(exchange.namespace(), route.runbook());
+  private static Json input(ApiRequest apiRequest, AlertRoute route, Alert alert) {
+    var catalog = apiRequest.coordinator().catalog();
+    Program program = catalog.program(apiRequest.namespace(), route.runbook());
     if (program == null) {
       throw new ProblemException(503, "The alert routes have just changed. Ask again.");
     }
@@ -179,7 +179,7 @@ public final class Webhook {
 
   /** Returns whether the workflow is new. */
   private boolean start(
-      Exchange exchange,
+      ApiRequest apiRequest,
       WorkflowKey key,
       AlertRoute route,
       Alert alert,
@@ -192,15 +192,16 @@ public final class Webhook {
                 input,
                 route.mode(),
                 false,
-                exchange.token().name(),
-                tracing.begin(key, exchange.header("traceparent")))
+                apiRequest.token().name(),
+                tracing.begin(key, apiRequest.header("traceparent")))
             .withPriority(Priority.of(route.priority()));
     if (possibleRepeat) {
       submit = submit.asPossibleRepeat();
     }
     submit =
-        submit.withHandover(AlertPreparations.claim(exchange.coordinator(), route, alert, submit));
-    return switch (exchange.coordinator().ask(submit).join()) {
+        submit.withHandover(
+            AlertPreparations.claim(apiRequest.coordinator(), route, alert, submit));
+    return switch (apiRequest.coordinator().ask(submit).join()) {
       case Reply.Found found -> found.created();
       // The same firing with other annotations is a different request under the same id.
       case Reply.Refused(var cause, _) when cause == Reply.Cause.CONFLICT -> false;

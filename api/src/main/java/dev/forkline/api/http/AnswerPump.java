@@ -16,7 +16,7 @@ final class AnswerPump {
   private final Deque<AnswerText.Stretch> stretches;
   private final PieceSource source;
   private final Function<Buffer, CompletableFuture<?>> client;
-  private final CompletableFuture<Answer> done = new CompletableFuture<>();
+  private final CompletableFuture<ApiAnswer> done = new CompletableFuture<>();
   private @Nullable Json value;
   private int piece;
 
@@ -30,7 +30,7 @@ final class AnswerPump {
   }
 
   /** Completes once the client has taken all of it. */
-  static CompletableFuture<Answer> send(
+  static CompletableFuture<ApiAnswer> send(
       Deque<AnswerText.Stretch> stretches,
       PieceSource source,
       Function<Buffer, CompletableFuture<?>> client) {
@@ -50,7 +50,7 @@ final class AnswerPump {
       piece = 0;
       taken = client.apply(next.text());
     } else {
-      done.complete(Answer.NO_CONTENT);
+      done.complete(ApiAnswer.NO_CONTENT);
       return;
     }
     taken.whenComplete(

@@ -21,14 +21,14 @@ final class ConnectionWatch {
   private static final int STREAMING_SEND_BUFFER_BYTES = 192 << 10;
 
   private final Channel channel;
-  private final Backlog.Account unread;
+  private final UnreadAnswers.Account unread;
   private final InputMeter input;
   private final long idleNanos;
   private final long periodNanos;
   private int open;
   private long deadline;
 
-  private ConnectionWatch(Channel channel, ApiLimits.Patience patience, Backlog backlog) {
+  private ConnectionWatch(Channel channel, ApiLimits.Patience patience, UnreadAnswers backlog) {
     this.channel = channel;
     unread = backlog.open(this::hangUp);
     input = new InputMeter(unread);
@@ -37,7 +37,8 @@ final class ConnectionWatch {
     deadline = System.nanoTime() + periodNanos;
   }
 
-  static ConnectionWatch attach(Channel channel, ApiLimits.Patience patience, Backlog backlog) {
+  static ConnectionWatch attach(
+      Channel channel, ApiLimits.Patience patience, UnreadAnswers backlog) {
     var watch = new ConnectionWatch(channel, patience, backlog);
     channel.attr(KEY).set(watch);
     return watch;
@@ -59,7 +60,7 @@ final class ConnectionWatch {
         .get();
   }
 
-  Backlog.Account account() {
+  UnreadAnswers.Account account() {
     return unread;
   }
 
@@ -77,7 +78,7 @@ final class ConnectionWatch {
 
   /** Tells whether the connection is still open, once its socket has been read again. */
   void afterNextRead(Consumer<Boolean> then) {
-    Lobby.afterNextTurn(channel.eventLoop(), () -> then.accept(channel.isOpen()));
+    ConnectionQueue.afterNextTurn(channel.eventLoop(), () -> then.accept(channel.isOpen()));
   }
 
   void begin() {

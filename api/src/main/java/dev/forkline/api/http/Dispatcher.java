@@ -28,7 +28,7 @@ final class Dispatcher {
   private final Coordinator coordinator;
   private final Gatekeeper gatekeeper;
   private final ApiLimits.Patience patience;
-  private final Parking parking;
+  private final WaitingRequests parking;
   private final BodyReader bodies;
   private final OpenRequests open;
   private final Server.Listener listener;
@@ -37,7 +37,7 @@ final class Dispatcher {
       Coordinator coordinator,
       Gatekeeper gatekeeper,
       Server.Settings settings,
-      Parking parking,
+      WaitingRequests parking,
       Server.Listener listener) {
     this.coordinator = coordinator;
     this.gatekeeper = gatekeeper;
@@ -49,11 +49,12 @@ final class Dispatcher {
   }
 
   io.vertx.core.Handler<RoutingContext> handlerOf(Route route) {
-    Turns turns = route.inTurns() ? new Turns(TURNS_AT_ONCE, WAIT_FOR_A_TURN) : null;
+    RouteThrottle turns =
+        route.inTurns() ? new RouteThrottle(TURNS_AT_ONCE, WAIT_FOR_A_TURN) : null;
     return routing -> dispatch(route, turns, routing);
   }
 
-  private void dispatch(Route route, @Nullable Turns turns, RoutingContext routing) {
+  private void dispatch(Route route, @Nullable RouteThrottle turns, RoutingContext routing) {
     HttpServerRequest request = routing.request();
     String namespace = routing.pathParam("namespace");
     routing.addHeadersEndHandler(_ -> markIfSick(routing.response()));
@@ -66,7 +67,7 @@ final class Dispatcher {
     routing.addHeadersEndHandler(_ -> responder.finishHeaders());
     var answered = new CompletableFuture<Boolean>();
     var finished = new CompletableFuture<Boolean>();
-    CompletableFuture<Answer> answer;
+    CompletableFuture<ApiAnswer> answer;
     try {
       String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
       Token token = tokenFor(route, authorization, namespace);
@@ -100,12 +101,12 @@ final class Dispatcher {
               body ->
                   serve(
                       route,
-                      new Exchange(
+                      new ApiRequest(
                           coordinator, routing, admission, token, seat, body, upload, responder)));
     } catch (RuntimeException refusal) {
       answer = CompletableFuture.failedFuture(refusal);
     }
-    Supplier<Answer> outageAnswer = route.outageAnswer();
+    Supplier<ApiAnswer> outageAnswer = route.outageAnswer();
     if (outageAnswer != null) {
       answer = answer.exceptionallyCompose(failure -> inAnOutage(failure, outageAnswer, request));
     }
@@ -126,7 +127,7 @@ final class Dispatcher {
 
   private @Nullable Token tokenFor(
       Route route, @Nullable String authorization, @Nullable String namespace) {
-    if (route.access() == Access.NONE) {
+    if (route.access() == RouteAccess.NONE) {
       return null;
     }
     // A change is refused for its namespace only once it is read, so that this can be remembered.
@@ -135,8 +136,8 @@ final class Dispatcher {
         : gatekeeper.admit(authorization, route.access(), namespace);
   }
 
-  private CompletableFuture<Answer> inAnOutage(
-      Throwable failure, Supplier<Answer> answer, HttpServerRequest request) {
+  private CompletableFuture<ApiAnswer> inAnOutage(
+      Throwable failure, Supplier<ApiAnswer> answer, HttpServerRequest request) {
     ProblemException problem = ProblemException.behind(failure);
     if (problem == null || problem.status() != 503 || coordinator.catalogIsCurrent()) {
       return CompletableFuture.failedFuture(failure);
@@ -161,42 +162,42 @@ final class Dispatcher {
   private void markIfSick(HttpServerResponse response) {
     Ailment ailment = coordinator.ailment();
     if (ailment != null) {
-      response.putHeader("forkline-sick", Wire.word(ailment));
+      response.putHeader("forkline-sick", ApiJson.word(ailment));
     }
   }
 
-  private static CompletableFuture<Answer> serve(Route route, Exchange exchange) {
+  private static CompletableFuture<ApiAnswer> serve(Route route, ApiRequest apiRequest) {
     if (!route.isAdminsChange()) {
-      return handle(route, exchange);
+      return handle(route, apiRequest);
     }
-    return CompletableFuture.completedFuture(exchange)
+    return CompletableFuture.completedFuture(apiRequest)
         .thenCompose(admitted -> handle(route, admitted))
         .exceptionallyComposeAsync(
-            failure -> exchange.changes().failForGood(failure), Thread::startVirtualThread);
+            failure -> apiRequest.changes().failForGood(failure), Thread::startVirtualThread);
   }
 
-  private static CompletableFuture<Answer> handle(Route route, Exchange exchange) {
+  private static CompletableFuture<ApiAnswer> handle(Route route, ApiRequest apiRequest) {
     if (route
         .path()
         .startsWith("/v1/")) { // Browsers, probes and scrapers add parameters of their own.
-      exchange.query().only(route.query().toArray(String[]::new));
+      apiRequest.query().only(route.query().toArray(String[]::new));
     }
     if (route.method().equals(HttpMethod.GET)) {
-      return whileAdmitted(route.handler().handle(exchange), exchange);
+      return whileAdmitted(route.handler().handle(apiRequest), apiRequest);
     }
-    exchange.readmit(); // A client can hold its body back until its token has been revoked.
-    return exchange.bodyBytes().length <= ParsingTurns.MAX_INLINE_BYTES
-        ? route.handler().handle(exchange)
-        : CompletableFuture.completedFuture(exchange)
+    apiRequest.readmit(); // A client can hold its body back until its token has been revoked.
+    return apiRequest.bodyBytes().length <= ParsingTurns.MAX_INLINE_BYTES
+        ? route.handler().handle(apiRequest)
+        : CompletableFuture.completedFuture(apiRequest)
             .thenComposeAsync(route.handler()::handle, Thread::startVirtualThread);
   }
 
   /** A read can wait for a leader, and then show what was committed after a revocation. */
-  private static CompletableFuture<Answer> whileAdmitted(
-      CompletableFuture<Answer> read, Exchange exchange) {
+  private static CompletableFuture<ApiAnswer> whileAdmitted(
+      CompletableFuture<ApiAnswer> read, ApiRequest apiRequest) {
     return read.thenApply(
         answer -> {
-          exchange.readmit();
+          apiRequest.readmit();
           return answer;
         });
   }

@@ -26,11 +26,11 @@ public final class Gatekeeper {
   }
 
   /** Returns the token, or throws the refusal. {@code namespace} is the path's. */
-  Token admit(@Nullable String authorization, Access access, @Nullable String namespace) {
+  Token admit(@Nullable String authorization, RouteAccess access, @Nullable String namespace) {
     Token token = permit(authorization, access, namespace);
     if (access.isInNamespace()
         && !coordinator.catalog().state().namespaces().containsKey(namespace)) {
-      if (!Catalogs.current(coordinator).namespaces().containsKey(namespace)) {
+      if (!CatalogAccess.current(coordinator).namespaces().containsKey(namespace)) {
         throw ProblemException.missing("namespace " + namespace);
       }
     }
@@ -38,10 +38,12 @@ public final class Gatekeeper {
   }
 
   /** The same, whether or not the namespace exists. */
-  Token permit(@Nullable String authorization, Access access, @Nullable String namespace) {
+  Token permit(@Nullable String authorization, RouteAccess access, @Nullable String namespace) {
     Token token = identify(authorization);
     String own = token.namespace();
-    if (own != null && access != Access.ANY && !(access.isInNamespace() && own.equals(namespace))) {
+    if (own != null
+        && access != RouteAccess.ANY
+        && !(access.isInNamespace() && own.equals(namespace))) {
       throw new ProblemException(
           403, "Token %s is for namespace %s only.".formatted(token.name(), own));
     }
@@ -50,7 +52,7 @@ public final class Gatekeeper {
       throw new ProblemException(
           403,
           "This needs the role %s, and token %s has %s."
-              .formatted(Wire.word(needed), token.name(), Wire.word(token.role())));
+              .formatted(ApiJson.word(needed), token.name(), ApiJson.word(token.role())));
     }
     return token;
   }
@@ -68,7 +70,9 @@ public final class Gatekeeper {
     }
     // A copy that is behind could hold a revoked token, or lack a new one.
     Token token =
-        secret.startsWith(ISSUED_PREFIX) ? Catalogs.current(coordinator).tokens().get(hash) : null;
+        secret.startsWith(ISSUED_PREFIX)
+            ? CatalogAccess.current(coordinator).tokens().get(hash)
+            : null;
     if (token == null) {
       throw new ProblemException(401, "This token is unknown or revoked.");
     }

@@ -6,11 +6,11 @@ import java.util.function.Function;
 /** Answers one route, without blocking. It refuses by throwing, or failing with, a problem. */
 @FunctionalInterface
 public interface Handler {
-  CompletableFuture<Answer> handle(Exchange exchange);
+  CompletableFuture<ApiAnswer> handle(ApiRequest apiRequest);
 
   /** For code that waits or computes. Each request gets a virtual thread. */
-  static Handler blocking(Function<Exchange, Answer> handler) {
-    return exchange ->
-        CompletableFuture.supplyAsync(() -> handler.apply(exchange), Thread::startVirtualThread);
+  static Handler blocking(Function<ApiRequest, ApiAnswer> handler) {
+    return apiRequest ->
+        CompletableFuture.supplyAsync(() -> handler.apply(apiRequest), Thread::startVirtualThread);
   }
 }

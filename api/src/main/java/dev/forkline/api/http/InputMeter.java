@@ -26,12 +26,12 @@ final class InputMeter extends ChannelInboundHandlerAdapter {
   /** What a decoder has left over, which Netty shows only to its subclasses. */
   private static final VarHandle LEFT_OVER = leftOver();
 
-  private final Backlog.Account account;
+  private final UnreadAnswers.Account account;
   private Runnable giveBack = () -> {};
   private int unfinished;
   private int kept;
 
-  InputMeter(Backlog.Account account) {
+  InputMeter(UnreadAnswers.Account account) {
     this.account = account;
   }
 

@@ -12,11 +12,11 @@ final class MeteredDecoder extends VertxHttpRequestDecoder {
   /** About what a header costs beside its text, which may be three bytes. */
   private static final int HEADER_BYTES = 128;
 
-  private final Backlog.Account account;
+  private final UnreadAnswers.Account account;
   private Runnable giveBack = () -> {};
   private long unfinished;
 
-  MeteredDecoder(Http1ServerConfig config, Backlog.Account account) {
+  MeteredDecoder(Http1ServerConfig config, UnreadAnswers.Account account) {
     super(config);
     this.account = account;
   }

@@ -18,16 +18,17 @@ final class OpenRequests {
 
   private final long mostAtOnce;
   private final long maxTreeBytes;
-  private final Seats working;
-  private final Seats waiting;
+  private final OpenRequestBudget working;
+  private final OpenRequestBudget waiting;
 
   OpenRequests(ApiLimits.Memory memory) {
     long maxBytes = memory.openBytes();
     maxTreeBytes = memory.treeBytes();
     mostAtOnce = maxBytes / 2;
-    working = new Seats(maxBytes, "This node has too many open requests. Ask another.");
+    working = new OpenRequestBudget(maxBytes, "This node has too many open requests. Ask another.");
     waiting =
-        new Seats(maxBytes, "This node has too many long polls and event streams. Ask another.");
+        new OpenRequestBudget(
+            maxBytes, "This node has too many long polls and event streams. Ask another.");
   }
 
   /** One request's place. Any thread may use it. */

@@ -40,7 +40,7 @@ final class Responder {
   private final HttpServerRequest request;
   private final HttpServerResponse response;
   private final ConnectionWatch watch;
-  private final Parking parking;
+  private final WaitingRequests parking;
   private final LongSupplier busySeconds;
   private final Duration idle;
   private final AtomicReference<@Nullable CompletableFuture<?>> wait = new AtomicReference<>();
@@ -54,7 +54,8 @@ final class Responder {
 
   private boolean ended;
 
-  Responder(HttpServerRequest request, Parking parking, LongSupplier busySeconds, Duration idle) {
+  Responder(
+      HttpServerRequest request, WaitingRequests parking, LongSupplier busySeconds, Duration idle) {
     this.request = request;
     this.busySeconds = busySeconds;
     this.parking = parking;
@@ -111,7 +112,7 @@ final class Responder {
    *
    * @param admission throws if the client may have no further part
    */
-  CompletableFuture<Answer> stream(
+  CompletableFuture<ApiAnswer> stream(
       int status,
       String type,
       Deque<AnswerText.Stretch> text,
@@ -170,10 +171,10 @@ final class Responder {
   }
 
   /** Answers, from any thread, and then tells {@code done} the status. */
-  void finish(@Nullable Answer answer, @Nullable Throwable failure, IntConsumer done) {
+  void finish(@Nullable ApiAnswer answer, @Nullable Throwable failure, IntConsumer done) {
     Runnable giveBack =
         holdWhileQueued(
-            answer instanceof Answer.Rendered(_, var json) && !isOnLoop() ? json.length() : 0);
+            answer instanceof ApiAnswer.Rendered(_, var json) && !isOnLoop() ? json.length() : 0);
     if (giveBack == null) {
       return;
     }
@@ -254,17 +255,18 @@ final class Responder {
     }
   }
 
-  private void write(Answer answer) {
+  private void write(ApiAnswer answer) {
     switch (answer) {
-      case Answer.Document(var status, var view) -> end(request, status, JSON, Wire.render(view));
-      case Answer.Rendered(var status, var json) -> end(request, status, JSON, json);
-      case Answer.Content(var type, var bytes) -> {
+      case ApiAnswer.Document(var status, var view) ->
+          end(request, status, JSON, ApiJson.render(view));
+      case ApiAnswer.Rendered(var status, var json) -> end(request, status, JSON, json);
+      case ApiAnswer.Content(var type, var bytes) -> {
         response
             .putHeader("content-security-policy", POLICY)
             .putHeader("referrer-policy", "no-referrer");
         end(request, 200, type, AnswerText.wrap(bytes));
       }
-      case Answer.Empty() -> counted(request, response.setStatusCode(204).end(), NOTHING);
+      case ApiAnswer.Empty() -> counted(request, response.setStatusCode(204).end(), NOTHING);
     }
   }
 
@@ -287,7 +289,7 @@ final class Responder {
       case 503 -> response.putHeader(HttpHeaders.RETRY_AFTER, "1");
       default -> {}
     }
-    end(request, problem.status(), "application/problem+json", Wire.render(problem.document()));
+    end(request, problem.status(), "application/problem+json", ApiJson.render(problem.document()));
   }
 
   private static void end(HttpServerRequest request, int status, String type, Buffer text) {

@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 public record Route(
     HttpMethod method,
     String path,
-    Access access,
+    RouteAccess access,
     Handler handler,
     int maxBodyBytes,
     boolean upload,
     boolean inTurns,
     List<String> query,
-    @Nullable Supplier<Answer> outageAnswer) {
-  public static Route of(HttpMethod method, String path, Access access, Handler handler) {
+    @Nullable Supplier<ApiAnswer> outageAnswer) {
+  public static Route of(HttpMethod method, String path, RouteAccess access, Handler handler) {
     return new Route(
         method,
         path,
@@ -82,7 +82,7 @@ public record Route(
         method, path, access, handler, maxBodyBytes, upload, true, query, outageAnswer);
   }
 
-  public Route inAnOutage(Supplier<Answer> answer) {
+  public Route inAnOutage(Supplier<ApiAnswer> answer) {
     return new Route(method, path, access, handler, maxBodyBytes, upload, inTurns, query, answer);
   }
 

@@ -51,7 +51,7 @@ public final class Server implements AutoCloseable {
   private final Vertx vertx;
   private final Duration drain;
   private final LoopLag lag = new LoopLag();
-  private final Parking parking = new Parking();
+  private final WaitingRequests parking = new WaitingRequests();
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
 
   private Server(Settings settings) {

@@ -12,7 +12,7 @@ public record ServerEvent(String name, @Nullable Integer id, Object view) {
     AnswerText text = new AnswerText().append(events.isEmpty() ? ":\n\n" : "");
     for (ServerEvent event : events) {
       text.append("event: " + event.name + (event.id == null ? "" : "\nid: " + event.id));
-      Wire.write(event.view, text.append("\ndata: ")).append("\n\n");
+      ApiJson.write(event.view, text.append("\ndata: ")).append("\n\n");
     }
     return text;
   }

@@ -43,14 +43,14 @@ final class WatchedTransport extends NioTransport implements Transport {
   private static final int READ_BYTES_PER_TURN = 16 << 10;
 
   private final ApiLimits.Patience patience;
-  private final Backlog backlog;
+  private final UnreadAnswers backlog;
   private final long maxConnections;
   private final AtomicInteger connections = new AtomicInteger();
 
   WatchedTransport(ApiLimits.Patience patience, ApiLimits.Memory memory, boolean tls) {
     long each = tls ? HEAP_FOR_EACH_WITH_TLS : HEAP_FOR_EACH;
     maxConnections = Math.min(MAX_SOCKETS, memory.connectionBytes() / each);
-    backlog = new Backlog(memory.unreadBytes());
+    backlog = new UnreadAnswers(memory.unreadBytes());
     this.patience = patience;
   }
 
@@ -66,7 +66,8 @@ final class WatchedTransport extends NioTransport implements Transport {
           protected void initChannel(Channel listener) {
             listener
                 .pipeline()
-                .addFirst(new Lobby(() -> maxConnections - connections.get()), new Watcher());
+                .addFirst(
+                    new ConnectionQueue(() -> maxConnections - connections.get()), new Watcher());
           }
         });
   }

@@ -14,7 +14,7 @@ public final class Advice implements Observer {
   private static final Logger LOG = LoggerFactory.getLogger(Advice.class);
 
   /** In a storm the log must not slow the leaders. The listing has every workflow. */
-  private final Ration lines = new Ration(20);
+  private final PerSecondLimit lines = new PerSecondLimit(20);
 
   @Override
   public void observe(Submission workflow, Effect.Observation what) {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * Exposes what this node's guard knows of the tools that the other metrics name, and of those with
  * the most calls waiting, which may never have had a step to count.
  */
-record GuardMetrics(Coordinator coordinator, Tallies tallies, PrometheusRegistry registry) {
+record GuardMetrics(Coordinator coordinator, CommitCounts tallies, PrometheusRegistry registry) {
   private static final int MAX_UNNAMED = 100;
 
   void register() {

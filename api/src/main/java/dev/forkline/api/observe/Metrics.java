@@ -1,10 +1,10 @@
 package dev.forkline.api.observe;
 
-import dev.forkline.api.http.Answer;
-import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.ApiAnswer;
+import dev.forkline.api.http.ApiJson;
+import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.Route;
 import dev.forkline.api.http.Server;
-import dev.forkline.api.http.Wire;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.shard.Observer;
@@ -29,7 +29,7 @@ import java.util.List;
 public final class Metrics implements Observer, Server.Listener {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final PrometheusRegistry ofTheNode = new PrometheusRegistry();
-  private final Tallies tallies;
+  private final CommitCounts tallies;
   private final Histogram waits =
       histogram(
           "forkline_workflow_seconds",
@@ -75,12 +75,12 @@ public final class Metrics implements Observer, Server.Listener {
           "forkline_notices_lost_total",
           "Notices of a failure or a doubt that may have reached nobody.");
 
-  public Metrics(Tallies tallies) {
+  public Metrics(CommitCounts tallies) {
     this.tallies = tallies;
     JvmGarbageCollectorMetrics.builder().register(registry);
     ProcessMetrics.builder().register(registry);
     for (var fate : Effect.Observation.Fate.values()) {
-      preparations.initLabelValues(Wire.word(fate));
+      preparations.initLabelValues(ApiJson.word(fate));
     }
     var runbook = Level.Kind.RUNBOOK;
     expose(runbook, Count.COMPLETED, "completed", "Workflows that completed.");
@@ -133,7 +133,7 @@ public final class Metrics implements Observer, Server.Listener {
         && step.timing().attempts() > 0) {
       queues.observe(Timings.queueMillis(step.timing()) / 1000.0);
     } else if (what instanceof Effect.Observation.Prepared(var fate)) {
-      preparations.labelValues(Wire.word(fate)).inc();
+      preparations.labelValues(ApiJson.word(fate)).inc();
     } else if (what instanceof Effect.Observation.Entered(Phase.Ended ended)
         && ended.status() == Status.COMPLETED) {
       waits.observe((ended.at() - workflow.startedAt()) / 1000.0);
@@ -150,31 +150,31 @@ public final class Metrics implements Observer, Server.Listener {
     requests.labelValues(route.method().name(), route.path(), Integer.toString(status)).inc();
   }
 
-  public Answer scrape(Exchange exchange) {
+  public ApiAnswer scrape(ApiRequest apiRequest) {
     return text(registry);
   }
 
   /** Only the node's own gauges, which name no namespace. */
-  public Answer scrapeNode() {
+  public ApiAnswer scrapeNode() {
     return text(ofTheNode);
   }
 
-  private static Answer text(PrometheusRegistry source) {
+  private static ApiAnswer text(PrometheusRegistry source) {
     var text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, source.scrape());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Answer.Content(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+    return new ApiAnswer.Content(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
   }
 
   private void expose(Level.Kind kind, Count count, String name, String help) {
     double unit = name.endsWith("_seconds") ? 1000 : 1;
     CounterWithCallback.builder()
-        .name("forkline_" + Wire.word(kind) + "_" + name + "_total")
+        .name("forkline_" + ApiJson.word(kind) + "_" + name + "_total")
         .help(help)
-        .labelNames("namespace", Wire.word(kind))
+        .labelNames("namespace", ApiJson.word(kind))
         .callback(
             series ->
                 tallies

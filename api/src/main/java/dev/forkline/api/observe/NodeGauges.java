@@ -1,10 +1,10 @@
 package dev.forkline.api.observe;
 
-import dev.forkline.api.http.Wire;
+import dev.forkline.api.http.ApiJson;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.health.Ailment;
-import dev.forkline.coordinator.health.Health;
+import dev.forkline.coordinator.health.HealthMonitor;
 import dev.forkline.coordinator.status.NodeStatus;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -31,9 +31,9 @@ final class NodeGauges implements MultiCollector {
     CatalogState catalog = coordinator.catalog().state();
     List<NodeStatus.Work> led =
         node.replicas().stream().map(NodeStatus.Replica::work).filter(Objects::nonNull).toList();
-    Optional<Health.Finding> health = Optional.ofNullable(node.health());
+    Optional<HealthMonitor.Finding> health = Optional.ofNullable(node.health());
     return MetricSnapshots.of(
-        sickness(health.map(Health.Finding::ailment).orElse(null)),
+        sickness(health.map(HealthMonitor.Finding::ailment).orElse(null)),
         gauge(
             "sync_seconds",
             "How long the disk takes to sync a small write.",
@@ -115,7 +115,7 @@ final class NodeGauges implements MultiCollector {
     for (Ailment ailment : Ailment.values()) {
       gauge.dataPoint(
           new GaugeDataPointSnapshot(
-              ailment == found ? 1 : 0, Labels.of("cause", Wire.word(ailment)), null));
+              ailment == found ? 1 : 0, Labels.of("cause", ApiJson.word(ailment)), null));
     }
     return gauge.build();
   }

@@ -2,7 +2,7 @@ package dev.forkline.api.observe;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.forkline.api.http.Wire;
+import dev.forkline.api.http.ApiJson;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
@@ -62,8 +62,8 @@ final class OtlpTracing implements Tracing {
   private final Tracer tracer;
 
   /** Tracing every workflow of a peak is dear, so unless a sampler is chosen, few traces start. */
-  private final Ration newTraces =
-      new Ration(System.getenv("OTEL_TRACES_SAMPLER") == null ? 10 : Integer.MAX_VALUE);
+  private final PerSecondLimit newTraces =
+      new PerSecondLimit(System.getenv("OTEL_TRACES_SAMPLER") == null ? 10 : Integer.MAX_VALUE);
 
   /** Configured by the environment. {@code exporter} is given the exporter that that names. */
   OtlpTracing(String node, UnaryOperator<SpanExporter> exporter) {
@@ -155,7 +155,7 @@ final class OtlpTracing implements Tracing {
   }
 
   private static void end(Span span, Enum<?> status, boolean failed, long at) {
-    span.setAttribute("forkline.status", Wire.word(status))
+    span.setAttribute("forkline.status", ApiJson.word(status))
         .setStatus(failed ? StatusCode.ERROR : StatusCode.UNSET)
         .end(at, TimeUnit.MILLISECONDS);
   }

@@ -1,13 +1,13 @@
 package dev.forkline.api.observe;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.forkline.api.http.Answer;
-import dev.forkline.api.http.Exchange;
-import dev.forkline.api.observe.Tallies.Tally;
+import dev.forkline.api.http.ApiAnswer;
+import dev.forkline.api.http.ApiRequest;
+import dev.forkline.api.observe.CommitCounts.Tally;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.catalog.Namespace;
-import dev.forkline.coordinator.peers.Question;
+import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.guard.ToolStatistics;
@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What early calls save and cost in one namespace, summed over the coordinators. */
 public final class Statistics {
-  private static final Question<Scope, Report> QUESTION =
-      new Question<>("statistics", Scope.class, Report.class);
+  private static final PeerQuestion<Scope, Report> QUESTION =
+      new PeerQuestion<>("statistics", Scope.class, Report.class);
   private static final long TIMEOUT_MILLIS = 2_000;
 
   record Scope(String namespace) {}
@@ -81,7 +81,7 @@ public final class Statistics {
   private final Coordinator coordinator;
 
   /** From now on, the node answers the others' questions. */
-  public Statistics(Coordinator coordinator, Tallies tallies, RepeatedSteps repeated) {
+  public Statistics(Coordinator coordinator, CommitCounts tallies, RepeatedSteps repeated) {
     this.coordinator = coordinator;
     coordinator
         .peers()
@@ -93,7 +93,7 @@ public final class Statistics {
                     Thread::startVirtualThread));
   }
 
-  private Report report(String namespace, Tallies tallies, RepeatedSteps steps) {
+  private Report report(String namespace, CommitCounts tallies, RepeatedSteps steps) {
     List<RepeatedSteps.Total> repeated = steps.in(namespace);
     return new Report(
         tallies.read(level -> level.namespace().equals(namespace)),
@@ -103,9 +103,9 @@ public final class Statistics {
         repeated.isEmpty() ? null : repeated);
   }
 
-  public Answer show(Exchange exchange) {
-    String namespace = exchange.namespace();
-    Namespace defined = exchange.definitions();
+  public ApiAnswer show(ApiRequest apiRequest) {
+    String namespace = apiRequest.namespace();
+    Namespace defined = apiRequest.definitions();
     Map<String, Report> reports =
         coordinator.peers().askAll(QUESTION, new Scope(namespace), TIMEOUT_MILLIS).join();
     Map<Level, Tally> sums =
@@ -132,7 +132,7 @@ public final class Statistics {
                         total -> total,
                         RepeatedSteps.Total::plus,
                         TreeMap::new)));
-    return Answer.ok(
+    return ApiAnswer.ok(
         new View(
             reports.keySet().stream().sorted().toList(),
             defined.runbooks().keySet().stream()

@@ -1,8 +1,8 @@
 package dev.forkline.api.workflows;
 
-import dev.forkline.api.http.Exchange;
-import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
+import dev.forkline.api.http.RequestFields;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
@@ -88,7 +88,7 @@ record BulkItem(
   }
 
   /** The workflow that a request's item names. It may be any row of a preview or a listing. */
-  static WorkflowKey key(Exchange exchange, Fields item) {
+  static WorkflowKey key(ApiRequest apiRequest, RequestFields item) {
     item.only(
         "id",
         "namespace",
@@ -105,7 +105,7 @@ record BulkItem(
         "committed_steps",
         "waiting",
         "in_doubt");
-    String scope = exchange.scope();
+    String scope = apiRequest.scope();
     String namespace =
         scope == null || item.has("namespace") ? item.text("namespace", Names.NAME) : scope;
     if (scope != null && !scope.equals(namespace)) {

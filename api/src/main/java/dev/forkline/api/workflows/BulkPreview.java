@@ -1,8 +1,8 @@
 package dev.forkline.api.workflows;
 
 import dev.forkline.api.http.ApiLimits;
-import dev.forkline.api.http.Exchange;
-import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.ApiRequest;
+import dev.forkline.api.http.RequestFields;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Restore;
@@ -29,48 +29,49 @@ final class BulkPreview {
   private BulkPreview() {}
 
   /** Those that are being cancelled are left out, or a thousand of them would hide the rest. */
-  static Bulk.Result ofCancel(Exchange exchange, Fields body) {
+  static BulkRoutes.Result ofCancel(ApiRequest apiRequest, RequestFields body) {
     boolean onlyRestored = body.flag("restored", false);
     var items = new ArrayList<BulkItem>();
     scan(
-        exchange,
+        apiRequest,
         body,
         EnumSet.of(Status.RUNNING, Status.WAITING, Status.IN_DOUBT),
         page -> {
-          Bulk.each(
+          BulkRoutes.each(
                   page,
                   item ->
-                      isToCancel(exchange, item, onlyRestored)
+                      isToCancel(apiRequest, item, onlyRestored)
                           ? List.of(item)
                           : List.<BulkItem>of())
               .forEach(items::addAll);
           return items.size() <= MOST;
         });
-    return new Bulk.Result(true, items.stream().limit(MOST).toList(), items.size() > MOST, null);
+    return new BulkRoutes.Result(
+        true, items.stream().limit(MOST).toList(), items.size() > MOST, null);
   }
 
-  private static boolean isToCancel(Exchange exchange, BulkItem item, boolean onlyRestored) {
+  private static boolean isToCancel(ApiRequest apiRequest, BulkItem item, boolean onlyRestored) {
     if (item.status() != Status.IN_DOUBT) {
       // Of an ended workflow, a cancel drops only a notice that a restore keeps back.
       return item.step() == null
           || (item.restored() != null && item.step().startsWith(WriteId.NOTICE_PREFIX));
     }
-    if (!(Bulk.look(exchange, item.key()) instanceof Reply.Found found)) {
+    if (!(BulkRoutes.look(apiRequest, item.key()) instanceof Reply.Found found)) {
       return false;
     }
     Progress progress = found.progress();
-    Restore restore = exchange.coordinator().catalog().restore();
+    Restore restore = apiRequest.coordinator().catalog().restore();
     // A new incident can share a key with a workflow of the backup.
     boolean isNew = restore != null && restore.id().equals(progress.clearedFor());
     return (progress.stop() == null || progress.stop().by() == null) && !(onlyRestored && isNew);
   }
 
   /** A word on a sharer is one on its sender's write, so it is listed only with its sender. */
-  static Bulk.Result ofResolve(Exchange exchange, Fields body) {
+  static BulkRoutes.Result ofResolve(ApiRequest apiRequest, RequestFields body) {
     var found = new ArrayList<BulkItem>();
     var senders = new HashSet<WorkflowKey>();
     scan(
-        exchange,
+        apiRequest,
         body,
         EnumSet.of(Status.IN_DOUBT),
         page -> {
@@ -96,7 +97,7 @@ final class BulkPreview {
       }
     }
     boolean more = senders.size() > MOST;
-    return new Bulk.Result(
+    return new BulkRoutes.Result(
         true,
         listed.stream().limit(MOST).toList(),
         more,
@@ -105,13 +106,16 @@ final class BulkPreview {
 
   /** Gives pages of those that fit, newest first, for as long as the taker wants more. */
   private static void scan(
-      Exchange exchange, Fields body, Set<Status> allowed, Predicate<List<BulkItem>> taker) {
+      ApiRequest apiRequest,
+      RequestFields body,
+      Set<Status> allowed,
+      Predicate<List<BulkItem>> taker) {
     String step = body.has("step") ? body.text("step", Names.STEP_ID) : null;
     boolean onlyRestored = body.flag("restored", false);
-    exchange.hold(SCAN_BYTES);
-    Span span = Filter.read(exchange, body, allowed).span(false, MOST + 1);
+    apiRequest.hold(SCAN_BYTES);
+    Span span = WorkflowFilter.read(apiRequest, body, allowed).span(false, MOST + 1);
     while (true) {
-      List<Summary> rows = exchange.coordinator().list(span).join();
+      List<Summary> rows = apiRequest.coordinator().list(span).join();
       List<BulkItem> page =
           rows.stream()
               .map(BulkItem::of)

@@ -1,6 +1,6 @@
 package dev.forkline.api.workflows;
 
-import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
@@ -43,27 +43,27 @@ final class BulkResolution {
     }
   }
 
-  private final Exchange exchange;
+  private final ApiRequest apiRequest;
   private final @Nullable OutputTrial trial;
 
-  BulkResolution(Exchange exchange, Settlement settlement) {
-    this.exchange = exchange;
-    trial = OutputTrial.of(settlement, exchange);
+  BulkResolution(ApiRequest apiRequest, Settlement settlement) {
+    this.apiRequest = apiRequest;
+    trial = OutputTrial.of(settlement, apiRequest);
   }
 
   /** An answer for each request, in their order. */
   List<BulkItem> settle(List<Request.Resolve> requests) {
     List<Integer> places = IntStream.range(0, requests.size()).boxed().toList();
     Map<Object, List<Entry>> byWrite = new LinkedHashMap<>();
-    List<Entry> listed = Bulk.each(places, place -> look(place, requests.get(place)));
+    List<Entry> listed = BulkRoutes.each(places, place -> look(place, requests.get(place)));
     for (Entry entry : listed) {
       Object write = entry.write() != null ? entry.write() : entry.place();
       byWrite.computeIfAbsent(write, _ -> new ArrayList<>()).add(entry);
     }
     List<List<Entry>> groups = List.copyOf(byWrite.values());
     // Or a sharer's next write would ask as soon as its sender has the word.
-    Bulk.each(listed.stream().filter(this::needsSendRest).toList(), this::awaitVerdict);
-    List<BulkItem> words = Bulk.each(groups, this::settleWrite);
+    BulkRoutes.each(listed.stream().filter(this::needsSendRest).toList(), this::awaitVerdict);
+    List<BulkItem> words = BulkRoutes.each(groups, this::settleWrite);
     var entries = new ArrayList<Map.Entry<Entry, BulkItem>>();
     for (int i = 0; i < groups.size(); i++) {
       for (Entry entry : groups.get(i)) {
@@ -73,9 +73,9 @@ final class BulkResolution {
     entries.sort(Comparator.comparingInt(each -> each.getKey().place()));
     // All are cleared before any row waits, since a sharer awaits that only briefly.
     var cleared =
-        Bulk.each(
+        BulkRoutes.each(
             entries, each -> Map.entry(each.getKey(), sendRest(each.getKey(), each.getValue())));
-    return Bulk.each(cleared, each -> answer(each.getKey(), each.getValue()));
+    return BulkRoutes.each(cleared, each -> answer(each.getKey(), each.getValue()));
   }
 
   private boolean needsSendRest(Entry entry) {
@@ -83,7 +83,8 @@ final class BulkResolution {
   }
 
   private BulkItem awaitVerdict(Entry sharer) {
-    return Bulk.send(exchange, new Request.AwaitVerdict(Bulk.withoutSteps(sharer.request().key())));
+    return BulkRoutes.send(
+        apiRequest, new Request.AwaitVerdict(BulkRoutes.withoutSteps(sharer.request().key())));
   }
 
   /** Returns the sender's answer, or the sharer's own if it could not be cleared. */
@@ -93,15 +94,15 @@ final class BulkResolution {
     }
     Request.Resolve request = entry.request();
     BulkItem own =
-        Bulk.send(
-            exchange,
-            new Request.SendRest(request.output() != null, Bulk.withoutSteps(request.key())));
+        BulkRoutes.send(
+            apiRequest,
+            new Request.SendRest(request.output() != null, BulkRoutes.withoutSteps(request.key())));
     return own.error() == null ? word : own;
   }
 
   private Entry look(int place, Request.Resolve request) {
     try {
-      Reply reply = Bulk.look(exchange, request.key());
+      Reply reply = BulkRoutes.look(apiRequest, request.key());
       if (!(reply instanceof Reply.Found found
           && DoubtView.shownBy(found) instanceof Phase.Doubting(_, var doubt)
           && DoubtView.isNamed(found, request))) {
@@ -111,7 +112,7 @@ final class BulkResolution {
       // The sender's trial covers all who wait for its write, if their leaders can be asked.
       boolean covered =
           !doubt.write().workflow().equals(request.key())
-              && exchange.coordinator().catalog().format() >= Formats.FOURTH;
+              && apiRequest.coordinator().catalog().format() >= Formats.FOURTH;
       ProblemException misfit = covered ? null : tryOutput(request, reply);
       return new Entry(place, request, doubt.write(), found.progress().committed(), misfit);
     } catch (CompletionException | ProblemException failure) {
@@ -145,7 +146,7 @@ final class BulkResolution {
           "Its write is that of %s, which is not in this list. Add that workflow, or resolve this one by itself."
               .formatted(sender.id()));
     }
-    return Bulk.send(exchange, own.request());
+    return BulkRoutes.send(apiRequest, own.request());
   }
 
   private BulkItem answer(Entry entry, BulkItem word) {
@@ -158,13 +159,13 @@ final class BulkResolution {
       return BulkItem.refused(key, new ProblemException(status, word.error()));
     }
     BulkItem awaited =
-        Bulk.send(
-            exchange,
+        BulkRoutes.send(
+            apiRequest,
             new Request.Get(
                 key, Integer.MAX_VALUE, SHARER_WAIT_MILLIS, Status.IN_DOUBT, entry.committed()));
     // Its leader may have no place for a wait, which is no refusal of the word.
     return awaited.error() != null && awaited.unavailable() == null
-        ? Bulk.send(exchange, Bulk.withoutSteps(key))
+        ? BulkRoutes.send(apiRequest, BulkRoutes.withoutSteps(key))
         : awaited;
   }
 

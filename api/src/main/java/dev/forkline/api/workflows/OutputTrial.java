@@ -1,7 +1,7 @@
 package dev.forkline.api.workflows;
 
 import dev.forkline.api.http.ApiLimits;
-import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.ApiRequest;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
@@ -30,25 +30,25 @@ import org.jspecify.annotations.Nullable;
  * word knows their runbooks, but not their values. It blocks, and is thread-safe.
  */
 final class OutputTrial {
-  private final Exchange exchange;
+  private final ApiRequest apiRequest;
   private final Json output;
 
   /** Who waits for another's write, by namespace. Each is listed once for the whole request. */
   private final Map<String, Map<WriteId, List<WorkflowKey>>> sharers = new HashMap<>();
 
-  private OutputTrial(Exchange exchange, Json output) {
-    this.exchange = exchange;
+  private OutputTrial(ApiRequest apiRequest, Json output) {
+    this.apiRequest = apiRequest;
     this.output = output;
   }
 
   /** Null if any output will do. */
-  static @Nullable OutputTrial of(Settlement settlement, Exchange exchange) {
+  static @Nullable OutputTrial of(Settlement settlement, ApiRequest apiRequest) {
     Json output = settlement.output();
     if (output == null || settlement.force()) {
       return null;
     }
-    exchange.hold(output.tree());
-    return new OutputTrial(exchange, output);
+    apiRequest.hold(output.tree());
+    return new OutputTrial(apiRequest, output);
   }
 
   /** Null unless the word must be refused. {@code state} is that of its workflow. */
@@ -56,7 +56,7 @@ final class OutputTrial {
     if (!(state instanceof Reply.Found found)) {
       return null;
     }
-    LocalCatalog catalog = exchange.coordinator().catalog();
+    LocalCatalog catalog = apiRequest.coordinator().catalog();
     if (catalog.format() < Formats.FOURTH) {
       // A leader of that format takes any output.
       String lack =
@@ -69,7 +69,7 @@ final class OutputTrial {
     if (write == null || !NeededOutput.isReadBySharers(found, word.step(), catalog)) {
       return null;
     }
-    return Bulk.each(waitingFor(write), sharer -> ask(sharer, write)).stream()
+    return BulkRoutes.each(waitingFor(write), sharer -> ask(sharer, write)).stream()
         .flatMap(Optional::stream)
         .findFirst()
         .orElse(null);
@@ -96,7 +96,7 @@ final class OutputTrial {
 
   private Map<WriteId, List<WorkflowKey>> list(String namespace) {
     if (sharers.isEmpty()) {
-      exchange.hold(BulkPreview.SCAN_BYTES);
+      apiRequest.hold(BulkPreview.SCAN_BYTES);
     }
     var found = new HashMap<WriteId, List<WorkflowKey>>();
     var query =
@@ -110,7 +110,7 @@ final class OutputTrial {
             null,
             ApiLimits.MAX_PAGE_ITEMS);
     while (true) {
-      List<Summary> rows = exchange.coordinator().list(query).join();
+      List<Summary> rows = apiRequest.coordinator().list(query).join();
       for (Summary row : rows) {
         if (row.phase() instanceof Phase.Doubting(_, Doubt doubt)
             && !doubt.write().workflow().equals(row.key())) {
@@ -125,12 +125,12 @@ final class OutputTrial {
   }
 
   private Optional<String> ask(WorkflowKey sharer, WriteId write) {
-    Reply reply = exchange.coordinator().ask(new Request.TryOutput(sharer, write, output)).join();
+    Reply reply = apiRequest.coordinator().ask(new Request.TryOutput(sharer, write, output)).join();
     if (!(reply instanceof Reply.Refused refused)) {
       return Optional.empty();
     }
     if (refused.cause() != Reply.Cause.INVALID) {
-      throw Replies.problem(refused);
+      throw RefusalProblems.problem(refused);
     }
     return Optional.of(
         "For %s, which shares the write: %s".formatted(sharer.id(), refused.message()));

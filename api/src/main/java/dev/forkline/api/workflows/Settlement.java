@@ -1,7 +1,7 @@
 package dev.forkline.api.workflows;
 
-import dev.forkline.api.http.Exchange;
-import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.ApiRequest;
+import dev.forkline.api.http.RequestFields;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
@@ -26,7 +26,7 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
     NOT_APPLIED
   }
 
-  static Settlement read(Fields body) {
+  static Settlement read(RequestFields body) {
     boolean force = body.flag("force", false);
     boolean sendRest = body.flag("send_rest", false);
     return switch (body.choice("outcome", Outcome.class)) {
@@ -42,15 +42,15 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
   }
 
   /** The request for the attempt that {@code doubt} names. */
-  Request.Resolve of(WorkflowKey key, Fields doubt, Exchange exchange) {
-    boolean restored = exchange.coordinator().catalog().restore() != null;
+  Request.Resolve of(WorkflowKey key, RequestFields doubt, ApiRequest apiRequest) {
+    boolean restored = apiRequest.coordinator().catalog().restore() != null;
     return new Request.Resolve(
         key,
         doubt.text("step", STEP),
         doubt.integer("attempt", 0, Integer.MAX_VALUE),
         output,
         force,
-        exchange.token().name(),
+        apiRequest.token().name(),
         (sendRest && restored) ? true : null);
   }
 }

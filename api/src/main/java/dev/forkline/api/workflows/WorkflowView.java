@@ -1,6 +1,6 @@
 package dev.forkline.api.workflows;
 
-import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.observe.TraceParent;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.clock.Lead;
@@ -54,28 +54,28 @@ record WorkflowView(
     }
   }
 
-  static CompletableFuture<WorkflowView> of(Reply.Found found, Exchange exchange) {
-    return of(found, found.steps().stream().map(StepView::of).toList(), exchange);
+  static CompletableFuture<WorkflowView> of(Reply.Found found, ApiRequest apiRequest) {
+    return of(found, found.steps().stream().map(StepView::of).toList(), apiRequest);
   }
 
-  static CompletableFuture<WorkflowView> withoutSteps(Reply.Found found, Exchange exchange) {
-    return of(found, null, exchange);
+  static CompletableFuture<WorkflowView> withoutSteps(Reply.Found found, ApiRequest apiRequest) {
+    return of(found, null, apiRequest);
   }
 
   /** Only a doubt takes a thread, since it has other runbooks read. */
   private static CompletableFuture<WorkflowView> of(
-      Reply.Found found, @Nullable List<StepView> steps, Exchange exchange) {
+      Reply.Found found, @Nullable List<StepView> steps, ApiRequest apiRequest) {
     if (!NeededOutput.isAskedFor(found)) {
       return CompletableFuture.completedFuture(
-          view(found, steps, exchange.coordinator().lead(), List.of()));
+          view(found, steps, apiRequest.coordinator().lead(), List.of()));
     }
-    LocalCatalog catalog = exchange.coordinator().catalog();
+    LocalCatalog catalog = apiRequest.coordinator().catalog();
     return CompletableFuture.supplyAsync(
         () ->
             view(
                 found,
                 steps,
-                exchange.coordinator().lead(),
+                apiRequest.coordinator().lead(),
                 NeededOutput.ofSharers(found, catalog)),
         Thread::startVirtualThread);
   }

@@ -3,7 +3,7 @@ package dev.forkline.cli.cluster;
 import dev.forkline.cli.remote.ClientCommand;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Request;
-import dev.forkline.coordinator.process.Sealed;
+import dev.forkline.coordinator.process.ChecksummedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,9 +28,9 @@ public final class BackupCommand extends ClientCommand {
     try {
       cluster.download(Request.to("cluster", "backup").heldFor(Duration.ofMinutes(2)), draft);
       new ZipFile(draft.toFile()).close(); // Its index comes last.
-      Sealed.sync(draft);
+      ChecksummedFile.sync(draft);
       Files.move(draft, file);
-      Sealed.sync(file.resolveSibling("."));
+      ChecksummedFile.sync(file.resolveSibling("."));
     } finally {
       Files.deleteIfExists(draft);
     }

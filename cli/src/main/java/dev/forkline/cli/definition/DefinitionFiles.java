@@ -1,6 +1,6 @@
 package dev.forkline.cli.definition;
 
-import dev.forkline.cli.remote.Inputs;
+import dev.forkline.cli.remote.CommandInputs;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
@@ -70,7 +70,7 @@ public final class DefinitionFiles {
     for (Path path : paths) {
       for (Path file :
           Files.isDirectory(path) ? Folders.definitionsIn(path, leftOut) : List.of(path)) {
-        files.add(Inputs.read(file));
+        files.add(CommandInputs.read(file));
       }
     }
     return files;

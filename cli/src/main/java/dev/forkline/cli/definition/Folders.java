@@ -1,6 +1,6 @@
 package dev.forkline.cli.definition;
 
-import dev.forkline.cli.remote.Inputs;
+import dev.forkline.cli.remote.CommandInputs;
 import dev.forkline.runbook.file.Documents;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,7 +82,7 @@ public final class Folders {
 
   private static boolean definesSomething(Path file) {
     try {
-      return !Documents.read(List.of(Inputs.read(file)), null).documents().isEmpty();
+      return !Documents.read(List.of(CommandInputs.read(file)), null).documents().isEmpty();
     } catch (IOException e) {
       return false; // That is for the command that runs the tests to report.
     }

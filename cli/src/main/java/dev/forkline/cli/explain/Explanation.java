@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 record Explanation(
     List<Row> steps,
     String unit,
-    Schedule serial,
-    Schedule parallel,
-    Schedule speculative,
+    CriticalPath serial,
+    CriticalPath parallel,
+    CriticalPath speculative,
     List<String> unmeasured,
     List<String> brakes,
     SharingGain sharing) {
@@ -44,7 +44,7 @@ record Explanation(
     boolean timed = graph.steps().stream().anyMatch(step -> learned.millis(step) != null);
     ToLongFunction<Step> cost = measure(timed, learned::millis);
     ToLongFunction<Step> firstCall = measure(timed, learned::callMillis);
-    Function<Mode, Schedule> schedule = mode -> Schedule.of(graph, mode, cost, firstCall);
+    Function<Mode, CriticalPath> schedule = mode -> CriticalPath.of(graph, mode, cost, firstCall);
     return new Explanation(
         graph.steps().stream().map(step -> row(step, graph, learned)).toList(),
         timed ? "ms" : "calls",
@@ -112,7 +112,7 @@ record Explanation(
     sharing.lines().forEach(terminal::line);
   }
 
-  private List<String> line(String label, Schedule schedule) {
+  private List<String> line(String label, CriticalPath schedule) {
     return List.of("  " + label, schedule.time() + " " + unit, String.join(" > ", schedule.path()));
   }
 }

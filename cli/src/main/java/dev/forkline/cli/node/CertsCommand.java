@@ -3,7 +3,7 @@ package dev.forkline.cli.node;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.transport.TlsFiles;
-import dev.forkline.transport.certs.Authority;
+import dev.forkline.transport.certs.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,7 +46,7 @@ public final class CertsCommand implements Callable<Integer> {
     if (worker && !hosts.isEmpty()) {
       throw terminal.misuse("Nobody dials a worker, so give --worker no HOST.");
     }
-    var authority = Authority.in(directory);
+    var authority = CertificateAuthority.in(directory);
     TlsFiles files = worker ? authority.issueToWorker(node) : authority.issue(node, hosts);
     terminal.table(
         List.of(

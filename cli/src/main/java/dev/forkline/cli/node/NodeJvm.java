@@ -1,6 +1,6 @@
 package dev.forkline.cli.node;
 
-import dev.forkline.transport.Role;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.worker.WorkerMain;
 import java.io.File;
 import java.nio.file.Files;
@@ -51,26 +51,26 @@ public final class NodeJvm {
    * @param config a real path
    * @param flags they override the role's own, and FORKLINE_JAVA_OPTS overrides them
    */
-  public static List<String> command(Role role, Path config, List<String> flags) {
+  public static List<String> command(NodeRole role, Path config, List<String> flags) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(mark(config));
-    command.addAll(role == Role.WORKER ? WorkerMain.JVM_FLAGS : COORDINATOR_FLAGS);
-    command.addAll(role == Role.WORKER ? List.of() : LINUX_FLAGS);
+    command.addAll(role == NodeRole.WORKER ? WorkerMain.JVM_FLAGS : COORDINATOR_FLAGS);
+    command.addAll(role == NodeRole.WORKER ? List.of() : LINUX_FLAGS);
     command.add("-Djava.library.path=" + libraries());
     command.addAll(flags);
     Arrays.stream(System.getenv().getOrDefault("FORKLINE_JAVA_OPTS", "").split("\\s+"))
         .filter(flag -> !flag.isEmpty())
         .forEach(command::add);
     command.addAll(List.of("-cp", classPath(role)));
-    command.add(role == Role.WORKER ? WorkerMain.class.getName() : COORDINATOR_MAIN);
+    command.add(role == NodeRole.WORKER ? WorkerMain.class.getName() : COORDINATOR_MAIN);
     command.add(config.toString());
     return command;
   }
 
   /** Variables that make the process smaller or faster. It runs without them too. */
-  public static Map<String, String> environment(Role role) {
-    return role == Role.WORKER
+  public static Map<String, String> environment(NodeRole role) {
+    return role == NodeRole.WORKER
         ? WorkerMain.ENVIRONMENT
         : Map.of("MALLOC_ARENA_MAX", "4", "GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
   }
@@ -92,10 +92,10 @@ public final class NodeJvm {
     return List.of(path.split(File.pathSeparator));
   }
 
-  private static String classPath(Role role) {
+  private static String classPath(NodeRole role) {
     var entries = new ArrayList<>(nodeClassPath());
     String predictor = System.getenv().getOrDefault("FORKLINE_PREDICTOR", "");
-    if (role == Role.COORDINATOR && !predictor.isEmpty()) {
+    if (role == NodeRole.COORDINATOR && !predictor.isEmpty()) {
       if (!Files.isRegularFile(Path.of(predictor))) {
         throw new IllegalArgumentException(
             "FORKLINE_PREDICTOR must name a jar, but there is no file " + predictor);

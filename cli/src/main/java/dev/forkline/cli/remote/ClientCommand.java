@@ -25,7 +25,7 @@ public abstract class ClientCommand implements Callable<Integer> {
   @Mixin protected Terminal terminal;
 
   @ArgGroup(validate = false, heading = "%nConnection:%n")
-  protected Connection connection = new Connection();
+  protected ConnectionOptions connection = new ConnectionOptions();
 
   /** Returns an {@link Exit} code. */
   protected abstract int run(Cluster cluster) throws IOException, InterruptedException;

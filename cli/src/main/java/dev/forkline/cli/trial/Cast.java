@@ -11,13 +11,13 @@ import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.tool.RequestBuilder;
 import dev.forkline.runbook.tool.RequestException;
-import dev.forkline.runbook.tool.Requests;
 import dev.forkline.runbook.tool.ToolReply;
 import dev.forkline.worker.call.Caller;
 import dev.forkline.worker.call.Paging;
 import dev.forkline.worker.call.Verdicts;
-import dev.forkline.worker.http.Ending;
+import dev.forkline.worker.http.RequestEnding;
 import dev.forkline.worker.secret.Keyring;
 import dev.forkline.worker.secret.Secrets;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
@@ -71,7 +71,7 @@ final class Cast {
         var _ =
             job == null
                 ? Caller.request(call, tool, args, _ -> "secret")
-                : Requests.build(tool, dialect, call.args(), JOB_KEY, _ -> "secret");
+                : RequestBuilder.build(tool, dialect, call.args(), JOB_KEY, _ -> "secret");
       } catch (RequestException e) {
         return new Outcome.Rejected(String.valueOf(e.getMessage()), false);
       }
@@ -96,8 +96,9 @@ final class Cast {
     }
   }
 
-  private static Ending.Replied replied(Cue.Http reply) {
-    return new Ending.Replied(reply.status(), EmptyHttpHeaders.INSTANCE, reply.body(), false);
+  private static RequestEnding.Replied replied(Cue.Http reply) {
+    return new RequestEnding.Replied(
+        reply.status(), EmptyHttpHeaders.INSTANCE, reply.body(), false);
   }
 
   private static Outcome judge(Cue.Answer reply, Verdicts verdicts, boolean fetched) {
@@ -105,7 +106,7 @@ final class Cast {
       case Cue.Output(var value) -> new Outcome.Succeeded(value, null);
       case Cue.Failure(var reason) -> new Outcome.Rejected(reason, false);
       case Cue.Http http -> judge(verdicts.read(replied(http)), verdicts, fetched);
-      case Cue.Silence _, Cue.Decision _ -> verdicts.of(new Ending.TimedOut());
+      case Cue.Silence _, Cue.Decision _ -> verdicts.of(new RequestEnding.TimedOut());
     };
   }
 

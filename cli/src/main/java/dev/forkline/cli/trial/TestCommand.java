@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.forkline.cli.definition.DefinitionFiles;
 import dev.forkline.cli.definition.Folders;
-import dev.forkline.cli.remote.Inputs;
+import dev.forkline.cli.remote.CommandInputs;
 import dev.forkline.cli.remote.NamespaceCommand;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.client.Cluster;
@@ -93,7 +93,7 @@ public final class TestCommand extends NamespaceCommand {
   private int test() throws IOException {
     var results = new ArrayList<Result>();
     for (Path file : files()) {
-      TestFile tests = TestFile.read(Inputs.read(file), directoryOf(file));
+      TestFile tests = TestFile.read(CommandInputs.read(file), directoryOf(file));
       for (Scenario scenario : tests.scenarios()) {
         List<String> failures = Trial.run(tests.program(), scenario);
         results.add(new Result(file.toString(), scenario.name(), failures.isEmpty(), failures));

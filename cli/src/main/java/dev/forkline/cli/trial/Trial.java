@@ -14,8 +14,8 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.Event;
 import dev.forkline.core.shard.Leader;
-import dev.forkline.core.shard.Seat;
-import dev.forkline.core.shard.Surroundings;
+import dev.forkline.core.shard.NodePorts;
+import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.shard.Urgency;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.state.MemoryStore;
@@ -58,9 +58,9 @@ final class Trial {
     var catalog = new LoneRunbook(program);
     var worker = new LoneWorker(() -> now);
     var around =
-        new Surroundings(
+        new NodePorts(
             catalog, worker, (_, _) -> null, new OpenGate(), new Speculator(catalog), events::add);
-    leader = new Leader(new Seat(0, 1, 1), store, around, now);
+    leader = new Leader(new ShardTerm(0, 1, 1), store, around, now);
   }
 
   /** A line for each way in which the test fails; none if it passes. */

@@ -18,7 +18,7 @@ public final class CancelCommand extends WorkflowCommand {
   @Parameters(arity = "0..1", paramLabel = "ID", description = "The workflow.")
   @Nullable String id;
 
-  @Mixin Bulk bulk;
+  @Mixin BulkOptions bulk;
 
   @Option(
       names = "--status",

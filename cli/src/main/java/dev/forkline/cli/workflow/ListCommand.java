@@ -27,7 +27,7 @@ public final class ListCommand extends NamespaceCommand {
       description = "running, waiting, in_doubt, completed, failed or cancelled.")
   @Nullable String status;
 
-  @Mixin Filter filter;
+  @Mixin FilterOptions filter;
   @Mixin Reach reach;
 
   @Option(names = "--limit", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -72,7 +72,9 @@ public final class ListCommand extends NamespaceCommand {
     }
     if (!json) {
       rows.forEach(
-          row -> ((ObjectNode) row).put("note", WorkflowView.shorten(WorkflowView.waitsFor(row))));
+          row ->
+              ((ObjectNode) row)
+                  .put("note", WorkflowPrinter.shorten(WorkflowPrinter.waitsFor(row))));
     }
     return showList(all, "workflows", "id", "runbook", "status", "started_at", "namespace", "note");
   }

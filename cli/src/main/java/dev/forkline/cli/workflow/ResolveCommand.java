@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.forkline.cli.remote.Inputs;
+import dev.forkline.cli.remote.CommandInputs;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.client.Workflows;
@@ -57,7 +57,7 @@ public final class ResolveCommand extends WorkflowCommand {
   @Option(names = "--attempt", paramLabel = "N", description = "Only if this attempt is in doubt.")
   @Nullable Integer attempt;
 
-  @Mixin Bulk bulk;
+  @Mixin BulkOptions bulk;
 
   @Option(
       names = "--preview",
@@ -75,7 +75,7 @@ public final class ResolveCommand extends WorkflowCommand {
         applied
             ? object()
                 .put("outcome", "applied")
-                .set("output", Inputs.json("--output", requireNonNullElse(output, "null")))
+                .set("output", CommandInputs.json("--output", requireNonNullElse(output, "null")))
             : object().put("outcome", "not_applied");
     verdict.put("force", force);
     if (sendRest) {
@@ -189,7 +189,7 @@ public final class ResolveCommand extends WorkflowCommand {
                 selection,
                 verdict,
                 preview);
-    String code = Bulk.code(result);
+    String code = BulkOptions.code(result);
     if (!bulk.confirmed) {
       result.put("code", code);
     }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.forkline.cli.remote.Inputs;
+import dev.forkline.cli.remote.CommandInputs;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.client.Workflows;
@@ -120,8 +120,8 @@ public final class RunCommand extends WorkflowCommand {
     }
     JsonNode base =
         inputFile != null
-            ? Documents.readInput(Inputs.read(inputFile)).tree()
-            : Inputs.json("--input", requireNonNullElse(inputText, "{}"));
+            ? Documents.readInput(CommandInputs.read(inputFile)).tree()
+            : CommandInputs.json("--input", requireNonNullElse(inputText, "{}"));
     if (fields.isEmpty()) {
       return base;
     }
@@ -136,7 +136,7 @@ public final class RunCommand extends WorkflowCommand {
       }
       if (parts[0].endsWith(":")) {
         String key = parts[0].substring(0, parts[0].length() - 1);
-        input.set(key, Inputs.json("The value of " + key, parts[1]));
+        input.set(key, CommandInputs.json("The value of " + key, parts[1]));
       } else {
         input.put(parts[0], parts[1]);
       }

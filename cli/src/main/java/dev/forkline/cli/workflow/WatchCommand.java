@@ -17,8 +17,8 @@ public final class WatchCommand extends NamespaceCommand {
 
   @Override
   protected int run(Cluster cluster) throws InterruptedException {
-    var view = new WorkflowView(terminal);
-    return WorkflowView.exitCode(
+    var view = new WorkflowPrinter(terminal);
+    return WorkflowPrinter.exitCode(
         cluster
             .workflows(namespace)
             .watch(

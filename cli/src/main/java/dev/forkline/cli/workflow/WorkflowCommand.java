@@ -7,12 +7,12 @@ import dev.forkline.client.Workflows;
 /** A command whose result is a workflow's state. */
 abstract class WorkflowCommand extends NamespaceCommand {
   final int showState(JsonNode state) {
-    return show(state, () -> new WorkflowView(terminal).show(state));
+    return show(state, () -> new WorkflowPrinter(terminal).show(state));
   }
 
   /** Shows steps as they commit, until the workflow ends or needs a person. */
   final int follow(Workflows workflows, String id) throws InterruptedException {
-    var view = new WorkflowView(terminal);
+    var view = new WorkflowPrinter(terminal);
     JsonNode last =
         workflows.watch(
             id,
@@ -20,9 +20,9 @@ abstract class WorkflowCommand extends NamespaceCommand {
               if (!json) {
                 view.show(state);
               }
-              return !WorkflowView.needsPerson(state);
+              return !WorkflowPrinter.needsPerson(state);
             });
     show(last, () -> {});
-    return WorkflowView.exitCode(last);
+    return WorkflowPrinter.exitCode(last);
   }
 }

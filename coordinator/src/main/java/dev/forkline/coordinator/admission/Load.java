@@ -31,7 +31,7 @@ public record Load(
 
   /** With so little work, a delay comes from the machine, and refusing would not shorten it. */
   public boolean isLight() {
-    return liveWorkflows < Door.FEW_WORKFLOWS;
+    return liveWorkflows < AdmissionController.FEW_WORKFLOWS;
   }
 
   /** The longest wait inside this node. */

@@ -2,8 +2,8 @@ package dev.forkline.coordinator.admission;
 
 import dev.forkline.coordinator.catalog.NamespaceQuota;
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.peers.PeerTopic;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Topic;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import java.util.HashMap;
@@ -30,9 +30,9 @@ public final class QuotaKeeper {
 
   private record Heard(int live, long at) {}
 
-  private static final Topic<Count> COUNTS = new Topic<>("quota", Count.class);
-  private static final Topic<LiveCounts.Census> CENSUS =
-      new Topic<>("quota-census", LiveCounts.Census.class);
+  private static final PeerTopic<Count> COUNTS = new PeerTopic<>("quota", Count.class);
+  private static final PeerTopic<LiveCounts.Census> CENSUS =
+      new PeerTopic<>("quota-census", LiveCounts.Census.class);
   private static final long RETELL_MILLIS = 500;
 
   /** Before format 3, a node that is silent for so long is taken to have lost its shards. */

@@ -6,9 +6,9 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Jumps;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
-import dev.forkline.coordinator.peers.Futures;
+import dev.forkline.coordinator.peers.LinkedFutures;
+import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.core.codec.Codec;
 import java.io.BufferedOutputStream;
@@ -51,7 +51,7 @@ public final class Backup {
         Cut cut = backup.cut(metadata, clock, lastTryAt);
         if (cut != null) {
           // By bytes, since one file may take longer than leaders keep an unwanted checkpoint.
-          var zip = new ZipOutputStream(new Reminding(out, () -> backup.tell(false)));
+          var zip = new ZipOutputStream(new ProgressStream(out, () -> backup.tell(false)));
           backup.write(cut, metadata, token, zip);
           return;
         }
@@ -74,7 +74,7 @@ public final class Backup {
     int shards = copy.requireTopology().shards();
     // The rehearsal waits for leaders and flushes their stores, so that the pause need not.
     List<Checkpoints.Taken> rehearsed =
-        Futures.all(IntStream.range(0, shards).mapToObj(this::rehearse).toList()).join();
+        LinkedFutures.all(IntStream.range(0, shards).mapToObj(this::rehearse).toList()).join();
     // A restore doubts every alert from before this time, so one wrong wall clock must not set it.
     if (!clock.isAgreed()) {
       throw new UnavailableException("This node cannot date a backup. " + clock.whyNotAgreed());
@@ -83,7 +83,7 @@ public final class Backup {
     Metadata before = requireNonNull(copy.get());
     List<Checkpoints.Taken> checkpoints;
     try {
-      askAgain(rehearsed, Checkpoints.PAUSE, Pauses.UNUSED_MILLIS);
+      askAgain(rehearsed, Checkpoints.PAUSE, BackupPauses.UNUSED_MILLIS);
       checkpoints = askAgain(rehearsed, Checkpoints.TAKE, PATIENCE_MILLIS);
     } catch (CompletionException e) {
       if (ClusterClock.monotonicMillis() >= lastTryAt) {
@@ -116,13 +116,13 @@ public final class Backup {
 
   /** Asks the leaders that took these checkpoints, and waits for them all. */
   private <A> List<A> askAgain(
-      List<Checkpoints.Taken> rehearsed, Question<Checkpoints.Take, A> question, long millis) {
+      List<Checkpoints.Taken> rehearsed, PeerQuestion<Checkpoints.Take, A> question, long millis) {
     var answers = new ArrayList<CompletableFuture<A>>();
     for (Checkpoints.Taken taken : rehearsed) {
       var take = new Checkpoints.Take(id, taken.shard());
       answers.add(peers.ask(taken.coordinator(), question, take, millis));
     }
-    return Futures.all(answers).join();
+    return LinkedFutures.all(answers).join();
   }
 
   private void write(Cut cut, MetadataCopy copy, String token, ZipOutputStream zip)

@@ -1,12 +1,12 @@
 package dev.forkline.coordinator.backup;
 
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.peers.PeerQuestion;
+import dev.forkline.coordinator.peers.PeerTopic;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Question;
-import dev.forkline.coordinator.peers.Topic;
 import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.process.FileTrees;
 import dev.forkline.coordinator.process.Threads;
-import dev.forkline.coordinator.process.Trees;
 import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.store.CorruptStoreException;
 import dev.forkline.store.Stores;
@@ -40,11 +40,14 @@ public final class Checkpoints implements AutoCloseable {
   /** Says that a backup is still being read, or that it is over. */
   record Interest(String backup, boolean over) {}
 
-  static final Question<Take, Taken> REHEARSE = new Question<>("rehearse", Take.class, Taken.class);
-  static final Question<Take, Take> PAUSE = new Question<>("pause", Take.class, Take.class);
-  static final Question<Take, Taken> TAKE = new Question<>("checkpoint", Take.class, Taken.class);
-  static final Question<Read, Piece> READ = new Question<>("piece", Read.class, Piece.class);
-  static final Topic<Interest> INTEREST = new Topic<>("backup", Interest.class);
+  static final PeerQuestion<Take, Taken> REHEARSE =
+      new PeerQuestion<>("rehearse", Take.class, Taken.class);
+  static final PeerQuestion<Take, Take> PAUSE = new PeerQuestion<>("pause", Take.class, Take.class);
+  static final PeerQuestion<Take, Taken> TAKE =
+      new PeerQuestion<>("checkpoint", Take.class, Taken.class);
+  static final PeerQuestion<Read, Piece> READ =
+      new PeerQuestion<>("piece", Read.class, Piece.class);
+  static final PeerTopic<Interest> INTEREST = new PeerTopic<>("backup", Interest.class);
 
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
   private static final int PIECE_BYTES = 1 << 20;
@@ -67,8 +70,8 @@ public final class Checkpoints implements AutoCloseable {
     this.self = peers.self();
     this.shards = shards;
     this.directory = directory;
-    Trees.delete(directory);
-    var pauses = new Pauses(shards);
+    FileTrees.delete(directory);
+    var pauses = new BackupPauses(shards);
     peers.answer(REHEARSE, this::confirmAndTake);
     peers.answer(
         PAUSE,
@@ -156,7 +159,7 @@ public final class Checkpoints implements AutoCloseable {
     for (Held checkpoint : List.copyOf(held.values())) {
       if (!wantedAt.containsKey(checkpoint.backup())) {
         try {
-          Trees.delete(directory.resolve(checkpoint.taken().checkpoint()));
+          FileTrees.delete(directory.resolve(checkpoint.taken().checkpoint()));
           held.remove(checkpoint.taken().checkpoint());
         } catch (IOException e) {
           LOG.warn("Could not delete a backup's checkpoint, and will try again", e);

@@ -1,6 +1,6 @@
 package dev.forkline.coordinator.catalog;
 
-import dev.forkline.transport.Standing;
+import dev.forkline.transport.TokenStanding;
 import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
@@ -70,14 +70,14 @@ public final class TokenTable extends AbstractMap<String, Token> {
   }
 
   /** Whether a worker that names this hash may link. */
-  public Standing standingOf(String hash) {
+  public TokenStanding standingOf(String hash) {
     Token token = byHash.get(hash);
     if (token == null || token.keys() == null) {
-      return Standing.Refused.UNKNOWN;
+      return TokenStanding.Refused.UNKNOWN;
     }
     return token.awaitsKeeping()
-        ? Standing.Refused.RESTORED
-        : new Standing.Valid(token.name(), token.keys());
+        ? TokenStanding.Refused.RESTORED
+        : new TokenStanding.Valid(token.name(), token.keys());
   }
 
   /** Those whose names follow this one, in order. */

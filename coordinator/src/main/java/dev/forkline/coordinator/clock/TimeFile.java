@@ -2,7 +2,7 @@ package dev.forkline.coordinator.clock;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.forkline.coordinator.process.Sealed;
+import dev.forkline.coordinator.process.ChecksummedFile;
 import dev.forkline.coordinator.process.Threads;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,11 +30,11 @@ public final class TimeFile implements AutoCloseable {
     this.clock = clock;
     this.file = file;
     try {
-      Jumps jumps = Sealed.read(jumpsBeside(file), Jumps.class);
+      Jumps jumps = ChecksummedFile.read(jumpsBeside(file), Jumps.class);
       if (jumps != null) {
         clock.recall(jumps);
       }
-      Long saved = Sealed.read(file, Long.class);
+      Long saved = ChecksummedFile.read(file, Long.class);
       if (saved != null) {
         clock.recall(saved);
       }
@@ -46,7 +46,7 @@ public final class TimeFile implements AutoCloseable {
 
   /** Leaves a restored node the jumps of the cluster that it goes on from. */
   public static void inherit(Path file, Jumps jumps) throws IOException {
-    Sealed.write(jumpsBeside(file), jumps);
+    ChecksummedFile.write(jumpsBeside(file), jumps);
   }
 
   private static Path jumpsBeside(Path file) {
@@ -60,12 +60,12 @@ public final class TimeFile implements AutoCloseable {
     try {
       Jumps jumps = clock.jumps();
       if (jumps != null && !jumps.equals(savedJumps)) {
-        Sealed.write(jumpsBeside(file), jumps);
+        ChecksummedFile.write(jumpsBeside(file), jumps);
         savedJumps = jumps;
       }
       if (clock.now() >= dueAt) {
         dueAt = clock.now() + SAVE_MILLIS;
-        Sealed.write(file, clock.now());
+        ChecksummedFile.write(file, clock.now());
       }
     } catch (IOException e) {
       LOG.debug("Could not save the time", e); // An older one is still true.

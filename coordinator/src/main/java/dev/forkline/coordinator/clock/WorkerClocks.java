@@ -2,8 +2,8 @@ package dev.forkline.coordinator.clock;
 
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.transport.Incarnations;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ public record WorkerClocks(List<Long> elsewhere, List<Long> besideAll) {
   public static WorkerClocks of(Map<WorkerId, Long> clocks, Peer self, List<Peer> linked) {
     List<String> coordinators =
         Stream.concat(linked.stream(), Stream.of(self))
-            .filter(peer -> peer.role() == Role.COORDINATOR)
+            .filter(peer -> peer.role() == NodeRole.COORDINATOR)
             .map(Peer::incarnation)
             .toList();
     var elsewhere = new ArrayList<Long>();

@@ -1,7 +1,7 @@
 package dev.forkline.coordinator.deletion;
 
+import dev.forkline.coordinator.peers.PeerTopic;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Topic;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.core.codec.Formats;
@@ -26,7 +26,7 @@ public final class Erasure {
   @Since(Formats.THIRD)
   record Stir(int shard) {}
 
-  private static final Topic<Stir> STIR = new Topic<>("stir", Stir.class);
+  private static final PeerTopic<Stir> STIR = new PeerTopic<>("stir", Stir.class);
 
   private final Peers peers;
   private final Host host;

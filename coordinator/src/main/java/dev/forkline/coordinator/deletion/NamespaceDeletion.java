@@ -10,9 +10,9 @@ import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.Proposal;
-import dev.forkline.coordinator.peers.Futures;
+import dev.forkline.coordinator.peers.LinkedFutures;
+import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.core.codec.Formats;
@@ -51,8 +51,8 @@ public final class NamespaceDeletion {
   @Since(Formats.SECOND)
   record Occupant(@Nullable String workflow) {}
 
-  private static final Question<Search, Occupant> QUESTION =
-      new Question<>("occupant", Search.class, Occupant.class);
+  private static final PeerQuestion<Search, Occupant> QUESTION =
+      new PeerQuestion<>("occupant", Search.class, Occupant.class);
 
   private final Peers peers;
   private final MetadataCopy metadata;
@@ -126,7 +126,7 @@ public final class NamespaceDeletion {
     return completedFuture(metadata)
         .thenCompose(
             copy ->
-                Futures.all(
+                LinkedFutures.all(
                     IntStream.range(0, copy.requireTopology().shards())
                         .mapToObj(shard -> ask(new Search(shard, namespace)))
                         .toList()))

@@ -3,7 +3,7 @@ package dev.forkline.coordinator.format;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.forkline.coordinator.process.Sealed;
+import dev.forkline.coordinator.process.ChecksummedFile;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.replication.disk.Sectors;
 import java.io.IOException;
@@ -54,8 +54,8 @@ public final class DataFormat {
 
   private int readCopy() throws IOException {
     try {
-      return requireNonNullElse(Sealed.read(copy, Integer.class), 0);
-    } catch (Sealed.DamagedException e) {
+      return requireNonNullElse(ChecksummedFile.read(copy, Integer.class), 0);
+    } catch (ChecksummedFile.DamagedException e) {
       return 0;
     }
   }
@@ -72,9 +72,9 @@ public final class DataFormat {
   }
 
   private void write(int number) throws IOException {
-    Sealed.write(copy, number);
+    ChecksummedFile.write(copy, number);
     Files.writeString(file, "Forkline data, format " + number + "\n");
-    Sealed.sync(file);
-    Sealed.sync(file.toAbsolutePath().resolveSibling("."));
+    ChecksummedFile.sync(file);
+    ChecksummedFile.sync(file.toAbsolutePath().resolveSibling("."));
   }
 }

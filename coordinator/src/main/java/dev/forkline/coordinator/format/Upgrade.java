@@ -6,12 +6,12 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.Proposal;
+import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +41,8 @@ public final class Upgrade {
    */
   record View(List<String> older, long settledMillis, boolean hearsWorkers) {}
 
-  private static final Question<Check, View> CHECK =
-      new Question<>("format", Check.class, View.class);
+  private static final PeerQuestion<Check, View> CHECK =
+      new PeerQuestion<>("format", Check.class, View.class);
 
   private final Peers peers;
   private final MetadataCopy metadata;
@@ -109,7 +109,7 @@ public final class Upgrade {
     if (!older.isEmpty()) {
       unsettledAt = now;
     }
-    boolean hearsWorkers = linked.stream().anyMatch(peer -> peer.role() == Role.WORKER);
+    boolean hearsWorkers = linked.stream().anyMatch(peer -> peer.role() == NodeRole.WORKER);
     return new View(List.copyOf(older), now - unsettledAt, hearsWorkers);
   }
 

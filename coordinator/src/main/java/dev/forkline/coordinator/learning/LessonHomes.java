@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
@@ -32,8 +32,8 @@ public final class LessonHomes implements LessonArchive, AutoCloseable {
   @Since(Formats.SECOND)
   record Known(byte @Nullable [] saved) {}
 
-  static final Question<OfRunbook, Known> QUESTION =
-      new Question<>("runbook-lessons", OfRunbook.class, Known.class);
+  static final PeerQuestion<OfRunbook, Known> QUESTION =
+      new PeerQuestion<>("runbook-lessons", OfRunbook.class, Known.class);
 
   private static final int HOMES = 3;
   private static final long MAX_BYTES = 1L << 30;

@@ -3,10 +3,10 @@ package dev.forkline.coordinator.learning;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.peers.PeerQuestion;
+import dev.forkline.coordinator.peers.PeerTopic;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Question;
-import dev.forkline.coordinator.peers.Topic;
-import dev.forkline.coordinator.process.Sealed;
+import dev.forkline.coordinator.process.ChecksummedFile;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.core.speculation.Speculator;
 import java.io.IOException;
@@ -25,9 +25,9 @@ public final class Lessons implements AutoCloseable {
   record Wanted() {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Lessons.class);
-  private static final Topic<Bytes> GOSSIP = new Topic<>("lessons", Bytes.class);
-  private static final Question<Wanted, Bytes> ALL =
-      new Question<>("all-lessons", Wanted.class, Bytes.class);
+  private static final PeerTopic<Bytes> GOSSIP = new PeerTopic<>("lessons", Bytes.class);
+  private static final PeerQuestion<Wanted, Bytes> ALL =
+      new PeerQuestion<>("all-lessons", Wanted.class, Bytes.class);
   private static final long GOSSIP_MILLIS = 250;
   private static final long SAVE_MILLIS = 60_000;
   private static final long ARCHIVE_MILLIS = 5_000;
@@ -87,7 +87,7 @@ public final class Lessons implements AutoCloseable {
   }
 
   private void load() throws IOException {
-    Bytes saved = Sealed.read(file, Bytes.class);
+    Bytes saved = ChecksummedFile.read(file, Bytes.class);
     if (saved != null) {
       speculator.load(saved.bytes());
       blank = false;
@@ -96,7 +96,7 @@ public final class Lessons implements AutoCloseable {
 
   private void save() throws IOException {
     if (unsaved) {
-      Sealed.write(file, new Bytes(speculator.save()));
+      ChecksummedFile.write(file, new Bytes(speculator.save()));
       unsaved = false;
     }
   }

@@ -2,7 +2,7 @@ package dev.forkline.coordinator.limits;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.forkline.coordinator.process.Sealed;
+import dev.forkline.coordinator.process.ChecksummedFile;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.core.guard.servers.ServerMail.View;
 import dev.forkline.core.guard.servers.Servers;
@@ -30,7 +30,7 @@ public final class CapacityFile implements AutoCloseable {
     this.servers = servers;
     this.file = file;
     try {
-      Contents saved = Sealed.read(file, Contents.class);
+      Contents saved = ChecksummedFile.read(file, Contents.class);
       if (saved != null) {
         servers.recall(saved.servers());
       }
@@ -44,7 +44,7 @@ public final class CapacityFile implements AutoCloseable {
     long version = servers.version();
     try {
       if (version != savedVersion) {
-        Sealed.write(file, new Contents(servers.memory()));
+        ChecksummedFile.write(file, new Contents(servers.memory()));
         savedVersion = version;
       }
     } catch (IOException e) {

@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.peers.PeerTopic;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Topic;
 import dev.forkline.coordinator.process.Halt;
-import dev.forkline.core.guard.Exchange;
 import dev.forkline.core.guard.Guard;
+import dev.forkline.core.guard.LeaseProtocol;
 import dev.forkline.core.guard.Mail;
 import dev.forkline.core.port.Catalog;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Limiter implements AutoCloseable {
   private record Letter(String from, Mail mail) {}
 
-  private static final Topic<Mail> TOPIC = new Topic<>("limits", Mail.class);
+  private static final PeerTopic<Mail> TOPIC = new PeerTopic<>("limits", Mail.class);
 
   /** Mail past this is dropped, which only idles a share until the next report. */
   private static final int MAX_UNREAD = 10_000;
@@ -32,7 +32,7 @@ public final class Limiter implements AutoCloseable {
   private final MetadataCopy metadata;
   private final ClusterClock clock;
   private final Guard guard;
-  private final Exchange exchange;
+  private final LeaseProtocol leaseProtocol;
   private final BlockingQueue<Letter> unread = new ArrayBlockingQueue<>(MAX_UNREAD);
   private final Semaphore wakeUps = new Semaphore(0);
 
@@ -43,7 +43,7 @@ public final class Limiter implements AutoCloseable {
     this.metadata = metadata;
     this.clock = clock;
     guard = new Guard(catalog, ThreadLocalRandom.current().nextLong(), this::wake);
-    exchange = new Exchange(guard, new View());
+    leaseProtocol = new LeaseProtocol(guard, new View());
   }
 
   public Guard guard() {
@@ -79,9 +79,9 @@ public final class Limiter implements AutoCloseable {
       unread.drainTo(letters);
       long pauseMillis = 100;
       if (clock.isAgreed() && metadata.topology() != null) {
-        letters.forEach(letter -> exchange.receive(letter.from(), letter.mail(), clock.now()));
-        exchange.send(clock.now()).forEach((node, mail) -> peers.send(node, TOPIC, mail));
-        pauseMillis = exchange.dueAt() - clock.now();
+        letters.forEach(letter -> leaseProtocol.receive(letter.from(), letter.mail(), clock.now()));
+        leaseProtocol.send(clock.now()).forEach((node, mail) -> peers.send(node, TOPIC, mail));
+        pauseMillis = leaseProtocol.dueAt() - clock.now();
       }
       wakeUps.tryAcquire(pauseMillis, MILLISECONDS);
       wakeUps.drainPermits();
@@ -94,7 +94,7 @@ public final class Limiter implements AutoCloseable {
     wake();
   }
 
-  private final class View implements Exchange.Cluster {
+  private final class View implements LeaseProtocol.Cluster {
     @Override
     public int shards() {
       return metadata.requireTopology().shards();

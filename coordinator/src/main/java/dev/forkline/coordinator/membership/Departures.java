@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.Proposal;
+import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.placement.Assignment;
 import dev.forkline.coordinator.placement.Topology;
@@ -28,8 +28,8 @@ final class Departures {
   @Since(Formats.THIRD)
   record Successors(List<Member> members) {}
 
-  private static final Question<HasLeft, Successors> HAS_LEFT =
-      new Question<>("has-left", HasLeft.class, Successors.class);
+  private static final PeerQuestion<HasLeft, Successors> HAS_LEFT =
+      new PeerQuestion<>("has-left", HasLeft.class, Successors.class);
   private static final long ASK_MILLIS = 10_000;
   private static final long NO_MOVE = -1;
 

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.coordinator.clock.ClusterClock;
-import dev.forkline.coordinator.health.Health;
+import dev.forkline.coordinator.health.HealthMonitor;
 import dev.forkline.coordinator.health.Shedding;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.Proposal;
@@ -52,9 +52,9 @@ public final class Mover implements AutoCloseable {
   private final Mesh mesh;
   private final MetadataCopy metadata;
   private final IntUnaryOperator liveWorkflows;
-  private final Invitations invitations;
-  private final Health health;
-  private final Strays strays;
+  private final LeadRequests leadRequests;
+  private final HealthMonitor health;
+  private final StrayReplicas strays;
   private final BooleanSupplier mayLead;
   private final ScheduledExecutorService thread = Threads.pool("mover", 1);
   private final Map<Integer, CompletableFuture<?>> steps = new HashMap<>();
@@ -72,10 +72,10 @@ public final class Mover implements AutoCloseable {
       Mesh mesh,
       MetadataCopy metadata,
       IntUnaryOperator liveWorkflows,
-      Invitations invitations,
-      Health health,
+      LeadRequests leadRequests,
+      HealthMonitor health,
       BooleanSupplier mayLead) {
-    this.invitations = invitations;
+    this.leadRequests = leadRequests;
     this.health = health;
     this.mayLead = mayLead;
     this.liveWorkflows = liveWorkflows;
@@ -83,7 +83,7 @@ public final class Mover implements AutoCloseable {
     this.mesh = mesh;
     this.metadata = metadata;
     strays =
-        new Strays(
+        new StrayReplicas(
             mesh.self(),
             host,
             new Departures(mesh, metadata)::successors,
@@ -207,7 +207,7 @@ public final class Mover implements AutoCloseable {
     if (!wanted.moving()
         && group != Topology.METADATA
         && canInherit(wanted.leader(), status, FIT_MILLIS)) {
-      if (!isBusy(log) || invitations.isInvited(group)) {
+      if (!isBusy(log) || leadRequests.isInvited(group)) {
         handOver(log, wanted.leader());
       }
       return;

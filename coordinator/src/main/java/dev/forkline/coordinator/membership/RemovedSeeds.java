@@ -3,7 +3,7 @@ package dev.forkline.coordinator.membership;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
-import dev.forkline.coordinator.process.Sealed;
+import dev.forkline.coordinator.process.ChecksummedFile;
 import dev.forkline.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,9 +29,9 @@ public final class RemovedSeeds {
     this.file = file;
     this.seeds = seeds;
     try {
-      Saved saved = Sealed.read(file, Saved.class);
+      Saved saved = ChecksummedFile.read(file, Saved.class);
       removed = saved == null ? List.of() : saved.addresses();
-    } catch (Sealed.DamagedException e) {
+    } catch (ChecksummedFile.DamagedException e) {
       removed = List.of(); // They are then waited for, which is the safe side.
     }
   }
@@ -49,7 +49,7 @@ public final class RemovedSeeds {
             .toList();
     if (!now.equals(removed)) {
       try {
-        Sealed.write(file, new Saved(now));
+        ChecksummedFile.write(file, new Saved(now));
         removed = now;
       } catch (IOException e) {
         LOG.warn("Cannot note which coordinators have been removed", e);

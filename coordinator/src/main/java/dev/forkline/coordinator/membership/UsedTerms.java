@@ -1,8 +1,8 @@
 package dev.forkline.coordinator.membership;
 
 import dev.forkline.coordinator.peers.Mesh;
+import dev.forkline.coordinator.peers.PeerTopic;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Topic;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.replication.Host;
@@ -25,7 +25,7 @@ public final class UsedTerms {
 
   private record Claim(String leader, String incarnation, long term) {}
 
-  private static final Topic<TermsUsed> USED = new Topic<>("terms-used", TermsUsed.class);
+  private static final PeerTopic<TermsUsed> USED = new PeerTopic<>("terms-used", TermsUsed.class);
 
   private final Peers peers;
   private final IntToLongFunction knownTerm;

@@ -1,6 +1,6 @@
 package dev.forkline.coordinator.metadata;
 
-import dev.forkline.coordinator.catalog.Authority;
+import dev.forkline.coordinator.catalog.AdminAuthority;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.NewerChanges;
@@ -72,7 +72,7 @@ record Decision(@Nullable Update update, Verdict verdict) {
   }
 
   private static Decision edit(Command asked, Metadata now, ClusterClock clock) {
-    var authority = new Authority(now.catalog());
+    var authority = new AdminAuthority(now.catalog());
 
     String objection = authority.objection(asked);
     if (objection != null) {

@@ -6,12 +6,12 @@ import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.peers.Mesh;
-import dev.forkline.coordinator.peers.Question;
+import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.process.ChecksummedFile;
 import dev.forkline.coordinator.process.Halt;
-import dev.forkline.coordinator.process.Sealed;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.replication.CorruptSnapshotException;
@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's replica of the metadata group, if it is a member. */
 public final class MetadataReplica implements AutoCloseable {
-  static final Question<Proposal, Verdict> PROPOSE =
-      new Question<>("propose", Proposal.class, Verdict.class);
+  static final PeerQuestion<Proposal, Verdict> PROPOSE =
+      new PeerQuestion<>("propose", Proposal.class, Verdict.class);
 
   private static final long MIN_REPLAY_BYTES = 2 << 20;
 
@@ -108,7 +108,7 @@ public final class MetadataReplica implements AutoCloseable {
     public void restore(@Nullable Path snapshot) throws IOException {
       try {
         state = snapshot == null ? null : MetadataSnapshot.read(snapshot, shelf);
-      } catch (Sealed.DamagedException e) {
+      } catch (ChecksummedFile.DamagedException e) {
         throw new CorruptSnapshotException("The metadata's snapshot is damaged", e);
       }
     }

@@ -2,7 +2,7 @@ package dev.forkline.coordinator.metadata;
 
 import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.catalog.Volumes;
-import dev.forkline.coordinator.process.Sealed;
+import dev.forkline.coordinator.process.ChecksummedFile;
 import dev.forkline.core.codec.Formats;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -23,7 +23,7 @@ public final class MetadataSnapshot {
 
   /** Writes {@code state} as it is. A {@link #VOLUMES_FILE} beside it gives its namespaces. */
   public static void write(Path directory, Metadata state) throws IOException {
-    Sealed.write(Files.createDirectories(directory).resolve(FILE), state);
+    ChecksummedFile.write(Files.createDirectories(directory).resolve(FILE), state);
   }
 
   static void write(Path directory, @Nullable Metadata state, VolumeStore shelf)
@@ -42,7 +42,7 @@ public final class MetadataSnapshot {
   }
 
   static @Nullable Metadata read(Path directory, VolumeStore shelf) throws IOException {
-    Metadata state = Sealed.read(directory.resolve(FILE), Metadata.class);
+    Metadata state = ChecksummedFile.read(directory.resolve(FILE), Metadata.class);
     Path volumes = directory.resolve(VOLUMES_FILE);
     if (state == null || !Files.exists(volumes)) {
       return state;

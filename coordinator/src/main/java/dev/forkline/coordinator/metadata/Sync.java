@@ -1,7 +1,7 @@
 package dev.forkline.coordinator.metadata;
 
 import dev.forkline.coordinator.catalog.VolumeIndex;
-import dev.forkline.coordinator.peers.Question;
+import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import java.util.List;
@@ -19,7 +19,8 @@ record Sync(
     long version,
     @Nullable Metadata founding,
     @Since(Formats.THIRD) @Nullable String lineage) {
-  static final Question<Sync, Answer> QUESTION = new Question<>("sync", Sync.class, Answer.class);
+  static final PeerQuestion<Sync, Answer> QUESTION =
+      new PeerQuestion<>("sync", Sync.class, Answer.class);
 
   /** Outlasts an election, yet bounds how long a change waits for a node that has just died. */
   static final long LEASE_MILLIS = 4_000;

@@ -3,8 +3,8 @@ package dev.forkline.coordinator.metadata;
 import dev.forkline.coordinator.catalog.VolumeIndex;
 import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.catalog.Volumes;
+import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Formats;
@@ -25,8 +25,8 @@ final class VolumeFetch {
   @Since(Formats.SECOND)
   record Packed(List<byte[]> namespaces) {}
 
-  private static final Question<Wanted, Packed> QUESTION =
-      new Question<>("volumes", Wanted.class, Packed.class);
+  private static final PeerQuestion<Wanted, Packed> QUESTION =
+      new PeerQuestion<>("volumes", Wanted.class, Packed.class);
   private static final int MAX_WANTED = 1_000;
   private static final int ENOUGH_BYTES = 1 << 20;
   private static final long PATIENCE_MILLIS = 30_000;

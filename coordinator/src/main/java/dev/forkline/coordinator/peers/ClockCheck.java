@@ -16,8 +16,8 @@ public final class ClockCheck {
   record WhatTime() {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ClockCheck.class);
-  private static final Question<WhatTime, ClusterClock.Reading> TIME =
-      new Question<>("time", WhatTime.class, ClusterClock.Reading.class);
+  private static final PeerQuestion<WhatTime, ClusterClock.Reading> TIME =
+      new PeerQuestion<>("time", WhatTime.class, ClusterClock.Reading.class);
   private static final long ANSWER_MILLIS = 1_000;
 
   private final Peers peers;

@@ -60,7 +60,7 @@ final class Conversation {
   }
 
   /** {@code tries} is null for a question that does no harm if it is served late. */
-  <Q, A> CompletableFuture<A> ask(Question<Q, A> question, Q content, @Nullable Tries tries) {
+  <Q, A> CompletableFuture<A> ask(PeerQuestion<Q, A> question, Q content, @Nullable Tries tries) {
     long id = ids.incrementAndGet();
     byte[] text = Codec.encode(content);
     var body = new CompletableFuture<byte[]>();

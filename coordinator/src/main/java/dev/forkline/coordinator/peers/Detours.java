@@ -1,8 +1,8 @@
 package dev.forkline.coordinator.peers;
 
 import dev.forkline.transport.Link;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +53,7 @@ final class Detours {
   }
 
   void receive(String through, Frame.PassedOn passed) {
-    var peer = new Peer(passed.from(), Role.COORDINATOR, passed.zone(), passed.incarnation());
+    var peer = new Peer(passed.from(), NodeRole.COORDINATOR, passed.zone(), passed.incarnation());
     var way = new Way(peer, through);
     boolean needed = passed.needed() || isNeeded(peer.id());
     Detour detour = needed ? open(way) : ways.get(way);

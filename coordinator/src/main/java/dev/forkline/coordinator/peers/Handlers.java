@@ -12,14 +12,14 @@ import org.slf4j.LoggerFactory;
 
 /** This node's handlers of messages and questions, by name. */
 final class Handlers {
-  private record Listener<T>(Topic<T> topic, BiConsumer<String, T> handler) {
+  private record Listener<T>(PeerTopic<T> topic, BiConsumer<String, T> handler) {
     void hear(String from, Function<Class<?>, Object> read) {
       handler.accept(from, topic.type().cast(read.apply(topic.type())));
     }
   }
 
   private record Answerer<Q, A>(
-      Question<Q, A> question, Function<Q, CompletableFuture<A>> handler) {
+      PeerQuestion<Q, A> question, Function<Q, CompletableFuture<A>> handler) {
     CompletableFuture<A> answer(Function<Class<?>, Object> read) {
       return handler.apply(question.type().cast(read.apply(question.type())));
     }
@@ -30,11 +30,11 @@ final class Handlers {
   private final Map<String, Listener<?>> listeners = new ConcurrentHashMap<>();
   private final Map<String, Answerer<?, ?>> answerers = new ConcurrentHashMap<>();
 
-  <T> void add(Topic<T> topic, BiConsumer<String, T> handler) {
+  <T> void add(PeerTopic<T> topic, BiConsumer<String, T> handler) {
     listeners.put(topic.name(), new Listener<>(topic, handler));
   }
 
-  <Q, A> void add(Question<Q, A> question, Function<Q, CompletableFuture<A>> handler) {
+  <Q, A> void add(PeerQuestion<Q, A> question, Function<Q, CompletableFuture<A>> handler) {
     answerers.put(question.name(), new Answerer<>(question, handler));
   }
 

@@ -1,6 +1,6 @@
 package dev.forkline.coordinator.peers;
 
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
 
@@ -8,22 +8,22 @@ import dev.forkline.transport.Parcel;
 final class LargeFrames {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-  static final Room ARRIVING = new Room(HEAP_BYTES / 32);
-  private static final Room LEAVING = new Room(HEAP_BYTES / 16);
+  static final ByteBudget ARRIVING = new ByteBudget(HEAP_BYTES / 32);
+  private static final ByteBudget LEAVING = new ByteBudget(HEAP_BYTES / 16);
 
   private LargeFrames() {}
 
   /** Returns false if it has dropped the frame, since too many like it are waiting. */
   static boolean send(Link link, byte[] frame) {
-    if (frame.length <= Room.SMALL_BYTES) {
+    if (frame.length <= ByteBudget.SMALL_BYTES) {
       link.send(frame);
       return true;
     }
     // Frames name no namespace. Sizes take turns instead, so none waits for far larger ones.
     int magnitude = Integer.numberOfLeadingZeros(frame.length) / 2;
-    var line = new Room.Line(link.peer().id() + " " + magnitude, "");
-    Room.Portion portion = LEAVING.portion(line);
-    boolean fits = portion.tryGrowTo(frame.length, Room.Need.PRESSING);
+    var line = new ByteBudget.Line(link.peer().id() + " " + magnitude, "");
+    ByteBudget.Reservation portion = LEAVING.portion(line);
+    boolean fits = portion.tryGrowTo(frame.length, ByteBudget.Need.PRESSING);
     if (fits) {
       link.send(new Parcel(line, frame.length, () -> frame, portion::close));
     }

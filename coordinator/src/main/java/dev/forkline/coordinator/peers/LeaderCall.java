@@ -51,7 +51,7 @@ final class LeaderCall<A> {
           cancelOpenTry();
         });
     retry(0);
-    return Futures.expire(result, waitMillis + patienceMillis, this::describe);
+    return LinkedFutures.expire(result, waitMillis + patienceMillis, this::describe);
   }
 
   /** Replaces try number {@code last}, unless a timer or a change of leader already has. */
@@ -98,7 +98,7 @@ final class LeaderCall<A> {
   private void retryLater(int number, String why) {
     if (tries.get() == number) {
       trouble = why;
-      Futures.TIMER.schedule(() -> retry(number), RETRY_MILLIS, MILLISECONDS);
+      LinkedFutures.TIMER.schedule(() -> retry(number), RETRY_MILLIS, MILLISECONDS);
     }
   }
 

@@ -7,11 +7,11 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +44,7 @@ public final class Mesh implements Peers, Link.Handler {
   private final ReplacedTries replaced = new ReplacedTries();
   private final Map<Link, Conversation> conversations = new ConcurrentHashMap<>();
   private final Map<String, Neighbour> neighbours = new ConcurrentHashMap<>();
-  private final Strangers strangers;
+  private final UnknownPeers strangers;
   private final Map<Integer, Long> leads = new ConcurrentHashMap<>();
   private final Detours detours = new Detours(this::direct, this);
   private long beats;
@@ -56,10 +56,10 @@ public final class Mesh implements Peers, Link.Handler {
 
   public Mesh(Contact self, Network network, ClusterClock clock) {
     this.self = self;
-    process = new Peer(self.id(), Role.COORDINATOR, self.zone(), network.self().incarnation());
+    process = new Peer(self.id(), NodeRole.COORDINATOR, self.zone(), network.self().incarnation());
     this.dialling = new Dialling(self, network, this);
     this.clock = clock;
-    strangers = new Strangers(self);
+    strangers = new UnknownPeers(self);
   }
 
   /** Keeps exactly these addresses dialled. */
@@ -197,7 +197,7 @@ public final class Mesh implements Peers, Link.Handler {
                 beat ->
                     known == null
                         ? beat.cluster() != null
-                        : !Strangers.displaces(beat, known.coordinators())));
+                        : !UnknownPeers.displaces(beat, known.coordinators())));
   }
 
   private Stream<Frame.Beat> liveBeats() {
@@ -233,12 +233,12 @@ public final class Mesh implements Peers, Link.Handler {
   }
 
   @Override
-  public <T> void listen(Topic<T> topic, BiConsumer<String, T> handler) {
+  public <T> void listen(PeerTopic<T> topic, BiConsumer<String, T> handler) {
     handlers.add(topic, handler);
   }
 
   @Override
-  public <T> void send(String coordinator, Topic<T> topic, T message) {
+  public <T> void send(String coordinator, PeerTopic<T> topic, T message) {
     Conversation conversation = conversation(coordinator);
     if (coordinator.equals(self())) {
       handlers.hear(topic.name(), coordinator, _ -> message);
@@ -248,7 +248,7 @@ public final class Mesh implements Peers, Link.Handler {
   }
 
   @Override
-  public <T> void broadcast(Topic<T> topic, T message) {
+  public <T> void broadcast(PeerTopic<T> topic, T message) {
     byte[] frame = Codec.encode(new Frame.Message(topic.name(), Codec.encode(message)));
     neighbours.values().stream()
         .map(Neighbour::conversation)
@@ -257,26 +257,27 @@ public final class Mesh implements Peers, Link.Handler {
   }
 
   @Override
-  public <Q, A> void answer(Question<Q, A> question, Function<Q, CompletableFuture<A>> handler) {
+  public <Q, A> void answer(
+      PeerQuestion<Q, A> question, Function<Q, CompletableFuture<A>> handler) {
     handlers.add(question, handler);
   }
 
   @Override
   public <Q, A> CompletableFuture<A> ask(
-      String coordinator, Question<Q, A> question, Q content, long timeoutMillis) {
-    return Futures.expire(
+      String coordinator, PeerQuestion<Q, A> question, Q content, long timeoutMillis) {
+    return LinkedFutures.expire(
         ask(coordinator, question, content, null),
         timeoutMillis,
         () -> "Coordinator " + coordinator + " does not answer.");
   }
 
   private <Q, A> CompletableFuture<A> ask(
-      String coordinator, Question<Q, A> question, Q content, @Nullable Tries tries) {
+      String coordinator, PeerQuestion<Q, A> question, Q content, @Nullable Tries tries) {
     if (coordinator.equals(self())) {
       CompletableFuture<?> own = handlers.answer(question.name(), _ -> content);
       CompletableFuture<A> answer =
           (tries == null ? own : tries.ofThisNode(own)).thenApply(question.answer()::cast);
-      Futures.within(answer, own);
+      LinkedFutures.within(answer, own);
       return answer;
     }
     Conversation conversation = conversation(coordinator);
@@ -288,7 +289,7 @@ public final class Mesh implements Peers, Link.Handler {
   @Override
   public <Q, A> CompletableFuture<A> askLeader(
       int group,
-      Question<Q, A> question,
+      PeerQuestion<Q, A> question,
       Supplier<Q> content,
       long waitMillis,
       long patienceMillis) {
@@ -298,7 +299,7 @@ public final class Mesh implements Peers, Link.Handler {
 
   @Override
   public <Q, A> CompletableFuture<A> askLeaderToChange(
-      int group, Question<Q, A> question, Q content, Tries tries, long patienceMillis) {
+      int group, PeerQuestion<Q, A> question, Q content, Tries tries, long patienceMillis) {
     return callLeader(group, leader -> ask(leader, question, content, tries), patienceMillis)
         .start(0);
   }
@@ -315,7 +316,7 @@ public final class Mesh implements Peers, Link.Handler {
 
   @Override
   public <Q, A> CompletableFuture<Map<String, A>> askAll(
-      Question<Q, A> question, Q content, long timeoutMillis) {
+      PeerQuestion<Q, A> question, Q content, long timeoutMillis) {
     var answers = new ConcurrentHashMap<String, A>();
     return CompletableFuture.allOf(
             live().stream()
@@ -365,7 +366,7 @@ public final class Mesh implements Peers, Link.Handler {
   }
 
   @Override
-  public Room room(Link link) {
+  public ByteBudget room(Link link) {
     return LargeFrames.ARRIVING;
   }
 

@@ -23,16 +23,16 @@ public interface Peers {
   @Nullable String leader(int group);
 
   /** Sets this node's handler, which gets the sender's id and the message. */
-  <T> void listen(Topic<T> topic, BiConsumer<String, T> handler);
+  <T> void listen(PeerTopic<T> topic, BiConsumer<String, T> handler);
 
   /** Sends a message, or drops it if there is no link. A large one may be overtaken or dropped. */
-  <T> void send(String coordinator, Topic<T> topic, T message);
+  <T> void send(String coordinator, PeerTopic<T> topic, T message);
 
   /** Sends to every other live coordinator. */
-  <T> void broadcast(Topic<T> topic, T message);
+  <T> void broadcast(PeerTopic<T> topic, T message);
 
   /** Sends to a shard's leader, or drops the message if none is known. */
-  default <T> void sendToLeader(int shard, Topic<T> topic, T message) {
+  default <T> void sendToLeader(int shard, PeerTopic<T> topic, T message) {
     String leader = leader(shard);
     if (leader != null) {
       send(leader, topic, message);
@@ -40,11 +40,11 @@ public interface Peers {
   }
 
   /** Sets this node's handler. Its future is cancelled when the asker gives up. */
-  <Q, A> void answer(Question<Q, A> question, Function<Q, CompletableFuture<A>> handler);
+  <Q, A> void answer(PeerQuestion<Q, A> question, Function<Q, CompletableFuture<A>> handler);
 
   /** Asks once. A failure is an {@link UnavailableException}. */
   <Q, A> CompletableFuture<A> ask(
-      String coordinator, Question<Q, A> question, Q content, long timeoutMillis);
+      String coordinator, PeerQuestion<Q, A> question, Q content, long timeoutMillis);
 
   /**
    * Asks a group's leader, and asks again after a failure or a change of leader. So the question
@@ -56,16 +56,16 @@ public interface Peers {
    */
   <Q, A> CompletableFuture<A> askLeader(
       int group,
-      Question<Q, A> question,
+      PeerQuestion<Q, A> question,
       Supplier<Q> content,
       long waitMillis,
       long patienceMillis);
 
   /** Like {@link #askLeader}, for a change. {@code tries} then tells how far its answer holds. */
   <Q, A> CompletableFuture<A> askLeaderToChange(
-      int group, Question<Q, A> question, Q content, Tries tries, long patienceMillis);
+      int group, PeerQuestion<Q, A> question, Q content, Tries tries, long patienceMillis);
 
   /** Asks every live coordinator, and leaves out those that give no answer in time. */
   <Q, A> CompletableFuture<Map<String, A>> askAll(
-      Question<Q, A> question, Q content, long timeoutMillis);
+      PeerQuestion<Q, A> question, Q content, long timeoutMillis);
 }

@@ -6,8 +6,8 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import dev.forkline.transport.config.NodeConfig;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +30,7 @@ public final class RollCall implements Link.Handler {
       return null;
     }
     var call = new RollCall(cluster);
-    var self = new Peer("roll-call", Role.COORDINATOR, config.zone(), Incarnations.current());
+    var self = new Peer("roll-call", NodeRole.COORDINATOR, config.zone(), Incarnations.current());
     try (var network = new Network(self, config.token(), config.tls(), 1)) {
       config.coordinators().forEach(address -> network.dial(address, call));
       return call.member.completeOnTimeout(null, patience.toMillis(), MILLISECONDS).join();

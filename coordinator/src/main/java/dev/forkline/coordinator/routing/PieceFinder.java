@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.core.codec.Formats;
@@ -25,8 +25,8 @@ public final class PieceFinder {
   @Since(Formats.SECOND)
   record PieceBytes(byte @Nullable [] bytes) {}
 
-  private static final Question<ValuePiece, PieceBytes> PIECE =
-      new Question<>("value", ValuePiece.class, PieceBytes.class);
+  private static final PeerQuestion<ValuePiece, PieceBytes> PIECE =
+      new PeerQuestion<>("value", ValuePiece.class, PieceBytes.class);
 
   private final Peers peers;
   private final MetadataCopy metadata;

@@ -2,10 +2,10 @@ package dev.forkline.coordinator.routing;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.forkline.coordinator.admission.Door;
+import dev.forkline.coordinator.admission.AdmissionController;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
-import dev.forkline.coordinator.peers.Futures;
+import dev.forkline.coordinator.peers.LinkedFutures;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Tries;
 import dev.forkline.coordinator.peers.UnavailableException;
@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   private final Peers peers;
   private final MetadataCopy metadata;
-  private final Door door;
+  private final AdmissionController admission;
 
-  public Router(Peers peers, MetadataCopy metadata, Door door) {
-    this.door = door;
+  public Router(Peers peers, MetadataCopy metadata, AdmissionController admission) {
+    this.admission = admission;
     this.peers = peers;
     this.metadata = metadata;
   }
@@ -46,7 +46,7 @@ public final class Router {
       boolean onlyReads,
       Function<Request, CompletableFuture<Reply>> leaders,
       CompletableFuture<Reply> answer) {
-    Futures.within(answer, leaders.apply(request))
+    LinkedFutures.within(answer, leaders.apply(request))
         .whenComplete(
             (reply, failure) -> {
               if (failure != null) {
@@ -96,7 +96,7 @@ public final class Router {
     asked.thenAccept(
         reply -> {
           if (reply instanceof Reply.Found) {
-            door.passedOn(submit.key().namespace());
+            admission.passedOn(submit.key().namespace());
           }
         });
     return asked.thenApply(
@@ -120,7 +120,7 @@ public final class Router {
     CompletableFuture<Reply> asked =
         peers.askLeaderToChange(shard, Shards.REQUEST, request, tries, patienceMillis);
     CompletableFuture<Reply> sure = asked.thenApply(reply -> unlessInDoubt(reply, request, tries));
-    Futures.within(sure, asked);
+    LinkedFutures.within(sure, asked);
     return sure;
   }
 

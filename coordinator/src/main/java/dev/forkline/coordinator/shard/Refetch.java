@@ -4,7 +4,7 @@ import dev.forkline.replication.CorruptSnapshotException;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.disk.Snapshot;
 import dev.forkline.store.CorruptStoreException;
-import dev.forkline.store.Troubles;
+import dev.forkline.store.DamageListener;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * Stops a replica whose store is damaged, so that it fetches a sound one. A leader that only
  * resigned would win the next election too, and meet the same damage.
  */
-final class Refetch implements Troubles {
+final class Refetch implements DamageListener {
   private static final Logger LOG = LoggerFactory.getLogger(Refetch.class);
 
   private final Log log;

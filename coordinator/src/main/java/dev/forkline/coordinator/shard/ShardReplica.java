@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One shard's replica: stores each committed batch, and has a {@link Term} while it leads. */
+/**
+ * One shard's replica: stores each committed batch, and has a {@link LeaderShell} while it leads.
+ */
 final class ShardReplica implements Machine {
   private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
   private static final long NOT_ELECTED = -1;
@@ -26,10 +28,10 @@ final class ShardReplica implements Machine {
   private final Log log;
   private final ShardStore store;
   private final Shards shards;
-  private final Mishap mishap = new Mishap();
+  private final LeaderCrashes crashes = new LeaderCrashes();
   private final Object applying = new Object();
   private volatile long electedIn = NOT_ELECTED;
-  private volatile @Nullable Term term;
+  private volatile @Nullable LeaderShell term;
 
   ShardReplica(Log log, ShardStore store, Shards shards) {
     this.log = log;
@@ -38,12 +40,12 @@ final class ShardReplica implements Machine {
     store.reportTo(new Refetch(log));
   }
 
-  @Nullable Term term() {
+  @Nullable LeaderShell term() {
     return term;
   }
 
   NodeStatus.Replica status() {
-    Term current = term;
+    LeaderShell current = term;
     long bytes;
     try {
       bytes = store.diskBytes();
@@ -51,7 +53,7 @@ final class ShardReplica implements Machine {
       bytes = 0;
     }
     return new NodeStatus.Replica(
-        log.status(), bytes, current == null ? null : current.work(), mishap.recent());
+        log.status(), bytes, current == null ? null : current.work(), crashes.recent());
   }
 
   /** A node that has just started may be elected before it has the catalog and the time. */
@@ -61,7 +63,7 @@ final class ShardReplica implements Machine {
 
   synchronized void leadIfElected() {
     if (awaitsNode() && shards.canLead()) {
-      Term next = shards.newTerm(log, electedIn, store, mishap);
+      LeaderShell next = shards.newTerm(log, electedIn, store, crashes);
       term = next;
       next.start();
       shards.began(log.group(), electedIn);
@@ -81,8 +83,8 @@ final class ShardReplica implements Machine {
   @Override
   public void apply(long index, byte[] entry) {
     if (entry.length > 0) {
-      Term current = term;
-      Term.InFlight own = current == null ? null : current.inFlight();
+      LeaderShell current = term;
+      LeaderShell.InFlight own = current == null ? null : current.inFlight();
       boolean known = own != null && Arrays.equals(own.entry(), entry);
       Batch batch = known ? requireNonNull(own).batch() : Codec.decode(entry, Batch.class);
       shards.applying(entry);
@@ -113,7 +115,7 @@ final class ShardReplica implements Machine {
   @Override
   public synchronized void deposed() {
     electedIn = NOT_ELECTED;
-    Term ended = term;
+    LeaderShell ended = term;
     term = null;
     if (ended != null) {
       shards.ended(log.group());

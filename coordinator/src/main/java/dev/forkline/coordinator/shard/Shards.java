@@ -3,10 +3,10 @@ package dev.forkline.coordinator.shard;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.forkline.coordinator.clock.ClusterClock;
-import dev.forkline.coordinator.peers.Futures;
+import dev.forkline.coordinator.peers.LinkedFutures;
+import dev.forkline.coordinator.peers.PeerQuestion;
+import dev.forkline.coordinator.peers.PeerTopic;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.Question;
-import dev.forkline.coordinator.peers.Topic;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Threads;
@@ -18,7 +18,7 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.Event;
-import dev.forkline.core.shard.Seat;
+import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
@@ -50,13 +50,13 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's replicas of shards. It takes each message to the leader that it is for. */
 public final class Shards implements WorkerPool.Listener, AutoCloseable {
-  public static final Question<Request, Reply> REQUEST =
-      new Question<>("request", Request.class, Reply.class);
+  public static final PeerQuestion<Request, Reply> REQUEST =
+      new PeerQuestion<>("request", Request.class, Reply.class);
 
-  static final Topic<Effect.Tell> KEYS = new Topic<>("keys", Effect.Tell.class);
+  static final PeerTopic<Effect.Tell> KEYS = new PeerTopic<>("keys", Effect.Tell.class);
 
   private final Stores stores;
-  private final Services node;
+  private final NodeServices node;
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final KeyMail keyMail =
       new KeyMail(tell -> post(tell.shard(), new Event.Told(tell.message())));
@@ -74,7 +74,10 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
 
   /** The services are made from the pool of workers, which reports to these shards. */
   public Shards(
-      Stores stores, Peers peers, ClusterTokens tokens, Function<WorkerPool, Services> services) {
+      Stores stores,
+      Peers peers,
+      ClusterTokens tokens,
+      Function<WorkerPool, NodeServices> services) {
     this.stores = stores;
     node = services.apply(new WorkerPool(this, peers, tokens));
     side =
@@ -97,8 +100,8 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   /** Called a few times a second. */
   public void survey() {
     side.survey(node.admission()::standing);
-    long[] lags = sorted(Term::survey);
-    long[] commitDelays = sorted(Term::takeCommitDelayMillis);
+    long[] lags = sorted(LeaderShell::survey);
+    long[] commitDelays = sorted(LeaderShell::takeCommitDelayMillis);
     lagMillis = median(lags);
     commitDelayMillis = median(commitDelays);
     tailDelayMillis = rootMeanSquare(lags) + rootMeanSquare(commitDelays);
@@ -134,7 +137,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
 
   /** In a shard that this node leads, at the last survey. */
   public int liveWorkflows(int shard) {
-    Term term = term(shard);
+    LeaderShell term = term(shard);
     NodeStatus.Work work = term == null ? null : term.work();
     return work == null ? 0 : work.workflows();
   }
@@ -146,14 +149,14 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
 
   /** The store of a shard that this node has just proved to lead. */
   public CompletableFuture<ShardStore> proveLead(int shard) {
-    Term term = term(shard);
-    return term == null ? failedFuture(Term.deposed()) : term.proveLead();
+    LeaderShell term = term(shard);
+    return term == null ? failedFuture(LeaderShell.deposed()) : term.proveLead();
   }
 
   /** Like {@link #proveLead}, and the store holds all that its leader has decided so far. */
   public CompletableFuture<ShardStore> confirm(int shard) {
-    Term term = term(shard);
-    return term == null ? failedFuture(Term.deposed()) : term.confirm();
+    LeaderShell term = term(shard);
+    return term == null ? failedFuture(LeaderShell.deposed()) : term.confirm();
   }
 
   /** Reads from this node's replica, whether or not it leads, on a thread for long reads. */
@@ -161,14 +164,14 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     return replicas.containsKey(shard)
         ? CompletableFuture.supplyAsync(
             () -> reading.apply(stores.shard(shard)), readers.forPieces(namespace))
-        : failedFuture(Term.deposed());
+        : failedFuture(LeaderShell.deposed());
   }
 
   /** Keeps messages about shared keys from a shard that this node leads. */
   public KeyMail.Pause pauseKeys(int shard) {
-    Term term = term(shard);
+    LeaderShell term = term(shard);
     if (term == null) {
-      throw Term.deposed();
+      throw LeaderShell.deposed();
     }
     return keyMail.pause(shard, term::confirm);
   }
@@ -177,7 +180,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   public void checkpoint(int shard, Path directory) throws IOException {
     ShardReplica replica = replicas.get(shard);
     if (replica == null) {
-      throw Term.deposed();
+      throw LeaderShell.deposed();
     }
     replica.snapshot(directory);
   }
@@ -193,7 +196,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
 
   @Override
   public void reported(WorkerId worker, FromWorker message, String namespace, Runnable done) {
-    Term term = term(message.shard());
+    LeaderShell term = term(message.shard());
     if (term == null) {
       done.run();
     } else {
@@ -232,7 +235,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     var clear = new ConcurrentLinkedQueue<Integer>();
     Topology topology = node.metadata().topology();
     if (topology == null) {
-      return failedFuture(Term.deposed());
+      return failedFuture(LeaderShell.deposed());
     }
     var checks = new ArrayList<CompletableFuture<Void>>();
     for (int shard : replicas.keySet()) {
@@ -247,7 +250,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
                   })
               .exceptionally(notLeading -> null));
     }
-    return Futures.all(checks)
+    return LinkedFutures.all(checks)
         .thenApply(_ -> new Downlink.Clear(List.copyOf(clear), topology.shards()));
   }
 
@@ -262,18 +265,18 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     return node.metadata().get() != null && node.clock().isAgreed();
   }
 
-  Term newTerm(Log log, long term, ShardStore store, Mishap mishap) {
+  LeaderShell newTerm(Log log, long term, ShardStore store, LeaderCrashes crashes) {
     var seat =
-        new Seat(
+        new ShardTerm(
             log.group(),
             node.metadata().requireTopology().shards(),
             term,
             ClusterClock.MAX_SKEW_MILLIS);
-    return new Term(
+    return new LeaderShell(
         seat,
         log,
         store,
-        mishap,
+        crashes,
         node,
         leaders::get,
         new TermTime(node.admission(), side, seat),
@@ -303,9 +306,9 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
 
   private CompletableFuture<Reply> answer(Request request) {
     int shard = request.key().shard(node.metadata().requireTopology().shards());
-    Term term = term(shard);
+    LeaderShell term = term(shard);
     if (term == null) {
-      throw Term.deposed();
+      throw LeaderShell.deposed();
     }
     if (restsOnDefinitions(request) && !node.metadata().isCurrent()) {
       throw new UnavailableException("Its leader cannot be sure that it has the latest runbooks.");
@@ -326,18 +329,18 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   }
 
   private void post(int shard, Event event) {
-    Term term = term(shard);
+    LeaderShell term = term(shard);
     if (term != null) {
       term.post(event);
     }
   }
 
-  private @Nullable Term term(int shard) {
+  private @Nullable LeaderShell term(int shard) {
     ShardReplica replica = replicas.get(shard);
     return replica == null ? null : replica.term();
   }
 
-  private long[] sorted(ToLongFunction<Term> measure) {
+  private long[] sorted(ToLongFunction<LeaderShell> measure) {
     return terms().mapToLong(measure).sorted().toArray();
   }
 
@@ -349,7 +352,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     return all.length == 0 ? 0 : all[all.length / 2];
   }
 
-  private Stream<Term> terms() {
+  private Stream<LeaderShell> terms() {
     return replicas.values().stream().map(ShardReplica::term).filter(Objects::nonNull);
   }
 

@@ -1,15 +1,15 @@
 package dev.forkline.coordinator.shard;
 
-import dev.forkline.coordinator.admission.Door;
+import dev.forkline.coordinator.admission.AdmissionController;
 import dev.forkline.coordinator.admission.LiveCounts;
 import dev.forkline.core.port.Timeshare;
-import dev.forkline.core.shard.Seat;
+import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.state.StepRecord;
-import dev.forkline.runbook.expression.Ration;
+import dev.forkline.runbook.expression.WorkRation;
 import java.util.HashMap;
 import java.util.Map;
 
-/** One leader's use of its node's time, which goes on the namespaces' tabs at the door. */
+/** One leader's use of its node's time, which goes on the namespaces' usage. */
 final class TermTime implements Timeshare {
   /** A sixty-fourth of a step's budget. It bounds the functions that are paid for in advance. */
   private static final long RATION = 1 << 20;
@@ -19,14 +19,14 @@ final class TermTime implements Timeshare {
   /** About what it costs to log a byte, replicate it, store it and show it to a client. */
   private static final long NANOS_PER_BYTE = 10;
 
-  private final Door door;
+  private final AdmissionController admission;
   private final SideThreads side;
   final LiveCounts.Seat counted;
   private final Map<String, Integer> live = new HashMap<>();
 
-  TermTime(Door door, SideThreads side, Seat seat) {
-    counted = door.seat(seat.shard(), seat.term());
-    this.door = door;
+  TermTime(AdmissionController admission, SideThreads side, ShardTerm seat) {
+    counted = admission.seat(seat.shard(), seat.term());
+    this.admission = admission;
     this.side = side;
   }
 
@@ -36,9 +36,9 @@ final class TermTime implements Timeshare {
   }
 
   @Override
-  public Ration ration() {
+  public WorkRation ration() {
     long until = System.nanoTime() + RATION_NANOS;
-    return new Ration(RATION, () -> System.nanoTime() - until > 0);
+    return new WorkRation(RATION, () -> System.nanoTime() - until > 0);
   }
 
   @Override
@@ -48,13 +48,13 @@ final class TermTime implements Timeshare {
 
   @Override
   public void used(String namespace, long nanos, long waitedMillis) {
-    door.used(namespace, nanos, waitedMillis);
+    admission.used(namespace, nanos, waitedMillis);
   }
 
   void committed(String namespace, StepRecord step) {
-    door.used(namespace, step.bytes() * NANOS_PER_BYTE);
+    admission.used(namespace, step.bytes() * NANOS_PER_BYTE);
     if (step.timing().attempts() > 0) {
-      door.called(namespace, step.timing().repliedAt() - step.timing().sentAt());
+      admission.called(namespace, step.timing().repliedAt() - step.timing().sentAt());
     }
   }
 
@@ -62,12 +62,12 @@ final class TermTime implements Timeshare {
   public void live(String namespace, int change) {
     live.merge(namespace, change, (before, _) -> before + change == 0 ? null : before + change);
     counted.add(namespace, change);
-    door.live(namespace, change);
+    admission.live(namespace, change);
   }
 
   /** A leader that has failed may not have counted its workflows out. */
   void end() {
-    live.forEach((namespace, count) -> door.live(namespace, -count));
+    live.forEach((namespace, count) -> admission.live(namespace, -count));
     live.clear();
   }
 }

@@ -1,4 +1,4 @@
-/** The thread and the links around a node's {@link dev.forkline.core.sharing.Commons}. */
+/** The thread and the links around a node's {@link dev.forkline.core.sharing.SharedReads}. */
 @NullMarked
 package dev.forkline.coordinator.sharing;
 

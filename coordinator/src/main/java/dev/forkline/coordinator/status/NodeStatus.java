@@ -1,6 +1,6 @@
 package dev.forkline.coordinator.status;
 
-import dev.forkline.coordinator.health.Health;
+import dev.forkline.coordinator.health.HealthMonitor;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.WorkerId;
@@ -33,7 +33,7 @@ public record NodeStatus(
     @Nullable GroupStatus metadata,
     List<Replica> replicas,
     List<Worker> workers,
-    @Since(Formats.SECOND) Health.@Nullable Finding health,
+    @Since(Formats.SECOND) HealthMonitor.@Nullable Finding health,
     @Since(Formats.THIRD) @Nullable Long dataBytes) {
 
   /**

@@ -4,7 +4,7 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.OrderPacker;
@@ -45,7 +45,8 @@ final class LargeOrders {
     return switch (order) {
       case ToWorker.Read read -> offer(read.call(), order, mayLeave);
       case ToWorker.Release release -> offer(release.call(), order, mayLeave);
-      case ToWorker.Warm(var tool) -> tool.size() > Room.SMALL_BYTES; // It is not worth sending.
+      case ToWorker.Warm(var tool) ->
+          tool.size() > ByteBudget.SMALL_BYTES; // It is not worth sending.
       // It would overtake its write, and so stop that from ever being sent.
       case ToWorker.Inquire(var call, var write, _) when isToLeave(call) -> {
         leaders.accept(new FromWorker.WriteOpen(call, write, 0L)); // The tool has not had it.
@@ -62,7 +63,7 @@ final class LargeOrders {
   }
 
   private boolean offer(ToolCall call, ToWorker order, BooleanSupplier mayLeave) {
-    if (call.args().size() <= SMALL_ARGS_BYTES && call.tool().size() <= Room.SMALL_BYTES) {
+    if (call.args().size() <= SMALL_ARGS_BYTES && call.tool().size() <= ByteBudget.SMALL_BYTES) {
       return false;
     }
     var entry = new Waiting(order, mayLeave);

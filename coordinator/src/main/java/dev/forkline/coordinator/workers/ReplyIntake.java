@@ -1,8 +1,8 @@
 package dev.forkline.coordinator.workers;
 
 import dev.forkline.core.port.ArgsRoom;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.ReadRoom;
-import dev.forkline.core.room.Room;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,9 +19,9 @@ public final class ReplyIntake {
 
   private static final int UNPACED_BYTES = 256 << 10;
 
-  final ReadRoom reads = new ReadRoom(HEAP_BYTES / 4, Room.SMALL_BYTES, UNPACED_CALLS);
+  final ReadRoom reads = new ReadRoom(HEAP_BYTES / 4, ByteBudget.SMALL_BYTES, UNPACED_CALLS);
   final ArgsRoom args = new ArgsRoom(HEAP_BYTES / 16, ArgsRoom.SMALL_BYTES);
-  final Room arriving = new Room(ARRIVING_BYTES);
+  final ByteBudget arriving = new ByteBudget(ARRIVING_BYTES);
   private volatile Map<String, Long> queues = Map.of();
 
   /** So much time has passed, in which small work has waited so long on this node. */
@@ -49,7 +49,7 @@ public final class ReplyIntake {
   }
 
   /** What a large report led to is committed. Another may come in once this one is paid for. */
-  void onCommitted(Room.Portion portion, int bytes) {
+  void onCommitted(ByteBudget.Reservation portion, int bytes) {
     if (bytes <= UNPACED_BYTES) {
       portion.close();
     } else {

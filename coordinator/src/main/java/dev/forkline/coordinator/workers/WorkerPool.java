@@ -11,8 +11,8 @@ import dev.forkline.core.port.SealKey;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.ReadRoom;
-import dev.forkline.core.room.Room;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
@@ -77,11 +77,11 @@ public final class WorkerPool implements Workers, Link.Handler {
   private final List<SealKey> sealKeys;
   private final Downlink.DigestKeys digestKeys;
   private final Listener listener;
-  private final GoBetween goBetween;
+  private final WorkerRelay workerRelay;
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
   private final Map<WorkerId, WorkerLink> byId = new ConcurrentHashMap<>();
   private final UnloggedDigests unlogged = new UnloggedDigests();
-  private final Departed departed = new Departed();
+  private final LostWorkers departed = new LostWorkers();
   private volatile Roster roster;
   private Downlink.@Nullable Coordinators coordinators;
   private volatile boolean usesKeys;
@@ -94,15 +94,15 @@ public final class WorkerPool implements Workers, Link.Handler {
     this.listener = listener;
     self = peers.self();
     roster = new Roster(List.of(), new WorkerOrder(self, List.of()));
-    goBetween = new GoBetween(peers, this, listener);
+    workerRelay = new WorkerRelay(peers, this, listener);
   }
 
   public ReplyIntake intake() {
     return intake;
   }
 
-  public GoBetween goBetween() {
-    return goBetween;
+  public WorkerRelay workerRelay() {
+    return workerRelay;
   }
 
   boolean hears(WorkerId worker) {
@@ -186,7 +186,7 @@ public final class WorkerPool implements Workers, Link.Handler {
   /** A write is withdrawn unless {@code mayLeave} says so after all its waits in this node. */
   public void send(WorkerId worker, ToWorker message, BooleanSupplier mayLeave) {
     if (!hears(worker)) {
-      goBetween.send(worker, message);
+      workerRelay.send(worker, message);
     }
     WorkerLink link = byId.get(worker);
     if (link != null) {
@@ -295,18 +295,18 @@ public final class WorkerPool implements Workers, Link.Handler {
   }
 
   @Override
-  public Room room(Link link) {
+  public ByteBudget room(Link link) {
     return intake.arriving;
   }
 
   @Override
-  public void received(Link link, byte[] message, Room.Portion portion) {
+  public void received(Link link, byte[] message, ByteBudget.Reservation portion) {
     WorkerLink worker = requireNonNull(byLink.get(link));
     FromWorker report = ((Uplink.Report) Codec.decode(message, Uplink.class)).message();
     int bytes = message.length;
     listener.reported(
         worker.id, report, portion.line().namespace(), () -> intake.onCommitted(portion, bytes));
-    goBetween.reported(worker.id, report);
+    workerRelay.reported(worker.id, report);
   }
 
   private void keepIfUnlogged(Uplink.Fingerprint fingerprint) {
@@ -317,7 +317,7 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   private void pass(WorkerId worker, FromWorker report) {
     listener.reported(worker, report);
-    goBetween.reported(worker, report);
+    workerRelay.reported(worker, report);
   }
 
   @Override

@@ -8,13 +8,14 @@ import org.junit.jupiter.api.Test;
 
 class HeapTrendTest {
   private final HeapTrend trend = new HeapTrend(0);
-  private final Door door =
-      new Door(() -> 0, new QuotaKeeper(_ -> {}, _ -> {}, () -> 1, () -> 0, _ -> null));
+  private final AdmissionController admission =
+      new AdmissionController(
+          () -> 0, new QuotaKeeper(_ -> {}, _ -> {}, () -> 1, () -> 0, _ -> null));
 
   private @Nullable String quietNamespacesRefusal(double used, double collected, long now) {
-    door.read(
+    admission.read(
         new Load(trend.share(used, collected, now), Long.MAX_VALUE, 0, 0, 0, 0, 200, 1), false);
-    return door.refusal("quiet", Priority.NORMAL);
+    return admission.refusal("quiet", Priority.NORMAL);
   }
 
   @Test

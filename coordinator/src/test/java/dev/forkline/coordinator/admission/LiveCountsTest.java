@@ -17,7 +17,7 @@ class LiveCountsTest {
 
   private final class Node {
     final QuotaKeeper keeper = new QuotaKeeper(_ -> {}, this::tell, () -> 2, () -> 2, _ -> quota);
-    final Door door = new Door(() -> now, keeper);
+    final AdmissionController admission = new AdmissionController(() -> now, keeper);
 
     Node() {
       nodes.add(this);
@@ -28,7 +28,7 @@ class LiveCountsTest {
     }
 
     LiveCounts.Seat lead(int shard, long term, int live) {
-      LiveCounts.Seat seat = door.seat(shard, term);
+      LiveCounts.Seat seat = admission.seat(shard, term);
       add(seat, live);
       seat.onLoaded();
       return seat;
@@ -36,12 +36,12 @@ class LiveCountsTest {
 
     void add(LiveCounts.Seat seat, int change) {
       seat.add("team", change);
-      door.live("team", change);
+      admission.live("team", change);
     }
 
     int fill(LiveCounts.Seat seat) {
       int taken = 0;
-      for (; taken < 100 && door.refusal("team", Priority.NORMAL) == null; taken++) {
+      for (; taken < 100 && admission.refusal("team", Priority.NORMAL) == null; taken++) {
         add(seat, 1);
       }
       return taken;
@@ -50,7 +50,7 @@ class LiveCountsTest {
 
   private void pass(long millis) {
     for (long end = now + millis; now < end; now += Gauges.EVERY_MILLIS) {
-      nodes.forEach(node -> node.door.read(Load.NONE, false));
+      nodes.forEach(node -> node.admission.read(Load.NONE, false));
     }
   }
 

@@ -59,8 +59,9 @@ final class ModelNode {
 
   long now;
   double delayMillis;
-  final Door door =
-      new Door(() -> now, new QuotaKeeper(_ -> {}, _ -> {}, () -> 1, () -> 0, _ -> null));
+  final AdmissionController admission =
+      new AdmissionController(
+          () -> now, new QuotaKeeper(_ -> {}, _ -> {}, () -> 1, () -> 0, _ -> null));
   private final List<Flow> flows = new ArrayList<>();
   private final List<Workflow> live = new ArrayList<>();
   private int names;
@@ -102,7 +103,7 @@ final class ModelNode {
       flows.forEach(this::submit);
       work();
       if (now % Gauges.EVERY_MILLIS == 0) {
-        door.read(
+        admission.read(
             new Load(0.1, Long.MAX_VALUE, (long) (2 * delayMillis), 0, 0, 0, live.size(), 1),
             false);
       }
@@ -111,8 +112,8 @@ final class ModelNode {
 
   private void submit(Flow flow) {
     for (flow.due += flow.rate * TICK_MILLIS / 1000; flow.due >= 1; flow.due--) {
-      if (door.refusal(flow.namespace, flow.priority) == null) {
-        door.live(flow.namespace, 1);
+      if (admission.refusal(flow.namespace, flow.priority) == null) {
+        admission.live(flow.namespace, 1);
         live.add(new Workflow(flow, submission(flow.namespace, flow.priority)));
       } else {
         flow.refused++;
@@ -124,11 +125,11 @@ final class ModelNode {
     double progress = TICK_MILLIS / (STEP_MILLIS + delayMillis);
     double demand = 0;
     for (Workflow workflow : live) {
-      workflow.guesses = door.luxury(workflow.submission) == Luxury.GUESSES;
+      workflow.guesses = admission.luxury(workflow.submission) == Luxury.GUESSES;
       double cost = workflow.flow.cost * (workflow.guesses ? COST_OF_GUESSING : 1);
       demand += cost;
       workflow.steps += progress;
-      door.used(workflow.flow.namespace, (long) (cost * progress * 100_000), 0);
+      admission.used(workflow.flow.namespace, (long) (cost * progress * 100_000), 0);
     }
     // The delay d at which a queue's law, d = 2 / (1 - busy), agrees with the pace that d allows.
     double b = STEP_MILLIS - 2 - 1000 * demand / (STEPS * CAPACITY);
@@ -141,8 +142,8 @@ final class ModelNode {
       return false;
     }
     Flow flow = workflow.flow;
-    door.live(flow.namespace, -1);
-    door.called(flow.namespace, STEP_MILLIS);
+    admission.live(flow.namespace, -1);
+    admission.called(flow.namespace, STEP_MILLIS);
     flow.ended++;
     flow.guessed += workflow.guesses ? 1 : 0;
     flow.millis += now - workflow.submission.startedAt();

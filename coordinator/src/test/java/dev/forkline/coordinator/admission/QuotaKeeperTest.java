@@ -14,7 +14,7 @@ class QuotaKeeperTest {
   private static final int NODES = 3;
 
   private final List<QuotaKeeper> keepers = new ArrayList<>();
-  private final List<Door> doors = new ArrayList<>();
+  private final List<AdmissionController> doors = new ArrayList<>();
   private final Random random = new Random(1);
   private @Nullable NamespaceQuota quota;
   private long now;
@@ -30,7 +30,7 @@ class QuotaKeeperTest {
               () -> NODES,
               () -> 0,
               name -> name.equals("team") ? quota : null));
-      doors.add(new Door(() -> now, keepers.getLast()));
+      doors.add(new AdmissionController(() -> now, keepers.getLast()));
     }
   }
 
@@ -99,9 +99,9 @@ class QuotaKeeperTest {
   private int submit(int workflows) {
     int taken = 0;
     for (int i = 0; i < workflows; i++) {
-      Door door = doors.get(random.nextInt(NODES));
-      if (door.refusal("team", Priority.NORMAL) == null) {
-        door.live("team", 1);
+      AdmissionController admission = doors.get(random.nextInt(NODES));
+      if (admission.refusal("team", Priority.NORMAL) == null) {
+        admission.live("team", 1);
         taken++;
       }
     }
@@ -110,6 +110,6 @@ class QuotaKeeperTest {
 
   private void pass(int livingNodes) {
     now += Gauges.EVERY_MILLIS;
-    doors.subList(0, livingNodes).forEach(door -> door.read(Load.NONE, false));
+    doors.subList(0, livingNodes).forEach(admission -> admission.read(Load.NONE, false));
   }
 }

@@ -47,6 +47,6 @@ class RevokedCommandsTest {
   }
 
   private @Nullable String objection(Command command) {
-    return new Authority(state).objection(command);
+    return new AdminAuthority(state).objection(command);
   }
 }

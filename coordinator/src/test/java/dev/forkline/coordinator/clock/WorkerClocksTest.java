@@ -3,8 +3,8 @@ package dev.forkline.coordinator.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -18,9 +18,9 @@ class WorkerClocksTest {
 
   @Test
   void aWorkerBesideOneOfTheTwoHasNoSay() {
-    List<Peer> linked = List.of(on("b", Role.COORDINATOR), on("c", Role.WORKER));
+    List<Peer> linked = List.of(on("b", NodeRole.COORDINATOR), on("c", NodeRole.WORKER));
 
-    assertThat(WorkerClocks.of(CLOCKS, on("a", Role.COORDINATOR), linked))
+    assertThat(WorkerClocks.of(CLOCKS, on("a", NodeRole.COORDINATOR), linked))
         .isEqualTo(new WorkerClocks(List.of(2L), List.of()));
   }
 
@@ -32,21 +32,21 @@ class WorkerClocksTest {
             new WorkerId("user", "a.1.1.1001/2/0/0"), 1L,
             new WorkerId("container", "b.9.1.1000/1/0/0"), 2L,
             new WorkerId("elsewhere", "c.1.1.1000/2/0/0"), 3L);
-    List<Peer> linked = List.of(on("b.1.1.1000", Role.COORDINATOR));
+    List<Peer> linked = List.of(on("b.1.1.1000", NodeRole.COORDINATOR));
 
-    assertThat(WorkerClocks.of(clocks, on("a.1.1.1000", Role.COORDINATOR), linked))
+    assertThat(WorkerClocks.of(clocks, on("a.1.1.1000", NodeRole.COORDINATOR), linked))
         .isEqualTo(new WorkerClocks(List.of(3L), List.of()));
   }
 
   @Test
   void aWorkerBesideBothHas() {
-    Peer coordinator = on("a", Role.COORDINATOR);
+    Peer coordinator = on("a", NodeRole.COORDINATOR);
 
     assertThat(WorkerClocks.of(CLOCKS, coordinator, List.of(coordinator)).besideAll())
         .containsExactly(0L);
   }
 
-  private static Peer on(String machine, Role role) {
+  private static Peer on(String machine, NodeRole role) {
     return new Peer(machine, role, "z", machine + "/1/0/0");
   }
 }

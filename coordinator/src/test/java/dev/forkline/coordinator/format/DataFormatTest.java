@@ -3,7 +3,7 @@ package dev.forkline.coordinator.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.forkline.coordinator.process.Sealed;
+import dev.forkline.coordinator.process.ChecksummedFile;
 import dev.forkline.core.codec.Formats;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,7 +51,7 @@ class DataFormatTest {
   void aSealedFileThatStaysUnreadableIsDamaged() throws IOException {
     Path file = Files.createSymbolicLink(root.resolve("cluster"), root); // Each read of it fails.
 
-    assertThatThrownBy(() -> Sealed.read(file, Integer.class))
-        .isInstanceOf(Sealed.DamagedException.class);
+    assertThatThrownBy(() -> ChecksummedFile.read(file, Integer.class))
+        .isInstanceOf(ChecksummedFile.DamagedException.class);
   }
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.ClusterClock;
-import dev.forkline.coordinator.health.Health;
+import dev.forkline.coordinator.health.HealthMonitor;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.MetadataReplica;
@@ -85,14 +85,14 @@ class MoverTest {
               new MetadataReplica(
                   mesh, shelf, new Seeds(mesh, List.of()), new ClusterClock(0, () -> 0), 0);
           var copy = new MetadataCopy(mesh, shelf, founding, () -> Formats.NEWEST, _ -> {});
-          var health = new Health(mesh, copy, null);
+          var health = new HealthMonitor(mesh, copy, null);
           var mover =
               new Mover(
                   host,
                   mesh,
                   copy,
                   _ -> 0,
-                  new Invitations(mesh, copy, null),
+                  new LeadRequests(mesh, copy, null),
                   health,
                   mayLead::get)) {
         leadAlone(group);

@@ -7,8 +7,8 @@ import dev.forkline.coordinator.peers.Trio;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Guard;
 import dev.forkline.replication.GroupStatus;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -53,10 +53,10 @@ class UsedTermsTest {
   @Test
   void soDoesOneThatLeadsInTheSameTermAfterARestart() {
     var a = new UsedTerms(trio.mesh("a"), new NotingHost(), _ -> 0);
-    a.heard(new Peer("b", Role.COORDINATOR, "z", "1"), Map.of(0, 4L));
+    a.heard(new Peer("b", NodeRole.COORDINATOR, "z", "1"), Map.of(0, 4L));
 
-    a.heard(new Peer("b", Role.COORDINATOR, "z", "2"), Map.of(0, 4L));
-    a.heard(new Peer("b", Role.COORDINATOR, "z", "2"), Map.of(0, 5L));
+    a.heard(new Peer("b", NodeRole.COORDINATOR, "z", "2"), Map.of(0, 4L));
+    a.heard(new Peer("b", NodeRole.COORDINATOR, "z", "2"), Map.of(0, 5L));
     trio.pulse(1);
 
     assertThat(b.notes).containsExactly("skip from 4 past 4");

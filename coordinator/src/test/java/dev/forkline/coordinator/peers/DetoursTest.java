@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class DetoursTest {
   record Word(String text) {}
 
-  private static final Question<Word, Word> ECHO = new Question<>("echo", Word.class, Word.class);
+  private static final PeerQuestion<Word, Word> ECHO =
+      new PeerQuestion<>("echo", Word.class, Word.class);
 
   @AutoClose private final Trio trio = new Trio();
 

@@ -7,8 +7,8 @@ import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,6 +61,6 @@ public final class Listener implements AutoCloseable {
   }
 
   private static Peer peer(String id, String incarnation) {
-    return new Peer(id, Role.COORDINATOR, "z", incarnation);
+    return new Peer(id, NodeRole.COORDINATOR, "z", incarnation);
   }
 }

@@ -7,8 +7,8 @@ import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -134,6 +134,6 @@ public final class Trio implements AutoCloseable {
   }
 
   private static Peer peer(String id) {
-    return new Peer(id, Role.COORDINATOR, "z", "1");
+    return new Peer(id, NodeRole.COORDINATOR, "z", "1");
   }
 }

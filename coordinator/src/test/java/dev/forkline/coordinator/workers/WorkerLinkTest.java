@@ -12,8 +12,8 @@ import dev.forkline.core.state.WriteId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.OrderUnpacker;
 import dev.forkline.runbook.Json;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +24,7 @@ class WorkerLinkTest {
     var orders = new ArrayList<ToWorker>();
     var wire =
         new Trio.Wire(
-            new Peer("w0", Role.WORKER, "z", "1"),
+            new Peer("w0", NodeRole.WORKER, "z", "1"),
             frame -> {
               Downlink message = Codec.decode(frame, Downlink.class);
               orders.add(

@@ -3,8 +3,8 @@ package dev.forkline.coordinator.workers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.peers.Trio;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
-import dev.forkline.transport.Role;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class WorkerOrderTest {
   private final List<WorkerLink> workers =
       IntStream.range(0, 600)
-          .mapToObj(i -> new Peer("w" + i, Role.WORKER, "z", "1"))
+          .mapToObj(i -> new Peer("w" + i, NodeRole.WORKER, "z", "1"))
           .map(peer -> new WorkerLink(new Trio.Wire(peer, _ -> {}), (_, _) -> {}))
           .toList();
   private final WorkerOrder order = new WorkerOrder("c0", workers);

@@ -15,7 +15,7 @@ final class Auction {
   private int next;
 
   /** Whether a bid wins one of the {@code room} places that are left of {@code places}. */
-  boolean wins(Gate.Bid bid, int room, int places) {
+  boolean wins(CallGate.Bid bid, int room, int places) {
     if (bid.prepared()) {
       return room > keptFrom(bid, places);
     }
@@ -38,7 +38,7 @@ final class Auction {
    * Nobody waits for a preparation, so it stops where guesses begin to compete. One that will be
    * needed only moves a call earlier. The less likely that is, the more room it must leave.
    */
-  private static double keptFrom(Gate.Bid preparation, int places) {
+  private static double keptFrom(CallGate.Bid preparation, int places) {
     double doubt = 1 - preparation.odds();
     double contested = Math.min(BAND * Math.sqrt(places), places / 2.0);
     return contested + Math.min(2 * doubt * doubt, MOST_KEPT) * (places - contested);

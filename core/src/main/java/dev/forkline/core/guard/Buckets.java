@@ -24,7 +24,7 @@ final class Buckets {
   }
 
   private final Map<String, Bucket> buckets = new TreeMap<>();
-  private final Lending lending;
+  private final TokenLog tokenLog;
   private Quota quota;
   private long filledAt;
   private boolean heardFromAll;
@@ -36,14 +36,14 @@ final class Buckets {
    * Starts from what the last keeper logged, or else told this node, so that an election is not a
    * way to a full bucket.
    */
-  Buckets(Map<String, Long> told, Lending lending, Quota quota, long now) {
-    this.lending = lending;
+  Buckets(Map<String, Long> told, TokenLog tokenLog, Quota quota, long now) {
+    this.tokenLog = tokenLog;
     this.quota = quota;
     filledAt = now;
     var fullAt = new TreeMap<>(told);
-    fullAt.putAll(lending.logged());
-    fullAt.remove(Lending.EVERY);
-    long every = lending.everyFullAt(quota, now);
+    fullAt.putAll(tokenLog.logged());
+    fullAt.remove(TokenLog.EVERY);
+    long every = tokenLog.everyFullAt(quota, now);
     // Nodes may have spent the last keeper's tokens until now, however long its log had stalled.
     restFullAt = every == 0 ? 0 : Math.max(every, now + quota.millisToEarn(quota.burst()));
     fullAt.forEach((key, at) -> bucket(key).free = level(Math.max(at, restFullAt)));
@@ -51,7 +51,7 @@ final class Buckets {
 
   private double level(long fullAt) {
     double perMilli = quota.rate() / 1_000;
-    long ahead = Lending.AHEAD_MILLIS + (quota.hasRareTokens() ? Lending.LENT_SLACK_MILLIS : 0);
+    long ahead = TokenLog.AHEAD_MILLIS + (quota.hasRareTokens() ? TokenLog.LENT_SLACK_MILLIS : 0);
     return Math.max(-ahead * perMilli, quota.burst() - Math.max(0, fullAt - filledAt) * perMilli);
   }
 
@@ -126,7 +126,7 @@ final class Buckets {
     }
     var transfers = new LinkedHashMap<Holder, List<Transfer>>();
     users.forEach((key, holders) -> share(key, holders, counted, transfers, now));
-    lending.end(fullAt(Long.MIN_VALUE, now), key -> held(key, all) > 0, quota, now);
+    tokenLog.end(fullAt(Long.MIN_VALUE, now), key -> held(key, all) > 0, quota, now);
     return transfers;
   }
 
@@ -155,7 +155,7 @@ final class Buckets {
         int change =
             Math.min(Math.max(shares[i], Math.min(held, needs.get(i).used())) - held, free);
         if (change > 0) {
-          change = lending.take(key, change, free, quota, now);
+          change = tokenLog.take(key, change, free, quota, now);
           bucket.free -= change;
           holder.tokens.put(key, held + change);
         }

@@ -57,7 +57,7 @@ final class Lanes {
     return !metered || lane.tokens > 0;
   }
 
-  void spend(Lane lane, Pass pass) {
+  void spend(Lane lane, CallPermit pass) {
     pass.paidFrom = metered ? lane.key : null;
     pass.tokenLeasedAt = lane.leasedAt();
     lane.tokens = Math.max(0, lane.tokens - 1);
@@ -67,13 +67,13 @@ final class Lanes {
     }
   }
 
-  void join(Lane lane, Pass pass) {
+  void join(Lane lane, CallPermit pass) {
     pass.lane = lane;
     lane.waiting.add(pass);
     queued++;
   }
 
-  void leave(Pass pass) {
+  void leave(CallPermit pass) {
     if (pass.lane != null) {
       pass.lane.waiting.remove(pass);
       pass.lane = null;
@@ -82,12 +82,12 @@ final class Lanes {
   }
 
   /** Takes out the first call that has a token, and spends that. */
-  @Nullable Pass next(long now) {
+  @Nullable CallPermit next(long now) {
     Lane first = first(now);
     if (first == null) {
       return null;
     }
-    Pass pass = first.waiting.first(now);
+    CallPermit pass = first.waiting.first(now);
     spend(first, pass);
     leave(pass);
     return pass;

@@ -26,9 +26,9 @@ final class Ledger {
   final long term;
   private final ToolGate local;
   private final Supplier<Serial> serials;
-  private final Roll roll;
-  private final Vouching vouching;
-  private final Lending lending;
+  private final LeaseHolders leaseHolders;
+  private final KeeperProof keeperProof;
+  private final TokenLog tokenLog;
   private final Buckets buckets;
   private long sharedAt;
 
@@ -51,20 +51,21 @@ final class Ledger {
     this.serials = serials;
     Serial first = serials.get();
     term = first.term();
-    roll = new Roll(first, coverage, local.takeClosing(term), now);
-    vouching = new Vouching(log, wake);
-    lending = new Lending(local.id, log, wake, now);
-    buckets = new Buckets(local.fullAt(), lending, local.quota(), now);
+    leaseHolders = new LeaseHolders(first, coverage, local.takeClosing(term), now);
+    keeperProof = new KeeperProof(log, wake);
+    tokenLog = new TokenLog(local.id, log, wake, now);
+    buckets = new Buckets(local.fullAt(), tokenLog, local.quota(), now);
   }
 
   void hear(String node, Sender sender, Report report, long now) {
-    buckets.fill(local.quota(), roll.holders(), now);
-    if (roll.hear(node, sender, report, now)) {
+    buckets.fill(local.quota(), leaseHolders.holders(), now);
+    if (leaseHolders.hear(node, sender, report, now)) {
       buckets.heard(report.tokens(), now);
-      if (report.signs().guessesHeld() > 0 && local.quota().isRoomy(roll.open())) {
+      if (report.signs().guessesHeld() > 0 && local.quota().isRoomy(leaseHolders.open())) {
         hurryUntil = now + Pacing.BUSY_MILLIS;
       }
-    } else if (report.obeyed().term() == term && roll.takesAsOvertaken(node, sender, report)) {
+    } else if (report.obeyed().term() == term
+        && leaseHolders.takesAsOvertaken(node, sender, report)) {
       buckets.heard(report.tokens(), now);
     }
     news = true;
@@ -73,11 +74,12 @@ final class Ledger {
   /** When {@link #share} is next due. */
   long dueAt() {
     Quota quota = local.quota();
-    if (vouching.hasNews() || lending.hasNews()) {
+    if (keeperProof.hasNews() || tokenLog.hasNews()) {
       return sharedAt;
-    } else if (!roll.isReady() || ((wanting || sharedAt < hurryUntil) && news)) {
+    } else if (!leaseHolders.isReady() || ((wanting || sharedAt < hurryUntil) && news)) {
       return sharedAt + (news ? Pacing.urgentMillis(0, buckets.count()) : Pacing.BUSY_MILLIS);
-    } else if (news && roll.holders().stream().anyMatch(holder -> holder.report.isWaiting())) {
+    } else if (news
+        && leaseHolders.holders().stream().anyMatch(holder -> holder.report.isWaiting())) {
       return sharedAt;
     } else if (wanting && quota.rate() > 0) {
       long least = Pacing.urgentMillis(0, buckets.count());
@@ -90,24 +92,24 @@ final class Ledger {
     Quota quota = local.quota();
     sharedAt = now;
     news = false;
-    buckets.fill(quota, roll.holders(), now);
-    roll.review(live, quota, now);
-    if (roll.isComplete()) {
+    buckets.fill(quota, leaseHolders.holders(), now);
+    leaseHolders.review(live, quota, now);
+    if (leaseHolders.isComplete()) {
       buckets.heardFromAll();
     }
-    vouching.review(roll.holders(), now);
-    lending.begin(now);
-    closed = roll.isAtRest(quota) && buckets.areAllFull(now);
+    keeperProof.review(leaseHolders.holders(), now);
+    tokenLog.begin(now);
+    closed = leaseHolders.isAtRest(quota) && buckets.areAllFull(now);
     if (closed) {
-      lending.close();
+      tokenLog.close();
       local.ledgerClosed(term);
       return;
     }
-    for (String node : roll.toAsk(live, now)) {
+    for (String node : leaseHolders.toAsk(live, now)) {
       out.accept(node, new Grant(local.id, quota, serials.get(), null));
     }
-    if (roll.isReady()) {
-      var active = roll.holders().stream().filter(holder -> !holder.isSilent(now)).toList();
+    if (leaseHolders.isReady()) {
+      var active = leaseHolders.holders().stream().filter(holder -> !holder.isSilent(now)).toList();
       wanting = active.stream().anyMatch(holder -> holder.report.isWaiting());
       share(active, quota, out, now);
     }
@@ -115,7 +117,7 @@ final class Ledger {
 
   /** Its term is over, and the next keeper starts from its log. */
   void abandon() {
-    lending.abandon(local);
+    tokenLog.abandon(local);
   }
 
   /** Whether it has nothing left to keep. The next report of a call opens another. */
@@ -125,16 +127,17 @@ final class Ledger {
 
   private void share(List<Holder> active, Quota quota, BiConsumer<String, Grant> out, long now) {
     var needs = new ArrayList<Need>();
-    UnaryOperator<Need> counted = roll.isUnused() ? Need::bare : need -> need;
+    UnaryOperator<Need> counted = leaseHolders.isUnused() ? Need::bare : need -> need;
     active.forEach(holder -> needs.add(counted.apply(holder.report.need())));
-    int limit = quota.concurrency() > 0 ? roll.usable(quota) : Quota.UNLIMITED;
-    int free = limit - roll.held();
+    int limit = quota.concurrency() > 0 ? leaseHolders.usable(quota) : Quota.UNLIMITED;
+    int free = limit - leaseHolders.held();
     // What a silent node holds may all be in use.
-    int frozen = roll.held() - active.stream().mapToInt(holder -> holder.bound).sum();
+    int frozen = leaseHolders.held() - active.stream().mapToInt(holder -> holder.bound).sum();
     int capacity = quota.concurrency() > 0 ? Math.max(0, limit - frozen) : limit;
     int[] shares = Shares.divide(capacity, needs);
     int[] guesses = guessShares(capacity, needs);
-    Map<Holder, List<Transfer>> transfers = buckets.share(active, roll.holders(), counted, now);
+    Map<Holder, List<Transfer>> transfers =
+        buckets.share(active, leaseHolders.holders(), counted, now);
     for (int i = 0; i < shares.length; i++) {
       Holder holder = active.get(i);
       if (holder.takesChanges(now)) {
@@ -180,12 +183,12 @@ final class Ledger {
             holder.sender.life(),
             holder.sender.revision(),
             holder.hasTokens()
-                ? lending.dateOfTokens(now) + Pacing.LEASE_MILLIS
+                ? tokenLog.dateOfTokens(now) + Pacing.LEASE_MILLIS
                 : holder.leaseUntil,
             slots,
             guessSlots,
-            roll.open() - holder.report.need().used(),
-            roll.isComplete() ? holder.sender.revision() : 0,
+            leaseHolders.open() - holder.report.need().used(),
+            leaseHolders.isComplete() ? holder.sender.revision() : 0,
             transfers,
             fullAt,
             Mail.Finding.NONE);

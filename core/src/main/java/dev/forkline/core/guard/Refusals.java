@@ -19,9 +19,9 @@ final class Refusals {
 
   private static final long MEMORY_MILLIS = 3_000;
 
-  private final Fading throttled = new Fading(MEMORY_MILLIS);
-  private final Fading answered = new Fading(MEMORY_MILLIS);
-  private final Fading answeredMillis = new Fading(MEMORY_MILLIS);
+  private final FadingSum throttled = new FadingSum(MEMORY_MILLIS);
+  private final FadingSum answered = new FadingSum(MEMORY_MILLIS);
+  private final FadingSum answeredMillis = new FadingSum(MEMORY_MILLIS);
   private double limit;
   private long throttledAt;
 

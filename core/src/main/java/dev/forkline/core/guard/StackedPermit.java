@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
  * it has its tool's, or one tool's queue could hold every place of the server. One thread at a
  * time.
  */
-final class StackedPermit implements Gate.Permit {
-  private final Pass tool;
-  private final LongFunction<Pass> askServer;
-  private @Nullable Pass server;
+final class StackedPermit implements CallGate.Permit {
+  private final CallPermit tool;
+  private final LongFunction<CallPermit> askServer;
+  private @Nullable CallPermit server;
 
   /** {@code askServer} is given the time. */
-  StackedPermit(Pass tool, LongFunction<Pass> askServer) {
+  StackedPermit(CallPermit tool, LongFunction<CallPermit> askServer) {
     this.tool = tool;
     this.askServer = askServer;
     askOnceGranted();

@@ -32,12 +32,12 @@ final class WaitingCalls {
   /** More than any two waiting workflows differ in age. */
   private static final long TIER_MILLIS = TimeUnit.DAYS.toMillis(3_650);
 
-  private static final Comparator<Pass> OLDEST_FIRST =
-      Comparator.<Pass>comparingLong(pass -> pass.workflowStartedAt)
+  private static final Comparator<CallPermit> OLDEST_FIRST =
+      Comparator.<CallPermit>comparingLong(pass -> pass.workflowStartedAt)
           .thenComparingLong(pass -> pass.number);
 
   /** The namespace whose turn it is comes first. None of these is empty. */
-  private final SequencedMap<String, Map<Priority, TreeSet<Pass>>> namespaces =
+  private final SequencedMap<String, Map<Priority, TreeSet<CallPermit>>> namespaces =
       new LinkedHashMap<>();
 
   private int size;
@@ -50,7 +50,7 @@ final class WaitingCalls {
     return size == 0;
   }
 
-  void add(Pass pass) {
+  void add(CallPermit pass) {
     namespaces
         .computeIfAbsent(pass.namespace, _ -> new EnumMap<>(Priority.class))
         .computeIfAbsent(pass.priority, _ -> new TreeSet<>(OLDEST_FIRST))
@@ -59,8 +59,8 @@ final class WaitingCalls {
   }
 
   /** Its namespace then waits for the others. */
-  void remove(Pass pass) {
-    Map<Priority, TreeSet<Pass>> own = namespaces.remove(pass.namespace);
+  void remove(CallPermit pass) {
+    Map<Priority, TreeSet<CallPermit>> own = namespaces.remove(pass.namespace);
     own.computeIfPresent(
         pass.priority, (_, calls) -> calls.remove(pass) && calls.isEmpty() ? null : calls);
     if (!own.isEmpty()) {
@@ -70,7 +70,7 @@ final class WaitingCalls {
   }
 
   /** The call that goes next. There must be one. */
-  Pass first(long now) {
+  CallPermit first(long now) {
     return namespaces.firstEntry().getValue().values().stream()
         .map(TreeSet::first)
         .min(Comparator.comparingLong(pass -> rank(pass, now)))
@@ -78,12 +78,12 @@ final class WaitingCalls {
   }
 
   /** Compares the calls of one namespace, on any node. The least goes first. */
-  static long rank(Pass pass, long now) {
+  static long rank(CallPermit pass, long now) {
     int tier = isOverdue(pass, now) && servesOverdue(now) ? 0 : tier(pass.priority);
     return pass.workflowStartedAt + (tier - tier(Priority.NORMAL)) * TIER_MILLIS;
   }
 
-  private static boolean isOverdue(Pass pass, long now) {
+  private static boolean isOverdue(CallPermit pass, long now) {
     return now - pass.workflowStartedAt > OVERDUE_MILLIS;
   }
 
@@ -99,7 +99,7 @@ final class WaitingCalls {
   void count(int calls, int[] tiers, long now) {
     int[] own = new int[TIERS];
     int most = size > 0 && servesOverdue(now) ? MAX_OVERDUE_COUNTED : 0;
-    for (Map<Priority, TreeSet<Pass>> byPriority : namespaces.values()) {
+    for (Map<Priority, TreeSet<CallPermit>> byPriority : namespaces.values()) {
       byPriority.forEach(
           (priority, passes) -> {
             int overdue =
@@ -128,7 +128,7 @@ final class WaitingCalls {
     Backlog backlog = Backlog.NONE;
     for (var tier : namespaces.getOrDefault(namespace, Map.of()).entrySet()) {
       if (tier.getKey().compareTo(priority) <= 0) {
-        TreeSet<Pass> calls = tier.getValue();
+        TreeSet<CallPermit> calls = tier.getValue();
         backlog = backlog.plus(new Backlog(calls.size(), calls.first().workflowStartedAt));
       }
     }

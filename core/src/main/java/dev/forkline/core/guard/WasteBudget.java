@@ -23,7 +23,7 @@ final class WasteBudget {
 
   private final double ratio;
   private final DoubleSupplier advanceCalls;
-  private final Fading income = new Fading(SAVINGS_MILLIS);
+  private final FadingSum income = new FadingSum(SAVINGS_MILLIS);
   private final Auction auction = new Auction();
 
   /** The most that it may hold, and what it holds, both beyond the advance. */
@@ -47,7 +47,7 @@ final class WasteBudget {
   }
 
   /** The last of it goes to the best bids. */
-  boolean admits(Gate.Bid bid) {
+  boolean admits(CallGate.Bid bid) {
     return auction.wins(bid, (int) (advance() + balance), (int) (advance() + savings));
   }
 

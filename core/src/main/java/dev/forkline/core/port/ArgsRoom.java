@@ -1,6 +1,6 @@
 package dev.forkline.core.port;
 
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 
 /**
  * What the evaluated arguments of a node's steps may hold together. A step that finds no room drops
@@ -10,12 +10,12 @@ import dev.forkline.core.room.Room;
  *     place, so in one room the two could wait for each other.
  * @param smallBytes a step or a write keeps this much without asking
  */
-public record ArgsRoom(Room steps, Room attempts, int smallBytes) {
+public record ArgsRoom(ByteBudget steps, ByteBudget attempts, int smallBytes) {
   public static final int SMALL_BYTES = 4 << 10;
 
   /** Each of its two parts has this capacity. */
   public ArgsRoom(long capacityBytes, int smallBytes) {
-    this(new Room(capacityBytes), new Room(capacityBytes), smallBytes);
+    this(new ByteBudget(capacityBytes), new ByteBudget(capacityBytes), smallBytes);
   }
 
   public long heldBytes() {
@@ -24,6 +24,6 @@ public record ArgsRoom(Room steps, Room attempts, int smallBytes) {
 
   /** One in which nothing waits. */
   public static ArgsRoom unlimited() {
-    return new ArgsRoom(Room.unlimited(), Room.unlimited(), SMALL_BYTES);
+    return new ArgsRoom(ByteBudget.unlimited(), ByteBudget.unlimited(), SMALL_BYTES);
   }
 }

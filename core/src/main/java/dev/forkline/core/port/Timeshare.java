@@ -1,6 +1,6 @@
 package dev.forkline.core.port;
 
-import dev.forkline.runbook.expression.Ration;
+import dev.forkline.runbook.expression.WorkRation;
 
 /** The node's time, which its leaders spend on namespaces. Nothing here affects a result. */
 public interface Timeshare {
@@ -13,8 +13,8 @@ public interface Timeshare {
         }
 
         @Override
-        public Ration ration() {
-          return new Ration(Long.MAX_VALUE);
+        public WorkRation ration() {
+          return new WorkRation(Long.MAX_VALUE);
         }
 
         @Override
@@ -27,7 +27,7 @@ public interface Timeshare {
   long nanos();
 
   /** How much a workflow may evaluate at a stretch on its leader's turn. */
-  Ration ration();
+  WorkRation ration();
 
   /** Runs a job on another thread, some time. */
   void aside(String namespace, Runnable job);

@@ -2,7 +2,7 @@ package dev.forkline.core.protocol;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
@@ -101,8 +101,8 @@ public record ToolCall(
   }
 
   /** Where its order and its reply wait for room. */
-  public Room.Line line() {
-    return new Room.Line(workflow.namespace(), step, idempotencyKey != null);
+  public ByteBudget.Line line() {
+    return new ByteBudget.Line(workflow.namespace(), step, idempotencyKey != null);
   }
 
   ToolCall withTool(Json other) {

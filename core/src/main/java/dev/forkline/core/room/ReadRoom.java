@@ -16,7 +16,7 @@ public final class ReadRoom {
   /** One step of one runbook. Its replies are more alike than those of its tool. */
   public record StepName(String namespace, String runbook, String step) {}
 
-  private final Room room;
+  private final ByteBudget room;
   private final BulkPace pace = new BulkPace();
   private final int smallBytes;
   private final int unpacedCalls;
@@ -29,13 +29,13 @@ public final class ReadRoom {
    */
   public ReadRoom(long capacityBytes, int smallBytes, int unpacedCalls) {
     this.unpacedCalls = unpacedCalls;
-    room = new Room(capacityBytes);
+    room = new ByteBudget(capacityBytes);
     this.smallBytes = smallBytes;
   }
 
   /** One in which no read waits. */
   public static ReadRoom unlimited() {
-    return new ReadRoom(Room.UNLIMITED_BYTES, Room.SMALL_BYTES, Integer.MAX_VALUE);
+    return new ReadRoom(ByteBudget.UNLIMITED_BYTES, ByteBudget.SMALL_BYTES, Integer.MAX_VALUE);
   }
 
   public long capacityBytes() {
@@ -66,7 +66,7 @@ public final class ReadRoom {
     return all;
   }
 
-  public Room.Portion portion(Room.Line line) {
+  public ByteBudget.Reservation portion(ByteBudget.Line line) {
     return room.portion(line);
   }
 

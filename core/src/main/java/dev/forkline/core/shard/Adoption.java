@@ -27,7 +27,7 @@ final class Adoption {
   private static final long ASK_FOR_MILLIS = 300_000;
 
   private final Context context;
-  private final Attempts attempts;
+  private final OpenReadAttempts attempts;
   private final Runs runs;
   private final long askUntil;
   private final boolean inherits;
@@ -46,7 +46,7 @@ final class Adoption {
     return workers;
   }
 
-  Adoption(Context context, Attempts attempts, Runs runs, List<WorkerId> asked) {
+  Adoption(Context context, OpenReadAttempts attempts, Runs runs, List<WorkerId> asked) {
     this.context = context;
     this.attempts = attempts;
     this.runs = runs;
@@ -68,7 +68,7 @@ final class Adoption {
       finish();
     }
     // The inheritance counts what earlier leaders left, unless this one is itself out of date.
-    context.journal.afterAll(
+    context.pendingFacts.afterAll(
         () -> context.node.gate().tookOver(context.seat.shard(), context.now()));
     if (attempts.isAdopting()) {
       patience.ringBy(context.now() + PATIENCE_MILLIS);

@@ -58,7 +58,7 @@ final class Allowances {
 
   private record Bound(Set<WorkerId> workers, Map<ToolId, Use> uses, long until) {}
 
-  final Inheritance inheritance;
+  final InheritedSlots inheritance;
 
   private final Context context;
   private final Alarms.Alarm review;
@@ -73,7 +73,7 @@ final class Allowances {
   Allowances(Context context) {
     this.context = context;
     review = context.alarms.make(this::review);
-    inheritance = new Inheritance(context, this::onInheritanceShrank);
+    inheritance = new InheritedSlots(context, this::onInheritanceShrank);
     bounds.add(new Bound(Set.of(), Map.of(), inheritance.until()));
   }
 
@@ -171,8 +171,8 @@ final class Allowances {
     bounds.add(bound);
     long bytes =
         all.stream().mapToLong(it -> it.tools().size() + it.workers().size()).sum() * NAME_BYTES;
-    context.journal.record(Journal.SHARD, this, new Fact.Allowed(all), bytes);
-    context.journal.eventually(Journal.SHARD, bounds::removeFirst);
+    context.pendingFacts.record(PendingFacts.SHARD, this, new Fact.Allowed(all), bytes);
+    context.pendingFacts.eventually(PendingFacts.SHARD, bounds::removeFirst);
   }
 
   /** Cutting back to the count of the moment would have the next chance rise wait again. */

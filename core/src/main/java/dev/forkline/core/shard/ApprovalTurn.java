@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** An {@code approval} step. A refusal or a time-out fails it. */
 final class ApprovalTurn implements Turn {
   private final Run run;
-  private final Entry entry;
+  private final StepRecorder entry;
   private final Phase.Approving phase;
   private final long endsAt;
   private @Nullable StepRecord decided;
 
-  ApprovalTurn(Run run, Entry entry, Demand.Approval demand) {
+  ApprovalTurn(Run run, StepRecorder entry, Demand.Approval demand) {
     this.run = run;
     long until =
         demand.timeoutMillis() == 0 ? Alarms.NEVER : entry.turnAt() + demand.timeoutMillis();

@@ -2,7 +2,7 @@ package dev.forkline.core.shard;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.port.ArgsRoom;
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.LinkedHashMap;
@@ -33,16 +33,16 @@ final class ArgsPortions {
   }
 
   /** Takes room for so many bytes, or queues for it. In that case {@code onGrant} follows. */
-  Portion take(Room.Line line, long bytes, Runnable onGrant) {
+  Portion take(ByteBudget.Line line, long bytes, Runnable onGrant) {
     return take(room.steps().portion(line), bytes, onGrant);
   }
 
   /** The same, for an attempt at a write. */
-  Portion takeForAttempt(Room.Line line, long bytes, Runnable onGrant) {
+  Portion takeForAttempt(ByteBudget.Line line, long bytes, Runnable onGrant) {
     return take(room.attempts().portion(line), bytes, onGrant);
   }
 
-  private Portion take(Room.Portion empty, long bytes, Runnable onGrant) {
+  private Portion take(ByteBudget.Reservation empty, long bytes, Runnable onGrant) {
     var portion = new Portion(empty, onGrant);
     Runnable post = () -> context.node.post().accept(new Event.Admitted(portion.ticket));
     portion.granted = portion.held.growTo(bytes, post);
@@ -50,9 +50,9 @@ final class ArgsPortions {
   }
 
   /** Null unless there is so much to spare. Nothing that must be done waits for such room. */
-  @Nullable Portion spare(Room.Line line, long bytes) {
+  @Nullable Portion spare(ByteBudget.Line line, long bytes) {
     var portion = new Portion(room.steps().portion(line), () -> {});
-    portion.granted = portion.held.tryGrowTo(bytes, Room.Need.SPARE);
+    portion.granted = portion.held.tryGrowTo(bytes, ByteBudget.Need.SPARE);
     if (!portion.granted) {
       portion.close();
     }
@@ -74,11 +74,11 @@ final class ArgsPortions {
   /** Room for the arguments of one step or write, or a place in the queue for it. */
   final class Portion {
     private final long ticket = context.nextTicket();
-    private final Room.Portion held;
+    private final ByteBudget.Reservation held;
     private final Runnable onGrant;
     private boolean granted;
 
-    private Portion(Room.Portion held, Runnable onGrant) {
+    private Portion(ByteBudget.Reservation held, Runnable onGrant) {
       this.onGrant = onGrant;
       this.held = held;
       open.put(ticket, this);

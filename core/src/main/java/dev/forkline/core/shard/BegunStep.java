@@ -7,8 +7,8 @@ import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.ArgsPattern;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.ItemRows;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Roster;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.expression.Dialect;
 import java.util.ArrayList;
@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  * @param items its finished writes, maybe with stand-ins
  * @param open the write that follows those, if it is logged
  */
-record BegunStep(Prefix prefix, List<StepRecord> items, @Nullable Delivery open) {
+record BegunStep(Prefix prefix, List<StepRecord> items, @Nullable WriteDriver open) {
   /** Null unless the step whose turn it is has a logged item or write. */
   static @Nullable BegunStep of(Prefix prefix, List<StepRecord> items, Writes writes) {
-    Delivery open = writes.get(prefix.writeId(prefix.next().id(), items.size()));
+    WriteDriver open = writes.get(prefix.writeId(prefix.next().id(), items.size()));
     return items.isEmpty() && open == null ? null : new BegunStep(prefix, items, open);
   }
 
@@ -69,7 +69,7 @@ record BegunStep(Prefix prefix, List<StepRecord> items, @Nullable Delivery open)
   }
 
   /** Release 0.1 may have spelt its key otherwise. */
-  private boolean isOrdered(Invocation wanted, Delivery write) {
+  private boolean isOrdered(Invocation wanted, WriteDriver write) {
     KeyId logged = write.order().sharedKey();
     String key = wanted.sharedKey() == null ? null : Digests.of(wanted.sharedKey());
     return (prefix.dialect() == Dialect.ORIGINAL
@@ -86,7 +86,8 @@ record BegunStep(Prefix prefix, List<StepRecord> items, @Nullable Delivery open)
       // A single write's record takes its arguments from the write.
       calls.add(new Invocation(step.isForEach() ? open.args() : Json.NULL, null));
     }
-    var unknown = new Roster(Collections.nCopies(calls.size(), new Roster.Item(Json.NULL, null)));
+    var unknown =
+        new ItemRows(Collections.nCopies(calls.size(), new ItemRows.Item(Json.NULL, null)));
     return new Demand.Calls(calls, step.isForEach(), step.continuesPerItem() ? unknown : null);
   }
 

@@ -13,7 +13,7 @@ final class CarriedOn {
 
   /**
    * {@link Alarms#NEVER} if the history does not tell. Neither the workflow's end nor the record of
-   * a list that may have shrunk does, since {@link Orphans} were still sent after those.
+   * a list that may have shrunk does, since {@link OrphanedWrites} were still sent after those.
    */
   static long at(Store store, WriteId write) {
     Submission submission = store.submission(write.workflow());

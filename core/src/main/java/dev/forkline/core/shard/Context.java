@@ -1,7 +1,7 @@
 package dev.forkline.core.shard;
 
 import dev.forkline.core.codec.Formats;
-import dev.forkline.core.guard.Gate;
+import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
@@ -30,18 +30,18 @@ import org.jspecify.annotations.Nullable;
 final class Context {
   private static final long CALLS_PER_MILLI = 1024;
 
-  final Seat seat;
+  final ShardTerm seat;
   final Store store;
-  final Surroundings node;
-  final Journal journal = new Journal();
+  final NodePorts node;
+  final PendingFacts pendingFacts = new PendingFacts();
   final Alarms alarms = new Alarms();
 
   /** Every lease that has not ended. One can outlive the write or the step that it was for. */
-  final Set<Lease> leases = new LinkedHashSet<>();
+  final Set<AttemptPermit> leases = new LinkedHashSet<>();
 
-  final KeyLinks keyLinks;
+  final ShardMail keyLinks;
   final Allowances allowances;
-  final Agenda agenda;
+  final TenantScheduler scheduler;
   final StepRooms rooms;
   final ArgsPortions args;
   final Sharers sharers = new Sharers(this);
@@ -60,7 +60,7 @@ final class Context {
    */
   private long calls;
 
-  Context(Seat seat, Store store, Surroundings node, long now) {
+  Context(ShardTerm seat, Store store, NodePorts node, long now) {
     this.seat = seat;
     this.store = store;
     this.node = node;
@@ -68,8 +68,8 @@ final class Context {
     seatedAt = now;
     calls = now * CALLS_PER_MILLI;
     allowances = new Allowances(this);
-    keyLinks = new KeyLinks(this);
-    agenda = new Agenda(this);
+    keyLinks = new ShardMail(this);
+    scheduler = new TenantScheduler(this);
     rooms = new StepRooms(this);
     args = new ArgsPortions(this);
   }
@@ -123,7 +123,7 @@ final class Context {
 
   /** Tells a shard something about a key, once the facts that it rests on are committed. */
   void tell(int shard, KeyId key, KeyMessage message) {
-    journal.then(key.namespace(), () -> keyLinks.send(shard, message));
+    pendingFacts.then(key.namespace(), () -> keyLinks.send(shard, message));
   }
 
   void tellKeyShard(KeyId key, KeyMessage message) {
@@ -141,7 +141,7 @@ final class Context {
   void runChores() {
     for (Runnable chore = chores.poll(); chore != null; chore = chores.poll()) {
       chore.run();
-      journal.boundary();
+      pendingFacts.boundary();
     }
   }
 
@@ -195,7 +195,7 @@ final class Context {
   }
 
   /** Queues for a confirmed call. If the permit is not granted at once, {@code onGrant} follows. */
-  Ticket queue(Gate.Target target, long workflowStartedAt, Runnable onGrant) {
+  Ticket queue(CallGate.Target target, long workflowStartedAt, Runnable onGrant) {
     long number = nextTicket();
     Runnable wake = () -> node.post().accept(new Event.Admitted(number));
     var ticket =
@@ -235,10 +235,10 @@ final class Context {
   /** A place in the gate's queue, until it is used or given up. */
   final class Ticket {
     private final long number;
-    private final Gate.Permit permit;
+    private final CallGate.Permit permit;
     private final Runnable onGrant;
 
-    private Ticket(long number, Gate.Permit permit, Runnable onGrant) {
+    private Ticket(long number, CallGate.Permit permit, Runnable onGrant) {
       this.number = number;
       this.permit = permit;
       this.onGrant = onGrant;
@@ -248,7 +248,7 @@ final class Context {
       return permit.isGranted();
     }
 
-    Gate.Permit use() {
+    CallGate.Permit use() {
       tickets.remove(number);
       return permit;
     }

@@ -9,18 +9,18 @@ import java.util.function.Predicate;
 abstract class EarlyReader implements ReadsOwner {
   final Context context;
   final Prefix prefix;
-  final Reads reads;
+  final WorkflowReads reads;
   private final Alarms.Alarm alarm;
-  private final Agenda.Claimant claimant;
+  private final TenantScheduler.Claimant claimant;
   private boolean awake;
   private boolean over;
 
-  EarlyReader(Services services, Submission submission, Program program) {
+  EarlyReader(LeaderParts services, Submission submission, Program program) {
     context = services.context();
     prefix = new Prefix(context, submission, program, List.of());
-    reads = new Reads(this, services, prefix);
+    reads = new WorkflowReads(this, services, prefix);
     alarm = context.alarms.make(this::wake);
-    claimant = context.agenda.visit(submission.key().namespace());
+    claimant = context.scheduler.visit(submission.key().namespace());
   }
 
   /** Looks at its calls, after one has ended or a time has come. */
@@ -75,10 +75,10 @@ abstract class EarlyReader implements ReadsOwner {
   }
 
   /** Stops, and lets all its calls go. */
-  final void end(Predicate<Call> used) {
+  final void end(Predicate<ReadCall> used) {
     stop();
     Runnable retire =
         () -> reads.retire(Integer.MAX_VALUE, reads.calls().stream().filter(used).toList());
-    context.node.suspects().finishing(submission().key(), retire, reads::count);
+    context.node.quarantine().finishing(submission().key(), retire, reads::count);
   }
 }

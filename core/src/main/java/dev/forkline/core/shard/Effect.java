@@ -23,7 +23,7 @@ public sealed interface Effect {
   /** Send to a worker, or drop it if there is no link. */
   record Send(WorkerId worker, ToWorker message) implements Effect {}
 
-  /** Like {@link Send}, and in order with those, for what concerns no worker's desk. */
+  /** Like {@link Send}, and in order with those, for what concerns no worker's state. */
   record Advise(WorkerId worker, Downlink message) implements Effect {}
 
   /** Send to a shard's leader, or drop it if none is known. */

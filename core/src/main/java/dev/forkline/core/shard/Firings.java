@@ -78,9 +78,9 @@ final class Firings {
   private Reply keep(Firing firing) {
     uncommitted.put(firing.alert(), firing);
     String namespace = firing.alert().namespace();
-    context.journal.record(
+    context.pendingFacts.record(
         namespace, new Subject(firing.alert()), new Fact.FiringChanged(firing), 0);
-    context.journal.eventually(namespace, () -> uncommitted.remove(firing.alert(), firing));
+    context.pendingFacts.eventually(namespace, () -> uncommitted.remove(firing.alert(), firing));
     return new Reply.Heard(firing);
   }
 }

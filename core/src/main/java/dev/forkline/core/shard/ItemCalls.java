@@ -14,12 +14,12 @@ import java.util.function.IntFunction;
  * which the outputs pass their limit.
  */
 final class ItemCalls {
-  private final Reads reads;
+  private final WorkflowReads reads;
   private final int items;
-  private final IntFunction<Call> callOfItem;
-  private final List<Call> calls;
+  private final IntFunction<ReadCall> callOfItem;
+  private final List<ReadCall> calls;
 
-  ItemCalls(Reads reads, int items, IntFunction<Call> callOfItem) {
+  ItemCalls(WorkflowReads reads, int items, IntFunction<ReadCall> callOfItem) {
     this.reads = reads;
     this.items = items;
     this.callOfItem = callOfItem;
@@ -27,14 +27,14 @@ final class ItemCalls {
   }
 
   /** Gives the calls their turn, and returns those of the first items. */
-  List<Call> advance(Consumer<Call> giveTurn) {
+  List<ReadCall> advance(Consumer<ReadCall> giveTurn) {
     if (items == 0) {
       return calls;
     }
-    Call first = callOfItem.apply(0);
+    ReadCall first = callOfItem.apply(0);
     // Their versions differ only in their arguments, so a new round or definition renames all.
     if (calls.isEmpty() || !calls.getFirst().equals(first)) {
-      calls.forEach(Call::leaveQueue);
+      calls.forEach(ReadCall::leaveQueue);
       calls.clear();
       calls.add(first);
     }
@@ -53,7 +53,7 @@ final class ItemCalls {
         }
         calls.add(callOfItem.apply(item));
       }
-      Call call = calls.get(item);
+      ReadCall call = calls.get(item);
       // One that has ended starts nothing, and if it was adopted it dates the step's turn.
       if (starts || !call.isInTurn() || call.output() != null || call.hasFailed()) {
         giveTurn.accept(call);
@@ -72,7 +72,7 @@ final class ItemCalls {
 
   /** The step will fail at this item or before, and only those can still say for what reason. */
   private void dropAfter(int item) {
-    List<Call> later = calls.subList(item + 1, calls.size());
+    List<ReadCall> later = calls.subList(item + 1, calls.size());
     if (!later.isEmpty()) {
       var needless = new HashSet<>(later);
       later.clear();

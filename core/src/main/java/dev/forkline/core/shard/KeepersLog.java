@@ -41,7 +41,7 @@ final class KeepersLog implements SeatLog {
 
   @Override
   public void afterRound(Runnable then) {
-    ask(() -> context.journal.then(Journal.SHARD, then));
+    ask(() -> context.pendingFacts.then(PendingFacts.SHARD, then));
   }
 
   @Override
@@ -50,7 +50,7 @@ final class KeepersLog implements SeatLog {
     ask(
         () -> {
           log(tool, fullAt);
-          context.journal.then(Journal.SHARD, then);
+          context.pendingFacts.then(PendingFacts.SHARD, then);
         });
   }
 
@@ -69,6 +69,7 @@ final class KeepersLog implements SeatLog {
   private void log(ToolId tool, Map<String, Long> fullAt) {
 
     var fact = new Fact.Refills(tool.namespace(), tool.name(), fullAt);
-    context.journal.record(Journal.SHARD, tool, fact, (long) BUCKET_BYTES * fullAt.size());
+    context.pendingFacts.record(
+        PendingFacts.SHARD, tool, fact, (long) BUCKET_BYTES * fullAt.size());
   }
 }

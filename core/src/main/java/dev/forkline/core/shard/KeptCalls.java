@@ -2,11 +2,11 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.ItemRows;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Roster;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ final class KeptCalls {
   private final long bytes;
 
   /** Null if they are small. */
-  private final Room.@Nullable Line line;
+  private final ByteBudget.@Nullable Line line;
 
   private Demand.@Nullable Calls calls;
 
@@ -44,7 +44,7 @@ final class KeptCalls {
 
   static long bytesOf(Demand.Calls calls) {
     long args = calls.items().stream().mapToLong(item -> item.args().size()).sum();
-    Roster roster = calls.roster();
+    ItemRows roster = calls.roster();
     return args
         + (roster == null ? 0 : roster.items().stream().mapToLong(it -> it.value().size()).sum());
   }
@@ -89,14 +89,14 @@ final class KeptCalls {
   /** What was made of the calls stays on the heap until it is committed. */
   private void giveBack(ArgsPortions.@Nullable Portion portion) {
     if (portion != null) {
-      context.journal.then(requireNonNull(line).namespace(), portion::close);
+      context.pendingFacts.then(requireNonNull(line).namespace(), portion::close);
     }
   }
 
   /**
    * A read keeps its room while it queues, so only those that would queue behind it share a line.
    */
-  private Room.Line lineOf(Demand.Calls asked) {
+  private ByteBudget.Line lineOf(Demand.Calls asked) {
     Submission workflow = run.prefix().submission();
     Tool tool = run.prefix().tool(step);
     Json bucket =
@@ -105,6 +105,6 @@ final class KeptCalls {
             : ArgsPortions.bucketOf(tool, asked.items().getFirst()::args);
     String name =
         workflow.runbook() + " " + step.id() + " " + workflow.priority() + " " + bucket.digest();
-    return new Room.Line(workflow.key().namespace(), name, !run.prefix().isRead(step));
+    return new ByteBudget.Line(workflow.key().namespace(), name, !run.prefix().isRead(step));
   }
 }

@@ -1,6 +1,6 @@
 package dev.forkline.core.shard;
 
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Json;
@@ -56,7 +56,7 @@ final class KeptOrder {
   /** Brings its arguments in for an attempt. If there is no room yet, {@code onGrant} follows. */
   boolean takeUp(Runnable onGrant) {
     if (room == null && isLarge()) {
-      var line = new Room.Line(namespace(), tool.name() + " " + order.priority(), true);
+      var line = new ByteBudget.Line(namespace(), tool.name() + " " + order.priority(), true);
       room = context.args.takeForAttempt(line, order.args().size(), onGrant);
     }
     boolean granted = room == null || room.isGranted();
@@ -71,7 +71,7 @@ final class KeptOrder {
     if (held != null && stored) {
       held.close();
     } else if (held != null) {
-      context.journal.then(namespace(), held::close); // The journal has them until then.
+      context.pendingFacts.then(namespace(), held::close); // The journal has them until then.
     }
     shed();
   }
@@ -106,15 +106,15 @@ final class KeptOrder {
   void log(Write.State state) {
     long output = state.stage() instanceof Write.Stage.Applied a ? a.output().size() : 0;
     if (stored) {
-      context.journal.record(
+      context.pendingFacts.record(
           namespace(), order.id(), new Fact.WriteMoved(order.id(), state), output);
       return;
     }
     var fact = new Fact.WriteChanged(new Write(whole(), state));
-    context.journal.record(
+    context.pendingFacts.record(
         namespace(), order.id(), fact, order.args().size() + order.tool().size() + output);
     int logged = definitions;
-    context.journal.eventually(
+    context.pendingFacts.eventually(
         namespace(),
         () -> {
           stored |= logged == definitions;

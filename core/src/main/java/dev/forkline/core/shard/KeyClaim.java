@@ -51,7 +51,7 @@ final class KeyClaim {
             key.id(), write, windowMillis, runbook, null, null, null, null, key.spelling());
     // An earlier leader may have shown a doubt, which stands until the key's shard says otherwise.
     doubt = run.progress().doubt();
-    since = run.logbook().keyWaitedSince();
+    since = run.progressLog().keyWaitedSince();
     if (since == null && doubt != null) {
       since = run.prefix().confirmedAt(); // An earlier format logged only its turn's time.
     }
@@ -96,7 +96,7 @@ final class KeyClaim {
   void onHeld() {
     withdraw();
     since = null;
-    run.logbook().noteKeyWait(null);
+    run.progressLog().noteKeyWait(null);
   }
 
   /** Its write is logged with the key. */
@@ -153,7 +153,7 @@ final class KeyClaim {
   private void clear() {
     if (clearing) {
       clearing = false;
-      run.logbook().clear();
+      run.progressLog().clear();
     }
   }
 
@@ -167,7 +167,7 @@ final class KeyClaim {
     if (!Objects.equals(doubt, taken.doubt())) {
       leaveDoubt();
       doubt = taken.doubt();
-      run.logbook().noteKeyWait(claim.since());
+      run.progressLog().noteKeyWait(claim.since());
       run.wake();
     }
   }

@@ -16,27 +16,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader of one shard for one term. It is pure: the same events give the same effects.
  *
- * <p>To follow a workflow: {@link Requests} starts a {@link Run}. The run takes its steps in order,
- * each as a {@link Turn}. {@link ReadTurn} holds the commit rule for reads; {@link WriteMachine},
- * the rules for writes. The {@link Journal} holds back whatever the outside could see until the
- * facts under it are committed.
+ * <p>To follow a workflow: {@link ClientRequests} starts a {@link Run}. The run takes its steps in
+ * order, each as a {@link Turn}. {@link ReadTurn} holds the commit rule for reads; {@link
+ * WriteMachine}, the rules for writes. The {@link PendingFacts} holds back whatever the outside
+ * could see until the facts under it are committed.
  */
 public final class Leader {
   private final Context context;
-  private final Attempts attempts;
+  private final OpenReadAttempts attempts;
   private final Writes writes;
   private final ReportFilter filter;
-  private final KeyGuard keys;
+  private final KeyLocks keys;
   private final Watchers watchers;
   private final Runs runs;
   private final Preparations preparations;
   private final KeepersLog keepersLog;
   private final Adoption adoption;
-  private final Requests requests;
+  private final ClientRequests requests;
   private boolean untouched = true;
 
   /** Takes over a shard. The store must hold the whole log of every earlier term. */
-  public Leader(Seat seat, Store store, Surroundings node, long now) {
+  public Leader(ShardTerm seat, Store store, NodePorts node, long now) {
     this(new Context(seat, store, node, now), _ -> {});
   }
 
@@ -45,7 +45,7 @@ public final class Leader {
    * is loaded, so that they answer meanwhile.
    */
   public static Leader askingFirst(
-      Seat seat, Store store, Surroundings node, long now, Consumer<Effect> atOnce) {
+      ShardTerm seat, Store store, NodePorts node, long now, Consumer<Effect> atOnce) {
     return new Leader(
         new Context(seat, store, node, now), context -> context.takeEffects().forEach(atOnce));
   }
@@ -56,18 +56,18 @@ public final class Leader {
     beforeLoading.accept(context);
     try {
       context.keyLinks.start(this::onNewLeader);
-      attempts = new Attempts(context);
+      attempts = new OpenReadAttempts(context);
       writes = new Writes(context);
       filter = new ReportFilter(context, attempts, writes);
-      keys = new KeyGuard(context, this::hasOlderWorkflows);
+      keys = new KeyLocks(context, this::hasOlderWorkflows);
       watchers = new Watchers(context, writes, this::progress, this::run, this::parked);
-      var services = new Services(context, attempts, writes, watchers);
+      var services = new LeaderParts(context, attempts, writes, watchers);
       runs = new Runs(services);
-      Orphans.halt(context, writes, runs);
+      OrphanedWrites.halt(context, writes, runs);
       preparations = new Preparations(services);
       keepersLog = new KeepersLog(context);
       adoption = new Adoption(context, attempts, runs, asked);
-      requests = new Requests(services, runs, preparations);
+      requests = new ClientRequests(services, runs, preparations);
     } catch (RuntimeException | StackOverflowError e) {
       context.leaveGate(); // Nobody could resign it.
       throw e;
@@ -104,7 +104,7 @@ public final class Leader {
     switch (event) {
       case Event.Asked(long id, var request) -> requests.handle(id, request);
       case Event.Abandoned(long id, var workflow) -> watchers.drop(id, workflow);
-      case Event.Committed() -> context.journal.committed();
+      case Event.Committed() -> context.pendingFacts.committed();
       case Event.TimePassed() -> context.alarms.takeDue(context.now()).forEach(context::soon);
       case Event.Reported(var worker, var message) ->
           onReport(worker, filter.believed(worker, message));
@@ -126,7 +126,7 @@ public final class Leader {
       }
     }
     context.runChores();
-    context.journal.boundary();
+    context.pendingFacts.boundary();
   }
 
   private @Nullable Progress progress(WorkflowKey key) {
@@ -195,7 +195,7 @@ public final class Leader {
   }
 
   private void onGranted(KeyMessage.Granted granted) {
-    Delivery delivery = writes.get(granted.holder());
+    WriteDriver delivery = writes.get(granted.holder());
     if (delivery != null && granted.key().equals(delivery.order().sharedKey())) {
       delivery.reportToKeyShard();
       return;
@@ -214,7 +214,7 @@ public final class Leader {
 
   /** Runs the action once what a namespace's events so far lead to is committed, if ever. */
   public void afterCommit(String namespace, Runnable action) {
-    context.agenda.afterQueued(namespace, () -> context.journal.then(namespace, action));
+    context.scheduler.afterQueued(namespace, () -> context.pendingFacts.then(namespace, action));
   }
 
   /**
@@ -222,7 +222,7 @@ public final class Leader {
    * its node, so the thread that hands it to its worker asks at that moment.
    */
   public BooleanSupplier lastLook(ToWorker.Release release) {
-    Delivery delivery = writes.get(release.write());
+    WriteDriver delivery = writes.get(release.write());
     return () -> delivery != null && delivery.mayLeave(release.call().id());
   }
 
@@ -233,27 +233,27 @@ public final class Leader {
 
   /** Runs the action within a later event, once all that is decided so far is committed. */
   public void afterAllCommitted(Runnable action) {
-    context.journal.afterAll(action);
+    context.pendingFacts.afterAll(action);
   }
 
   /** Runs the action within a later event, once this leader has proved that it still leads. */
   public void afterRound(Runnable action) {
-    context.journal.then(Journal.SHARD, action);
+    context.pendingFacts.then(PendingFacts.SHARD, action);
   }
 
   /** How soon to call {@link #cut}. */
   public Urgency urgency() {
-    return context.journal.urgency();
+    return context.pendingFacts.urgency();
   }
 
   /** Sets the size at which it ends a batch. A simulation makes it small, to have backlogs. */
   public void aimForBatchesOf(long bytes) {
-    context.journal.aimFor(bytes);
+    context.pendingFacts.aimFor(bytes);
   }
 
   /** The next log entry. Answer with {@link Event.Committed}, or {@link #resign} on any failure. */
   public Batch cut() {
-    return context.journal.cut();
+    return context.pendingFacts.cut();
   }
 
   /** Gives back all that this leader holds of its node. It takes no event afterwards. */

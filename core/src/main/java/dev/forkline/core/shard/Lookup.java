@@ -23,17 +23,17 @@ final class Lookup extends EarlyReader {
 
   private final Consumer<Reply> answer;
 
-  private Lookup(Services services, Submission own, Program program, Consumer<Reply> answer) {
+  private Lookup(LeaderParts services, Submission own, Program program, Consumer<Reply> answer) {
     super(services, own, program);
     this.answer = answer;
   }
 
   /** It runs as the only step of a runbook that is named after the request's key. */
-  static void start(Services services, Request.Look look, Consumer<Reply> answer) {
+  static void start(LeaderParts services, Request.Look look, Consumer<Reply> answer) {
     Context context = services.context();
     Tool tool = context.node.catalog().tool(look.key().namespace(), look.tool());
     if (tool == null || tool.effect() == ToolEffect.WRITE) {
-      answer.accept(Vetting.invalid("There is no read tool \"" + look.tool() + "\"."));
+      answer.accept(SubmissionCheck.invalid("There is no read tool \"" + look.tool() + "\"."));
       return;
     }
     String name = look.key().id();
@@ -49,7 +49,7 @@ final class Lookup extends EarlyReader {
   @Override
   void advance() {
     Step step = prefix.next();
-    Call call = reads.call(step, prefix.version(step, NO_ARGS, 0));
+    ReadCall call = reads.call(step, prefix.version(step, NO_ARGS, 0));
     Reply reply = result(call);
     if (reply == null) {
       call.takeTurn(Long.MIN_VALUE, Alarms.NEVER);
@@ -64,11 +64,11 @@ final class Lookup extends EarlyReader {
   public void onBug(String cause) {
     if (!isOver()) {
       end(_ -> false);
-      answer.accept(Vetting.bug(cause));
+      answer.accept(SubmissionCheck.bug(cause));
     }
   }
 
-  private @Nullable Reply result(Call call) {
+  private @Nullable Reply result(ReadCall call) {
     Reply.Retrying setback = call.retrying();
     String failure = setback != null ? setback.reason() : call.error();
     if (call.output() != null) {
@@ -77,6 +77,6 @@ final class Lookup extends EarlyReader {
     if (failure == null && context.now() >= turnAt() + Request.Look.MAX_MILLIS) {
       failure = "no reply within " + Request.Look.MAX_MILLIS + " ms";
     }
-    return failure == null ? null : Vetting.invalid(failure);
+    return failure == null ? null : SubmissionCheck.invalid(failure);
   }
 }

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * of its cause logs the notice as a write of its own or, while that is being worked out, as owed.
  */
 final class Notices {
-  private final Logbook logbook;
-  private final Errands errands;
-  private final Services services;
+  private final ProgressLog progressLog;
+  private final OffThreadEvals offThreadEvals;
+  private final LeaderParts services;
   private final Context context;
   private final Prefix prefix;
 
@@ -27,10 +27,11 @@ final class Notices {
   private boolean owedHere;
 
   /** {@code errands} wake the workflow. */
-  Notices(Services services, Prefix prefix, Logbook logbook, Errands errands) {
+  Notices(
+      LeaderParts services, Prefix prefix, ProgressLog progressLog, OffThreadEvals offThreadEvals) {
     this.prefix = prefix;
-    this.logbook = logbook;
-    this.errands = errands;
+    this.progressLog = progressLog;
+    this.offThreadEvals = offThreadEvals;
     this.services = services;
     context = services.context();
   }
@@ -46,7 +47,7 @@ final class Notices {
    */
   OwedNotice of(String step, Doubt doubt) {
     boolean own = doubt.write().workflow().equals(prefix.submission().key());
-    return new OwedNotice(false, step, doubt.reason(), own || logbook.isCleared());
+    return new OwedNotice(false, step, doubt.reason(), own || progressLog.isCleared());
   }
 
   /** Whether {@link #send} would be quick. If not, the workflow is woken once it would be. */
@@ -57,10 +58,10 @@ final class Notices {
 
   /** Returns false if the notice is owed instead. The workflow is then woken to {@link #pay} it. */
   boolean send(OwedNotice news) {
-    boolean mayOwe = logbook.progress().owedNotice() == null;
+    boolean mayOwe = progressLog.progress().owedNotice() == null;
     if (mayOwe && !isReady(news)) {
       owedHere = true;
-      logbook.owe(news);
+      progressLog.owe(news);
       return false;
     }
     sendNow(news);
@@ -82,8 +83,8 @@ final class Notices {
 
   /** The same, however long that holds the leader. */
   void payNow(OwedNotice news) {
-    begin(news, logbook.isCleared() || (owedHere && news.cleared()));
-    logbook.owe(null);
+    begin(news, progressLog.isCleared() || (owedHere && news.cleared()));
+    progressLog.owe(null);
   }
 
   private void begin(OwedNotice news, boolean cleared) {
@@ -95,7 +96,7 @@ final class Notices {
     Evaluated ready = args(notice, news);
     Evaluated args =
         ready != null ? ready : notice.args(prefix.scopeOfNotices(), news.step(), news.reason());
-    errands.drop(Integer.MAX_VALUE, errand(notice, news));
+    offThreadEvals.drop(Integer.MAX_VALUE, errand(notice, news));
     if (args.value() == null) {
       loseUnsent(context, prefix.writeId(name, 0), notice.tool(), requireNonNull(args.error()));
       return;
@@ -121,7 +122,7 @@ final class Notices {
   private @Nullable Evaluated args(Notice notice, OwedNotice news) {
     Scope scope = prefix.scopeOfNotices();
     // A step that has failed reads as null, as one that was not reached does.
-    return errands.get(
+    return offThreadEvals.get(
         Integer.MAX_VALUE,
         errand(notice, news),
         Evaluated.class,
@@ -143,7 +144,7 @@ final class Notices {
   }
 
   static void reportLost(Context context, WriteId notice, String reason) {
-    context.journal.eventually(
+    context.pendingFacts.eventually(
         notice.workflow().namespace(), () -> context.emit(new Effect.NoticeLost(notice, reason)));
   }
 }

@@ -125,7 +125,7 @@ final class OlderKeys {
   void onEnded() {
     if (!haveEnded(context) && context.hasFormat(Formats.FOURTH)) {
       var ended = new Fact.OlderKeysEnded();
-      context.journal.record(Journal.SHARD, ended, ended, 0);
+      context.pendingFacts.record(PendingFacts.SHARD, ended, ended, 0);
     }
   }
 
@@ -146,7 +146,7 @@ final class OlderKeys {
     var failure = new AtomicReference<@Nullable RuntimeException>();
     long since = endedBy();
     context.aside(
-        Journal.SHARD,
+        PendingFacts.SHARD,
         () -> {
           try {
             context.store.eachAppliedKey(key -> add(key, since, found));
@@ -197,7 +197,7 @@ final class OlderKeys {
             List.copyOf(all.values()),
             hasOlderWorkflows.getAsBoolean());
     // It may rest on a key that has only just been freed, and a deposed leader knows too little.
-    context.journal.afterAll(() -> context.keyLinks.send(survey.from(), answer));
+    context.pendingFacts.afterAll(() -> context.keyLinks.send(survey.from(), answer));
   }
 
   private List<Integer> allShards() {

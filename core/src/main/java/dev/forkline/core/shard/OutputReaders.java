@@ -13,7 +13,7 @@ import dev.forkline.runbook.KeyShape;
 import dev.forkline.runbook.KeyedStep;
 import dev.forkline.runbook.OutputCheck;
 import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.expression.Ration;
+import dev.forkline.runbook.expression.WorkRation;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class OutputReaders {
   static final OutputReaders NONE = new OutputReaders(_ -> Optional.empty());
 
-  /** What compiling one byte of a runbook may cost of a {@link Ration}. */
+  /** What compiling one byte of a runbook may cost of a {@link WorkRation}. */
   private static final long COMPILING = 16;
 
   /** Which definitions a workflow calls depends on when it began. */
@@ -53,8 +53,8 @@ final class OutputReaders {
    * notice and in a resume. Once cancelled, it reads nothing.
    */
   static OutputReaders waiting(Context context, Runs runs, WorkflowKey key) {
-    Logbook logbook = requireNonNull(runs.logbook(key));
-    if (logbook.isCancelled()) {
+    ProgressLog progressLog = requireNonNull(runs.progressLog(key));
+    if (progressLog.isCancelled()) {
       return NONE;
     }
     Run run = runs.get(key);
@@ -66,7 +66,7 @@ final class OutputReaders {
     // It is parked, so its values cannot be relied on to load.
     Submission submission = requireNonNull(context.store.submission(key));
     Program program = requireNonNull(context.store.program(submission.program()));
-    int index = logbook.progress().committed();
+    int index = progressLog.progress().committed();
     return new OutputReaders(
         output -> {
           Runbook runbook = Runbook.of(program.runbook());
@@ -86,7 +86,7 @@ final class OutputReaders {
     String text = keyText(runs, write);
     return new OutputReaders(
         output -> {
-          Ration.spendHere(COMPILING * callers.stream().mapToLong(Json::size).sum());
+          WorkRation.spendHere(COMPILING * callers.stream().mapToLong(Json::size).sum());
           List<KeyedStep> steps = KeyedStep.in(callers.stream()).toList();
           List<KeyShape> shapes =
               text != null ? List.of(KeyShape.ofKey(text)) : shapesOf(write, steps);

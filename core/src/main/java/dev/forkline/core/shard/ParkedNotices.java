@@ -7,28 +7,30 @@ import dev.forkline.core.state.WriteId;
 /** The notices of a parked workflow. They may be where its bug lies, and are then reported lost. */
 final class ParkedNotices {
   private final Context context;
-  private final Suspects suspects;
+  private final Quarantine quarantine;
   private final Prefix prefix;
   private final WorkflowKey key;
   private final Notices notices;
   private boolean muted;
 
-  ParkedNotices(Services services, Prefix prefix, Logbook logbook, Runnable wake) {
+  ParkedNotices(LeaderParts services, Prefix prefix, ProgressLog progressLog, Runnable wake) {
     this.prefix = prefix;
     context = services.context();
-    suspects = context.node.suspects();
+    quarantine = context.node.quarantine();
     key = prefix.submission().key();
-    notices = new Notices(services, prefix, logbook, new Errands(context, key.namespace(), wake));
-    muted = suspects.mutes(key);
+    notices =
+        new Notices(
+            services, prefix, progressLog, new OffThreadEvals(context, key.namespace(), wake));
+    muted = quarantine.mutes(key);
   }
 
   /** Returns false if the workflow must ask again when it is woken. */
   boolean send(OwedNotice news) {
-    if (!muted && !suspects.surviving(key, () -> notices.isReady(news), _ -> muted = true)) {
+    if (!muted && !quarantine.surviving(key, () -> notices.isReady(news), _ -> muted = true)) {
       return false;
     }
     if (!muted) {
-      suspects.blaming(key, null, () -> notices.sendNow(news));
+      quarantine.blaming(key, null, () -> notices.sendNow(news));
     } else if (notices.isWanted(news)) {
       WriteId notice = prefix.writeId(WriteId.NOTICE_PREFIX + context.nextName(), 0);
       Notices.loseUnsent(context, notice, null, "it makes its leader meet a bug");

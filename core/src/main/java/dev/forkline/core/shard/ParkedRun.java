@@ -29,7 +29,7 @@ final class ParkedRun {
   private final Context context;
   private final Writes writes;
   private final WorkflowKey key;
-  private final Logbook logbook;
+  private final ProgressLog progressLog;
   private final boolean hasParkedWrite;
   private final String step;
   private final String reason;
@@ -45,7 +45,7 @@ final class ParkedRun {
 
   /** {@code prefix} is null if it cannot be loaded. Only {@code unloaded} is then known of it. */
   ParkedRun(
-      Services services,
+      LeaderParts services,
       Submission submission,
       Progress progress,
       @Nullable Prefix prefix,
@@ -59,21 +59,21 @@ final class ParkedRun {
     writes = services.writes();
     key = submission.key();
     hasParkedWrite = writes.whyParked(submission) != null;
-    logbook = new Logbook(services, submission, progress, () -> {});
+    progressLog = new ProgressLog(services, submission, progress, () -> {});
     step = prefix == null ? "" : prefix.isWhole() ? "output" : prefix.next().id();
     reason = "it is set aside, because it makes its leader meet a bug (" + cause + ")";
     long due = prefix == null ? unloaded.deadline() : prefix.deadline();
     // No workflow fails while its write's outcome is unknown, and a parked write learns nothing.
     deadline = writes.hasParkedUnknown(submission) ? Alarms.NEVER : due;
     alarm = context.alarms.make(this::review);
-    notices = prefix == null ? null : new ParkedNotices(services, prefix, logbook, this::wake);
+    notices = prefix == null ? null : new ParkedNotices(services, prefix, progressLog, this::wake);
     alarm.ringBy(deadline);
     writes.of(key).forEach(write -> write.watch(this::wake));
     wake();
   }
 
-  Logbook logbook() {
-    return logbook;
+  ProgressLog progressLog() {
+    return progressLog;
   }
 
   Reply.Retrying why() {
@@ -88,15 +88,15 @@ final class ParkedRun {
   }
 
   void cancel(String by) {
-    if (!logbook.isCancelled() && !isEnded()) {
-      logbook.stop(by);
+    if (!progressLog.isCancelled() && !isEnded()) {
+      progressLog.stop(by);
       writes.of(key).forEach(write -> write.halt(true));
       wake();
     }
   }
 
   private boolean isEnded() {
-    return logbook.progress().status().isEnded();
+    return progressLog.progress().status().isEnded();
   }
 
   private void wake() {
@@ -107,34 +107,34 @@ final class ParkedRun {
     if (isEnded() || !settleOwedNotice()) {
       return;
     }
-    Delivery open =
+    WriteDriver open =
         writes.of(key).stream().filter(write -> !write.state().detached()).findAny().orElse(null);
     boolean late = context.now() >= deadline;
-    if (late && open != null && logbook.progress().stop() == null) {
-      logbook.stop(null);
+    if (late && open != null && progressLog.progress().stop() == null) {
+      progressLog.stop(null);
       open.halt(false);
     }
-    boolean cancelled = logbook.isCancelled();
+    boolean cancelled = progressLog.isCancelled();
     Doubt doubt = open == null ? null : open.doubt();
     if (open != null && doubt != null && !(cancelled && open.isInDoubtForItsKeyAlone())) {
       show(doubt, open);
     } else if ((cancelled || late) && (open == null || !open.isUnderWay())) {
       stop(open);
-    } else if (open != null && logbook.progress().doubt() != null) {
-      logbook.enter(Phase.RUNNING);
+    } else if (open != null && progressLog.progress().doubt() != null) {
+      progressLog.enter(Phase.RUNNING);
     }
   }
 
   /** Returns whether it may go on. */
   private boolean settleOwedNotice() {
-    OwedNotice owed = logbook.progress().owedNotice();
+    OwedNotice owed = progressLog.progress().owedNotice();
     if (owed == null) {
       return true;
     }
-    if (!logbook.isCancelled() && !tell(false, owed.ofFailure(), owed.step(), owed.reason())) {
+    if (!progressLog.isCancelled() && !tell(false, owed.ofFailure(), owed.step(), owed.reason())) {
       return false;
     }
-    logbook.owe(null);
+    progressLog.owe(null);
     if (owed.ofFailure()) {
       end(owed.reason());
     }
@@ -143,7 +143,7 @@ final class ParkedRun {
 
   /** Returns false if the notice is still to be sent. */
   private boolean tell(boolean cleared, boolean ofFailure, String at, String why) {
-    var news = new OwedNotice(ofFailure, at, why, cleared || logbook.isCleared());
+    var news = new OwedNotice(ofFailure, at, why, cleared || progressLog.isCleared());
     if (notices != null) {
       return notices.send(news);
     }
@@ -157,23 +157,23 @@ final class ParkedRun {
   }
 
   /** A later leader takes a doubt that is shown for one that has had its notice. */
-  private void show(Doubt doubt, Delivery write) {
+  private void show(Doubt doubt, WriteDriver write) {
     boolean untold =
-        !logbook.isCancelled()
-            && !Notices.isSame(logbook.progress().doubt(), doubt)
-            && (doubt.restored() == null || logbook.isCleared());
+        !progressLog.isCancelled()
+            && !Notices.isSame(progressLog.progress().doubt(), doubt)
+            && (doubt.restored() == null || progressLog.isCleared());
     if (!untold || tell(true, false, step, doubt.reason())) {
-      logbook.enter(logbook.doubting(doubt.write().step(), doubt, write::args));
+      progressLog.enter(progressLog.doubting(doubt.write().step(), doubt, write::args));
     }
   }
 
-  private void stop(@Nullable Delivery open) {
+  private void stop(@Nullable WriteDriver open) {
     boolean unrecorded =
         hasParkedWrite || (open != null && open.state().stage() instanceof Write.Stage.Applied);
     String unshown =
-        unrecorded ? UNRECORDED : logbook.progress().items().isEmpty() ? "" : ITEMS_UNSHOWN;
+        unrecorded ? UNRECORDED : progressLog.progress().items().isEmpty() ? "" : ITEMS_UNSHOWN;
     String error = reason + unshown;
-    if (!logbook.isCancelled()) {
+    if (!progressLog.isCancelled()) {
       error = Run.DEADLINE_PASSED + " while " + error;
       if (!tell(false, true, step, error)) {
         return;
@@ -187,11 +187,11 @@ final class ParkedRun {
 
   private void end(String error) {
     alarm.clear();
-    logbook.end(
-        logbook.isCancelled() ? Status.CANCELLED : Status.FAILED, null, error, List.of(), 0);
+    progressLog.end(
+        progressLog.isCancelled() ? Status.CANCELLED : Status.FAILED, null, error, List.of(), 0);
     for (KeyMessage.Granted grant : grants) {
       context.tellKeyShard(grant.key(), new KeyMessage.Settled(grant.key(), grant.holder(), null));
     }
-    context.journal.eventually(key.namespace(), onEndCommitted);
+    context.pendingFacts.eventually(key.namespace(), onEndCommitted);
   }
 }

@@ -15,7 +15,7 @@ final class Postscripts {
 
   static void add(Context context, WriteId write, Postscript news) {
     if (context.hasFormat(Formats.FOURTH)) {
-      context.journal.record(
+      context.pendingFacts.record(
           write.workflow().namespace(),
           new Fact.PostscriptsAdded(write.workflow(), write.nonce(), List.of(news)),
           news instanceof Postscript.Undelivered notice ? notice.error().length() : 0);
@@ -23,7 +23,7 @@ final class Postscripts {
   }
 
   /** Null unless it is a notice that has met trouble, and is not known to have been applied. */
-  static Postscript.@Nullable Undelivered ofNotice(Delivery write) {
+  static Postscript.@Nullable Undelivered ofNotice(WriteDriver write) {
     if (!write.order().id().isNotice()) {
       return null;
     }

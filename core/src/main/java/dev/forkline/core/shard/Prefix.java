@@ -38,7 +38,7 @@ final class Prefix {
   /** The confirmed writes, waits, approvals and polls that were not skipped. */
   private final List<Step> barriers = new ArrayList<>(0);
 
-  private final Stopwatch stopwatch;
+  private final TimeGained stopwatch;
   private final ConfirmedValues values;
   private int length;
   private long bytes;
@@ -73,7 +73,7 @@ final class Prefix {
     this.submission = submission;
     this.program = program;
     confirmedAt = submission.startedAt();
-    stopwatch = new Stopwatch(submission.startedAt());
+    stopwatch = new TimeGained(submission.startedAt());
     runbook = Runbook.of(program.runbook());
     values = new ConfirmedValues(context.store, submission, program, committed);
   }
@@ -103,7 +103,7 @@ final class Prefix {
   }
 
   private void afterCommit(Runnable action) {
-    context.journal.eventually(submission.key().namespace(), action);
+    context.pendingFacts.eventually(submission.key().namespace(), action);
   }
 
   /** Adds the next step. {@code view} saves cutting its output down a second time. */
@@ -239,7 +239,7 @@ final class Prefix {
     return runbook;
   }
 
-  Stopwatch stopwatch() {
+  TimeGained stopwatch() {
     return stopwatch;
   }
 
@@ -297,11 +297,11 @@ final class Prefix {
   }
 
   /** The workflow's output, once it is whole; null while it is being worked out. */
-  @Nullable Evaluated output(Errands errands) {
+  @Nullable Evaluated output(OffThreadEvals offThreadEvals) {
     Scope whole = scope();
     return earlyOutput != null
         ? Evaluated.of(earlyOutput)
-        : errands.get(length, runbook, Evaluated.class, () -> runbook.output(whole));
+        : offThreadEvals.get(length, runbook, Evaluated.class, () -> runbook.output(whole));
   }
 
   /** The step whose turn it is. */

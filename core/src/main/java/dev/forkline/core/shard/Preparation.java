@@ -1,6 +1,6 @@
 package dev.forkline.core.shard;
 
-import dev.forkline.core.guard.Gate;
+import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.port.Admission;
 import dev.forkline.core.protocol.Handover;
 import dev.forkline.core.protocol.Version;
@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The first reads of a workflow that has not been submitted. It has no {@link Turn} and no {@link
- * Logbook}, so it can neither write nor commit. Its calls have the names that the workflow will ask
- * for, and {@link ReadTurn} judges them like any others.
+ * ProgressLog}, so it can neither write nor commit. Its calls have the names that the workflow will
+ * ask for, and {@link ReadTurn} judges them like any others.
  */
 final class Preparation extends EarlyReader {
   static final long LIFE_MILLIS = 60_000;
@@ -43,7 +43,7 @@ final class Preparation extends EarlyReader {
   private final FirstReads plan;
   private final String request;
   private final long dueAt;
-  private final Gate.Bid bid;
+  private final CallGate.Bid bid;
   private final Consumer<Preparation> review;
   private List<Version> lastMissing = List.of();
   private long changedAt;
@@ -58,7 +58,7 @@ final class Preparation extends EarlyReader {
    * @param review runs whenever it has changed, and may drop it
    */
   Preparation(
-      Services services,
+      LeaderParts services,
       Submission submission,
       Program program,
       long dueAt,
@@ -66,7 +66,7 @@ final class Preparation extends EarlyReader {
       Consumer<Preparation> review) {
     super(services, submission, program);
     this.dueAt = dueAt;
-    bid = Gate.Bid.ofPreparation(odds);
+    bid = CallGate.Bid.ofPreparation(odds);
     this.review = review;
     endsAt = submission.startedAt() + LIFE_MILLIS;
     request = request(program, submission.input());
@@ -125,7 +125,7 @@ final class Preparation extends EarlyReader {
    */
   boolean isWanted() {
     return context.now() < endsAt
-        && context.node.suspects().surviving(submission().key(), this::isAllowed, _ -> false);
+        && context.node.quarantine().surviving(submission().key(), this::isAllowed, _ -> false);
   }
 
   private boolean isAllowed() {
@@ -149,10 +149,10 @@ final class Preparation extends EarlyReader {
   }
 
   /** Ends it, and gives up its calls. A refusal that came before the submission fails no step. */
-  Reads release() {
+  WorkflowReads release() {
     stop();
-    reads.errands().forget(Integer.MAX_VALUE);
-    reads.guarded(() -> reads.retire(Call::hasFailed, List.of()));
+    reads.offThreadEvals().forget(Integer.MAX_VALUE);
+    reads.guarded(() -> reads.retire(ReadCall::hasFailed, List.of()));
     return reads;
   }
 
@@ -167,7 +167,7 @@ final class Preparation extends EarlyReader {
     claimant = workflow;
     endsAt = Math.min(endsAt, context.now() + CLAIMED_MILLIS);
     var results = new ArrayList<Handover.Read>();
-    for (Call call : reads.calls()) {
+    for (ReadCall call : reads.calls()) {
       Json output = call.output();
       if (output != null) {
         results.add(
@@ -199,7 +199,7 @@ final class Preparation extends EarlyReader {
    * Drops the prepared calls that a workflow could not use at once, and that may go stale before
    * their turns. The planner then starts them together, where their turns would one by one.
    */
-  static void dropAging(Prefix prefix, Reads reads, long now) {
+  static void dropAging(Prefix prefix, WorkflowReads reads, long now) {
     reads.retire(
         call ->
             !call.isInTurn()
@@ -222,7 +222,7 @@ final class Preparation extends EarlyReader {
 
   long bytes() {
     long bytes = OVERHEAD_BYTES + submission().input().size();
-    for (Call call : reads.calls()) {
+    for (ReadCall call : reads.calls()) {
       Json output = call.output();
       bytes += CALL_OVERHEAD_BYTES + call.version().args().size();
       bytes += output == null ? 0 : output.size();

@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
  * memory alone, so a change of leader drops them.
  */
 final class Preparations {
-  private final Services services;
+  private final LeaderParts services;
   private final Context context;
   private final PreparationShelf shelf = new PreparationShelf();
-  private final Turnout turnout = new Turnout();
+  private final PreparationUptake turnout = new PreparationUptake();
   private final Map<Name, Runnable> programHolds = new HashMap<>();
 
-  Preparations(Services services) {
+  Preparations(LeaderParts services) {
     this.services = services;
     context = services.context();
   }
@@ -39,7 +39,7 @@ final class Preparations {
   /** Under an id that is taken, no submission could adopt anything. */
   Reply on(Request.Prepare request, boolean idIsTaken) {
     Program program = context.node.catalog().program(request.key().namespace(), request.runbook());
-    return Vetting.withRoomFor(
+    return SubmissionCheck.withRoomFor(
         context,
         request.key(),
         program,
@@ -49,7 +49,7 @@ final class Preparations {
 
   private Reply judge(Request.Prepare request, @Nullable Program program, boolean idIsTaken) {
     Reply refusal =
-        Vetting.refusal(
+        SubmissionCheck.refusal(
             context,
             request.key(),
             request.runbook(),
@@ -61,11 +61,11 @@ final class Preparations {
     }
     Runbook runbook = Runbook.of(requireNonNull(program).runbook());
     if (!runbook.mayBePrepared()) {
-      return Vetting.invalid(
+      return SubmissionCheck.invalid(
           "Runbook \"" + request.runbook() + "\" does not allow it. That needs `prepare: true`.");
     }
     if (!idIsTaken) {
-      context.node.suspects().abandoning(request.key(), () -> prepare(request, program), _ -> {});
+      context.node.quarantine().abandoning(request.key(), () -> prepare(request, program), _ -> {});
     }
     return new Reply.Prepared(null);
   }
@@ -74,7 +74,7 @@ final class Preparations {
    * A repeat changes nothing, until so little of the minute is left that it must mean a new one.
    */
   private void prepare(Request.Prepare request, Program program) {
-    if (StaleTime.isIn(Vetting.toolsOf(program), Runbook.of(program.runbook()))) {
+    if (StaleTime.isIn(SubmissionCheck.toolsOf(program), Runbook.of(program.runbook()))) {
       return;
     }
     var name = new Name(request.key(), request.labels());

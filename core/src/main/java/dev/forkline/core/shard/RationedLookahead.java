@@ -7,7 +7,7 @@ import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Step;
-import dev.forkline.runbook.expression.Ration;
+import dev.forkline.runbook.expression.WorkRation;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Function;
@@ -23,7 +23,7 @@ final class RationedLookahead implements Planner.Lookahead {
   private final RunOutlook outlook;
   private Planner.@Nullable Lookahead planner;
 
-  RationedLookahead(Context context, Prefix prefix, Reads reads) {
+  RationedLookahead(Context context, Prefix prefix, WorkflowReads reads) {
     this.context = context;
     outlook = new RunOutlook(context, prefix, reads);
     fenced(() -> planner = context.node.planner().open(outlook));
@@ -77,7 +77,7 @@ final class RationedLookahead implements Planner.Lookahead {
   }
 
   private <T> T rationed(Supplier<T> work) {
-    Ration ration = context.node.timeshare().ration();
+    WorkRation ration = context.node.timeshare().ration();
     T result = ration.feed(work);
     if (ration.hasRunOut()) {
       outlook.markTooDear();

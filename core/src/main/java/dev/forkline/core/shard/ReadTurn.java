@@ -9,10 +9,10 @@ import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Evaluated;
+import dev.forkline.runbook.ItemRows;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Poll;
-import dev.forkline.runbook.Roster;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  * and is never looked at. No guess, fork or cancel takes part in this decision.
  *
  * @see Prefix#version how a read is named
- * @see Call#takeTurn how a result that is too old is dropped
- * @see Call#onEnded how a call gets an output: from a worker
- * @see Call#borrow the only other way: from a call that met its workflow's requirement
+ * @see ReadCall#takeTurn how a result that is too old is dropped
+ * @see ReadCall#onEnded how a call gets an output: from a worker
+ * @see ReadCall#borrow the only other way: from a call that met its workflow's requirement
  */
 final class ReadTurn implements Turn {
   /** Allows for the time between a step's confirmation and its commit. */
@@ -41,7 +41,7 @@ final class ReadTurn implements Turn {
   private static final Demand.Calls BETWEEN_ROUNDS = new Demand.Calls(List.of(), false);
 
   private final Run run;
-  private Entry entry;
+  private StepRecorder entry;
   private final Step step;
   private final RetryLog log;
 
@@ -50,7 +50,7 @@ final class ReadTurn implements Turn {
 
   private Demand.Calls demand;
   private ItemCalls items;
-  private @Nullable Call awaited;
+  private @Nullable ReadCall awaited;
   private int round;
   private long roundAt;
 
@@ -59,12 +59,12 @@ final class ReadTurn implements Turn {
   private long earlierToolMillis;
   private long crowdedMillis;
 
-  ReadTurn(Run run, Entry entry, Demand.Calls demand) {
+  ReadTurn(Run run, StepRecorder entry, Demand.Calls demand) {
     this.run = run;
     this.entry = entry;
     this.step = entry.step();
     this.demand = demand;
-    log = new RetryLog(entry.context(), run.logbook(), run.prefix().confirmedAt());
+    log = new RetryLog(entry.context(), run.progressLog(), run.prefix().confirmedAt());
     Progress.Round reached = log.round();
     round = reached == null ? 0 : reached.number();
     roundAt = reached == null ? entry.turnAt() : Math.max(entry.turnAt(), reached.dueAt());
@@ -94,14 +94,14 @@ final class ReadTurn implements Turn {
         Math.max(
             lastRoundEndedAt(),
             roundAt - freshFor + Math.min(freshFor / 4, FRESHNESS_SLACK_MILLIS));
-    List<Call> calls = items.advance(call -> giveTurn(call, freshFrom));
+    List<ReadCall> calls = items.advance(call -> giveTurn(call, freshFrom));
     boolean polls = step.poll() != null && !calls.isEmpty();
     log.note(calls, polls ? crowdedMillis + calls.getFirst().crowdedMillis() : 0);
     var outputs = new ArrayList<Json>(calls.size());
     long bytes = 0;
-    Roster roster = demand.roster();
+    ItemRows roster = demand.roster();
     // In list order, so that the failure that counts is the one that the serial run would meet.
-    for (Call call : calls) {
+    for (ReadCall call : calls) {
       if (call.error() != null) {
         if (roster == null) {
           return failed(call.error(), calls);
@@ -123,7 +123,7 @@ final class ReadTurn implements Turn {
       return Verdict.RUNNING;
     }
     if (roster != null) {
-      List<Roster.Row> rows = calls.stream().map(ReadTurn::row).toList();
+      List<ItemRows.Row> rows = calls.stream().map(ReadTurn::row).toList();
       Json output = roster.output(rows);
       var record =
           entry.of(
@@ -144,14 +144,14 @@ final class ReadTurn implements Turn {
     return round == 0 ? Long.MIN_VALUE : roundAt - requireNonNull(step.poll()).everyMillis();
   }
 
-  private Call call(int item) {
+  private ReadCall call(int item) {
     Json args = demand.items().get(item).args();
-    Call call = run.reads().call(step, run.prefix().version(step, args, round + repeats[item]));
+    ReadCall call = run.reads().call(step, run.prefix().version(step, args, round + repeats[item]));
     log.passOn(item, call);
     return call;
   }
 
-  private void giveTurn(Call call, long freshFrom) {
+  private void giveTurn(ReadCall call, long freshFrom) {
     keepAdopted(call, freshFrom);
     call.takeTurn(freshFrom, Math.max(pollEnd(), entry.context().now()));
   }
@@ -164,10 +164,10 @@ final class ReadTurn implements Turn {
         : entry.context().endOf(cameAt, cameAt + poll.forMillis()) + crowdedMillis;
   }
 
-  private static Roster.Row row(Call ended) {
+  private static ItemRows.Row row(ReadCall ended) {
     return ended.error() == null
-        ? Roster.Row.completed(requireNonNull(ended.output()))
-        : Roster.Row.failed(ended.error());
+        ? ItemRows.Row.completed(requireNonNull(ended.output()))
+        : ItemRows.Row.failed(ended.error());
   }
 
   /**
@@ -184,7 +184,7 @@ final class ReadTurn implements Turn {
     return isFirst() ? logged : Math.min(run.turnAt(), entry.context().endOf(logged, logged));
   }
 
-  private void keepAdopted(Call call, long freshFrom) {
+  private void keepAdopted(ReadCall call, long freshFrom) {
     if (step.poll() == null
         && call.keepAdopted(isFirst() ? Long.MIN_VALUE : freshFrom - (roundAt - cameAt()))) {
       entry = entry.since(cameAt());
@@ -196,13 +196,13 @@ final class ReadTurn implements Turn {
     return awaited == null ? null : awaited.retrying();
   }
 
-  private Verdict onOutput(Json output, List<Call> calls) {
+  private Verdict onOutput(Json output, List<ReadCall> calls) {
     Poll poll = step.poll();
     if (poll != null) {
       Scope scope = run.prefix().scope();
       Evaluated done =
           run.reads()
-              .errands()
+              .offThreadEvals()
               .get(step.index(), output, Evaluated.class, () -> poll.done(scope, output));
       if (done == null) {
         return Verdict.RUNNING;
@@ -217,10 +217,10 @@ final class ReadTurn implements Turn {
     return new Verdict.Confirmed(entry.completed(demand.args(), output, timing(calls)), calls);
   }
 
-  private Verdict nextRound(Poll poll, List<Call> calls) {
+  private Verdict nextRound(Poll poll, List<ReadCall> calls) {
     long next = entry.context().now() + poll.everyMillis();
     // A reply that was slow on its way back says nothing of the rounds that were due meanwhile.
-    Call call = calls.getFirst();
+    ReadCall call = calls.getFirst();
     crowdedMillis += call.crowdedMillis();
     long answeredAt = Math.max(roundAt, call.sentAt() + call.tookMillis());
     // The calls' own time does not cost it the last round that its pauses have room for.
@@ -247,30 +247,30 @@ final class ReadTurn implements Turn {
     return Verdict.RUNNING;
   }
 
-  private Verdict failed(String error, List<Call> calls) {
+  private Verdict failed(String error, List<ReadCall> calls) {
     return new Verdict.Confirmed(entry.failed(demand.args(), error, timing(calls)), calls);
   }
 
-  private StepRecord.Timing timing(List<Call> calls) {
+  private StepRecord.Timing timing(List<ReadCall> calls) {
     if (calls.isEmpty()) {
       return entry.timing();
     }
-    Call last = Collections.max(calls, Comparator.comparingLong(Call::repliedAt));
+    ReadCall last = Collections.max(calls, Comparator.comparingLong(ReadCall::repliedAt));
     var sums =
         new StepRecord.Sums(
             earlierToolMillis + calls.stream().mapToLong(ReadTurn::toolMillis).sum(),
-            (int) calls.stream().filter(Call::wasGuessed).count());
+            (int) calls.stream().filter(ReadCall::wasGuessed).count());
     StepRecord.Timing timing =
         entry.timing(
             round == 0 ? last.awaitedAt() : entry.turnAt(),
             last.repliedAt(),
-            earlierTries + calls.stream().mapToInt(Call::tries).sum(),
+            earlierTries + calls.stream().mapToInt(ReadCall::tries).sum(),
             last.wasGuessed(),
             demand.forEach() || step.poll() != null ? sums : null);
-    return calls.stream().anyMatch(Call::isShared) ? timing.asShared() : timing;
+    return calls.stream().anyMatch(ReadCall::isShared) ? timing.asShared() : timing;
   }
 
-  private static long toolMillis(Call call) {
+  private static long toolMillis(ReadCall call) {
     return Math.max(0, call.repliedAt() - call.awaitedAt());
   }
 }

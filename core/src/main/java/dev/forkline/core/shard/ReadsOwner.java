@@ -3,7 +3,7 @@ package dev.forkline.core.shard;
 import dev.forkline.core.protocol.Version;
 import org.jspecify.annotations.Nullable;
 
-/** Whoever a set of {@link Reads} works for. */
+/** Whoever a set of {@link WorkflowReads} works for. */
 interface ReadsOwner {
   /** Has the owner look at its calls again before this event is over. */
   void wake();

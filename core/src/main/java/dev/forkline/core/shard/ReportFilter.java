@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Believes a worker only about the calls that this shard, under any leader, ordered from it. This
  * leader knows those that it has open, and the others must show their {@link Seals seal}.
  */
-record ReportFilter(Context context, Attempts attempts, Writes writes) {
+record ReportFilter(Context context, OpenReadAttempts attempts, Writes writes) {
   /** The part of a report that counts, or null. The worker is told to let go of the rest. */
   @Nullable FromWorker believed(WorkerId worker, FromWorker report) {
     return switch (report) {
@@ -38,7 +38,7 @@ record ReportFilter(Context context, Attempts attempts, Writes writes) {
 
   /** A success still counts after its attempt was written off, when the log no longer names it. */
   private boolean isSender(WorkerId worker, CallId call, WriteId write) {
-    Delivery delivery = writes.get(write);
+    WriteDriver delivery = writes.get(write);
     for (Write.Attempt sender :
         delivery == null ? List.<Write.Attempt>of() : delivery.state().senders()) {
       if (sender.call().equals(call)) {

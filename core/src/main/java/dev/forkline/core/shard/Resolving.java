@@ -1,6 +1,6 @@
 package dev.forkline.core.shard;
 
-import static dev.forkline.core.shard.Requests.conflict;
+import static dev.forkline.core.shard.ClientRequests.conflict;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -19,7 +19,7 @@ import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.OutputCheck;
 import dev.forkline.runbook.expression.ExpressionException;
-import dev.forkline.runbook.expression.Ration;
+import dev.forkline.runbook.expression.WorkRation;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -41,16 +41,16 @@ final class Resolving {
   private final Runs runs;
   private final Request request;
   private final Consumer<@Nullable Reply> answer;
-  private final Errands errands;
+  private final OffThreadEvals offThreadEvals;
 
   /** {@code answer} gets null for the workflow's state. */
-  Resolving(Services services, Runs runs, Request request, Consumer<@Nullable Reply> answer) {
+  Resolving(LeaderParts services, Runs runs, Request request, Consumer<@Nullable Reply> answer) {
     this.runs = runs;
     this.request = request;
     this.answer = answer;
     context = services.context();
     writes = services.writes();
-    errands = new Errands(context, request.key().namespace(), this::judge);
+    offThreadEvals = new OffThreadEvals(context, request.key().namespace(), this::judge);
   }
 
   void judge() {
@@ -88,7 +88,7 @@ final class Resolving {
     }
     Reply refusal = settle(writes.get(doubt.write()), about(doubt.attempt(), word));
     if (refusal == null && word.sendRest() != null) {
-      requireNonNull(runs.logbook(key)).clear();
+      requireNonNull(runs.progressLog(key)).clear();
     }
     return refusal;
   }
@@ -143,7 +143,7 @@ final class Resolving {
    */
   private @Nullable Reply resolveCarriedOn(Request.Resolve word) {
     Reply refusal = notInDoubt(word);
-    for (Delivery write : writes.of(word.key())) {
+    for (WriteDriver write : writes.of(word.key())) {
       Doubt doubt = write.doubt();
       if (doubt != null && doubt.write().step().equals(word.step())) {
         if (doubt.attemptOnceCarriedOn() == word.attempt()) {
@@ -161,7 +161,7 @@ final class Resolving {
         word.key(), word.step(), attempt, word.output(), word.force(), word.by());
   }
 
-  private @Nullable Reply settle(@Nullable Delivery write, Request.Resolve word) {
+  private @Nullable Reply settle(@Nullable WriteDriver write, Request.Resolve word) {
     Doubt doubt = write == null ? null : write.doubt();
     if (write == null || doubt == null) {
       return notInDoubt(word);
@@ -185,7 +185,7 @@ final class Resolving {
     return refusal;
   }
 
-  private OutputReaders readersOf(Delivery write) {
+  private OutputReaders readersOf(WriteDriver write) {
     Write.Order order = write.order();
     OutputReaders own =
         !write.state().detached() && runs.awaits(order.id())
@@ -202,7 +202,7 @@ final class Resolving {
   private @Nullable Reply checkOutput(Json output, Supplier<OutputReaders> readers) {
     return context
         .node
-        .suspects()
+        .quarantine()
         .surviving(
             request.key(),
             () -> refusalFor(find(readers.get(), output)),
@@ -217,17 +217,19 @@ final class Resolving {
   private static Optional<Reply> refusalFor(@Nullable Finding finding) {
     return finding == null
         ? Optional.of(CHECKING)
-        : Optional.ofNullable(finding.flaw()).map(OutputCheck::refusal).map(Vetting::invalid);
+        : Optional.ofNullable(finding.flaw())
+            .map(OutputCheck::refusal)
+            .map(SubmissionCheck::invalid);
   }
 
   private @Nullable Finding find(OutputReaders readers, Json output) {
-    return errands.get(
+    return offThreadEvals.get(
         0,
         output,
         Finding.class,
         () -> {
           try {
-            Ration.spendHere(output.size());
+            WorkRation.spendHere(output.size());
             return new Finding(readers.flawOf(output).orElse(null));
           } catch (ExpressionException e) {
             return new Finding(e.getMessage()); // The ration has run out, so this is thrown away.

@@ -33,7 +33,7 @@ final class Resumption {
 
   private Resumption() {}
 
-  static Reply of(Request.Resume resume, Services services) {
+  static Reply of(Request.Resume resume, LeaderParts services) {
     try {
       return attempt(resume, services, services.watchers().plan(resume.key(), 0, false));
     } catch (StoredValues.GoneException e) {
@@ -42,7 +42,7 @@ final class Resumption {
   }
 
   private static Reply attempt(
-      Request.Resume resume, Services services, @Nullable AnswerPlan plan) {
+      Request.Resume resume, LeaderParts services, @Nullable AnswerPlan plan) {
     Context context = services.context();
     Reply state =
         plan == null
@@ -52,38 +52,39 @@ final class Resumption {
       return state;
     }
     if (!(progress.phase() instanceof Phase.Ended ended) || ended.status() != Status.FAILED) {
-      return Requests.conflict("Only a failed workflow can be resumed.");
+      return ClientRequests.conflict("Only a failed workflow can be resumed.");
     }
     Program program = context.store.program(from.program());
     if (program == null || context.now() - ended.at() > WITHIN_MILLIS) {
-      return Requests.conflict("It failed more than 23 hours ago. Start a new workflow.");
+      return ClientRequests.conflict("It failed more than 23 hours ago. Start a new workflow.");
     }
 
     List<StepRecord> steps = committed.stream().takeWhile(step -> !step.endsWorkflow()).toList();
     if (progress.stop() != null && !steps.isEmpty() && wasCutShort(steps.getLast())) {
-      return Requests.conflict(
+      return ClientRequests.conflict(
           "Step \"%s\" has writes unsent, and no record of its items. Start a new workflow."
               .formatted(steps.getLast().id()));
     }
-    for (Delivery orphan : services.writes().of(from.key())) {
+    for (WriteDriver orphan : services.writes().of(from.key())) {
       String step = orphan.order().id().step();
       if (!orphan.state().detached()
           && orphan.mayBeApplied()
           && steps.stream().noneMatch(kept -> kept.id().equals(step))) {
-        return Requests.conflict(
+        return ClientRequests.conflict(
             "Step \"%s\" has sent a write that it does not show. Start a new workflow."
                 .formatted(step));
       }
     }
     if (String.valueOf(ended.error()).endsWith(ParkedRun.UNRECORDED)) {
-      return Requests.conflict(
+      return ClientRequests.conflict(
           "It may have sent a write that it does not show. Start a new workflow.");
     }
     if (steps.stream().mapToLong(StepRecord::bytes).sum() > MAX_INHERITED_BYTES) {
-      return Requests.conflict("Its steps hold more than 16 MiB. Start a new workflow.");
+      return ClientRequests.conflict("Its steps hold more than 16 MiB. Start a new workflow.");
     }
     if (progress.bytes() > MAX_ITEMS_BYTES) {
-      return Requests.conflict("Its failed step holds more than 32 MiB. Start a new workflow.");
+      return ClientRequests.conflict(
+          "Its failed step holds more than 32 MiB. Start a new workflow.");
     }
     var values = new StoredValues(context.store, from);
     Submission whole = values.load(from);

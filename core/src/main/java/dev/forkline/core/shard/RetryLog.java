@@ -11,22 +11,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries the retries and the round of the read whose turn it is from one leader to the next. */
 final class RetryLog {
-  private final Logbook logbook;
+  private final ProgressLog progressLog;
   private final long skewMillis;
 
   /** By item, until that has a call under this leader. */
   private final Map<Integer, Progress.Retry> inherited = new TreeMap<>();
 
-  RetryLog(Context context, Logbook logbook, long turnCameAt) {
-    this.logbook = logbook;
+  RetryLog(Context context, ProgressLog progressLog, long turnCameAt) {
+    this.progressLog = progressLog;
     skewMillis = context.skewAt(turnCameAt);
-    requireNonNullElse(logbook.progress().retries(), List.<Progress.Retry>of())
+    requireNonNullElse(progressLog.progress().retries(), List.<Progress.Retry>of())
         .forEach(retry -> inherited.put(retry.item(), retry));
   }
 
   /** The round that an earlier leader had reached, by this one's clock. */
   Progress.@Nullable Round round() {
-    Progress.Round logged = logbook.progress().round();
+    Progress.Round logged = progressLog.progress().round();
     return logged == null
         ? null
         : new Progress.Round(logged.number(), logged.dueAt() + skewMillis, logged.crowdedMillis());
@@ -36,7 +36,7 @@ final class RetryLog {
     return !inherited.isEmpty();
   }
 
-  void passOn(int item, Call call) {
+  void passOn(int item, ReadCall call) {
     Progress.Retry retry = inherited.remove(item);
     if (retry != null && retry.tool().equals(call.version().tool())) {
       call.inherit(retry, skewMillis);
@@ -47,7 +47,7 @@ final class RetryLog {
    * Logs where the calls of the first items stand, and how far a poll's end has moved, if that is
    * news.
    */
-  void note(List<Call> calls, long crowdedMillis) {
+  void note(List<ReadCall> calls, long crowdedMillis) {
     var retries = new ArrayList<Progress.Retry>(0);
     for (int item = 0; item < calls.size(); item++) {
       Progress.Retry retry = calls.get(item).retryToLog(item);
@@ -56,18 +56,18 @@ final class RetryLog {
       }
     }
     retries.addAll(inherited.values());
-    Progress.Round round = logbook.progress().round();
+    Progress.Round round = progressLog.progress().round();
     if (crowdedMillis > 0) {
       round =
           round == null
               ? new Progress.Round(0, 0, crowdedMillis)
               : new Progress.Round(round.number(), round.dueAt(), crowdedMillis);
     }
-    logbook.noteReads(retries.isEmpty() ? null : List.copyOf(retries), round);
+    progressLog.noteReads(retries.isEmpty() ? null : List.copyOf(retries), round);
   }
 
   void noteRound(int number, long dueAt, long crowdedMillis) {
-    logbook.noteReads(
+    progressLog.noteReads(
         null, new Progress.Round(number, dueAt, crowdedMillis == 0 ? null : crowdedMillis));
   }
 }

@@ -40,16 +40,16 @@ final class Run implements ReadsOwner {
   /** A move looks at every open call, so a wide step takes its replies in batches. */
   private static final int CALLS_PER_REST_MILLI = 50;
 
-  private final Services services;
+  private final LeaderParts services;
   private final Context context;
   private final Prefix prefix;
-  private final Logbook logbook;
-  private final Reads reads;
-  private final Warming warming;
+  private final ProgressLog progressLog;
+  private final WorkflowReads reads;
+  private final ConnectionWarming warming;
   private final Notices notices;
   private final Consumer<String> park;
 
-  private final Agenda.Claimant claimant;
+  private final TenantScheduler.Claimant claimant;
   private final Alarms.Alarm alarm;
   private final Runnable onEndCommitted;
 
@@ -80,10 +80,10 @@ final class Run implements ReadsOwner {
   private boolean over;
 
   Run(
-      Services services,
+      LeaderParts services,
       Prefix prefix,
       Progress progress,
-      @Nullable Reads prepared,
+      @Nullable WorkflowReads prepared,
       Consumer<String> park,
       Runnable onEndCommitted) {
     this.park = park;
@@ -93,18 +93,21 @@ final class Run implements ReadsOwner {
     this.prefix = prefix;
 
     this.onEndCommitted = onEndCommitted;
-    logbook = new Logbook(services, prefix.submission(), progress, this::wake);
+    progressLog = new ProgressLog(services, prefix.submission(), progress, this::wake);
     noticed = progress.doubt();
 
     alarm = context.alarms.make(this::wake);
-    warming = new Warming(context);
-    reads = prepared != null ? prepared.passTo(this, prefix) : new Reads(this, services, prefix);
+    warming = new ConnectionWarming(context);
+    reads =
+        prepared != null
+            ? prepared.passTo(this, prefix)
+            : new WorkflowReads(this, services, prefix);
     if (progress.pauses() != null) {
       reads.pauses.inherit(progress.pauses(), context.seat.skewMillis());
     }
-    notices = new Notices(services, prefix, logbook, reads.errands());
+    notices = new Notices(services, prefix, progressLog, reads.offThreadEvals());
 
-    claimant = context.agenda.enter(prefix.submission().key().namespace());
+    claimant = context.scheduler.enter(prefix.submission().key().namespace());
   }
 
   @Override
@@ -162,14 +165,14 @@ final class Run implements ReadsOwner {
 
   /** Half a move must never be committed, so an exception in one ends the leader's term. */
   private void blamed(Runnable move) {
-    context.node.suspects().blaming(prefix.submission().key(), null, move);
+    context.node.quarantine().blaming(prefix.submission().key(), null, move);
   }
 
   /** An evaluation between two turns changes nothing, so its exception need not end the term. */
   private <T> @Nullable T orPark(Supplier<@Nullable T> evaluation) {
     return context
         .node
-        .suspects()
+        .quarantine()
         .surviving(
             prefix.submission().key(),
             () -> Optional.ofNullable(evaluation.get()),
@@ -185,7 +188,7 @@ final class Run implements ReadsOwner {
     String cause =
         readsBug != null
             ? readsBug
-            : context.node.suspects().against(prefix.submission(), movingAt);
+            : context.node.quarantine().against(prefix.submission(), movingAt);
     if (cause != null) {
       park.accept(cause);
     }
@@ -212,7 +215,7 @@ final class Run implements ReadsOwner {
 
   @Override
   public boolean awaitCommit(int step) {
-    return logbook.awaitCommit(step);
+    return progressLog.awaitCommit(step);
   }
 
   @Override
@@ -228,10 +231,10 @@ final class Run implements ReadsOwner {
     advancedAt = context.now();
     alarm.clear();
     while (!over && takeTurn()) {
-      context.journal.boundary();
+      context.pendingFacts.boundary();
     }
     if (!over) {
-      reads.logPauses(logbook);
+      reads.logPauses(progressLog);
     }
     if (over || readsBug != null || progress().stop() != null || progress().owedNotice() != null) {
       return;
@@ -319,9 +322,9 @@ final class Run implements ReadsOwner {
       return false;
     }
     switch (progress().stop() == null ? current.poll() : current.stop()) {
-      case Turn.Verdict.Pending(Phase phase) -> logbook.enter(phase);
+      case Turn.Verdict.Pending(Phase phase) -> progressLog.enter(phase);
       case Turn.Verdict.Abandoned() -> endStopped();
-      case Turn.Verdict.Confirmed(StepRecord record, List<Call> calls) -> {
+      case Turn.Verdict.Confirmed(StepRecord record, List<ReadCall> calls) -> {
         if (!record.endsWorkflow() || mayFail(prefix.next().id(), failure(record))) {
           confirm(record, calls);
           return true;
@@ -341,7 +344,7 @@ final class Run implements ReadsOwner {
       return true;
     }
     if (isCancelled()) {
-      logbook.owe(null);
+      progressLog.owe(null);
     } else if (!notices.pay(owed)) {
       return !owed.ofFailure() && (turn != null || (!prefix.isWhole() && begunStep() != null));
     }
@@ -373,9 +376,9 @@ final class Run implements ReadsOwner {
     Step step = prefix.next();
     Scope scope = prefix.scope();
     Demand demand =
-        reads.errands().get(step.index(), step, Demand.class, () -> step.evaluate(scope));
+        reads.offThreadEvals().get(step.index(), step, Demand.class, () -> step.evaluate(scope));
     if (demand != null) {
-      reads.errands().drop(step.index(), step);
+      reads.offThreadEvals().drop(step.index(), step);
     }
     return demand;
   }
@@ -400,11 +403,11 @@ final class Run implements ReadsOwner {
   private Turn begin(Demand demand) {
     begun = true;
     turnAt = context.now();
-    turn = turnFor(demand, new Entry(context, prefix));
+    turn = turnFor(demand, new StepRecorder(context, prefix));
     return turn;
   }
 
-  private Turn turnFor(Demand demand, Entry entry) {
+  private Turn turnFor(Demand demand, StepRecorder entry) {
     Step step = entry.step();
     BegunStep logged = begunStep();
     if (logged != null) {
@@ -425,12 +428,12 @@ final class Run implements ReadsOwner {
     };
   }
 
-  private void confirm(StepRecord record, List<Call> calls) {
+  private void confirm(StepRecord record, List<ReadCall> calls) {
     Step step = prefix.next();
     boolean plain = calls.size() == 1 && Objects.equals(calls.getFirst().output(), record.output());
     Planner.Lookahead planner = lookahead(); // It must have seen the step as unconfirmed.
     prefix.extend(record, plain ? calls.getFirst().view() : null);
-    logbook.addStep(step, record, () -> reads.takeSpareAttempts(step.index()));
+    progressLog.addStep(step, record, () -> reads.takeSpareAttempts(step.index()));
     endTurn();
     if (record.result() != StepRecord.Result.SKIPPED) {
       reads.onStepRan(step);
@@ -469,8 +472,8 @@ final class Run implements ReadsOwner {
   void stop(@Nullable String by) {
     // A cancel outranks a deadline that has passed, since it stops the notices too.
     if (!over && !isCancelled()) {
-      logbook.stop(by);
-      for (Delivery delivery : services.writes().of(prefix.submission().key())) {
+      progressLog.stop(by);
+      for (WriteDriver delivery : services.writes().of(prefix.submission().key())) {
         if (by != null || !delivery.order().id().isNotice()) {
           delivery.halt(by != null);
         }
@@ -498,11 +501,11 @@ final class Run implements ReadsOwner {
   }
 
   boolean isCleared() {
-    return logbook.isCleared();
+    return progressLog.isCleared();
   }
 
   boolean isCancelled() {
-    return logbook.isCancelled();
+    return progressLog.isCancelled();
   }
 
   private void finish() {
@@ -516,7 +519,7 @@ final class Run implements ReadsOwner {
       failOnceReady(shortfall.id(), DEADLINE_PASSED);
       return;
     }
-    Evaluated output = orPark(() -> prefix.output(reads.errands()));
+    Evaluated output = orPark(() -> prefix.output(reads.offThreadEvals()));
     if (output == null) {
       return;
     }
@@ -565,9 +568,9 @@ final class Run implements ReadsOwner {
 
   private void end(Status status, @Nullable Json output, @Nullable String error) {
     letGo();
-    logbook.end(
+    progressLog.end(
         status, output, error, reads.discarded(), prefix.stopwatch().savedByGuessing(prefix::tool));
-    context.journal.eventually(prefix.submission().key().namespace(), onEndCommitted);
+    context.pendingFacts.eventually(prefix.submission().key().namespace(), onEndCommitted);
   }
 
   /**
@@ -623,18 +626,18 @@ final class Run implements ReadsOwner {
   }
 
   Progress progress() {
-    return logbook.progress();
+    return progressLog.progress();
   }
 
-  Logbook logbook() {
-    return logbook;
+  ProgressLog progressLog() {
+    return progressLog;
   }
 
   Prefix prefix() {
     return prefix;
   }
 
-  Reads reads() {
+  WorkflowReads reads() {
     return reads;
   }
 }

@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class RunOutlook implements Outlook {
   private final Context context;
   private final Prefix prefix;
-  private final Reads reads;
+  private final WorkflowReads reads;
   private final BitSet tooLarge = new BitSet(0);
   private boolean tooDear;
 
-  RunOutlook(Context context, Prefix prefix, Reads reads) {
+  RunOutlook(Context context, Prefix prefix, WorkflowReads reads) {
     this.context = context;
     this.prefix = prefix;
     this.reads = reads;
@@ -45,13 +45,14 @@ final class RunOutlook implements Outlook {
 
   @Override
   public <T> @Nullable T workOut(Step step, Object what, Class<T> type, Supplier<T> work) {
-    Errands errands = reads.errands();
-    T result = tooLarge.get(step.index()) ? null : errands.get(step.index(), what, type, work);
+    OffThreadEvals offThreadEvals = reads.offThreadEvals();
+    T result =
+        tooLarge.get(step.index()) ? null : offThreadEvals.get(step.index(), what, type, work);
     // A planner keeps what a step asks for, and with no room for that it waits for the step's turn.
     if (result instanceof Demand.Calls calls
-        && !errands.mayKeep(step.index(), KeptCalls.bytesOf(calls))) {
+        && !offThreadEvals.mayKeep(step.index(), KeptCalls.bytesOf(calls))) {
       tooLarge.set(step.index());
-      errands.drop(step.index(), what);
+      offThreadEvals.drop(step.index(), what);
       return null;
     }
     return result;

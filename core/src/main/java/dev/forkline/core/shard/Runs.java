@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's live workflows. One stays here until its end is committed. */
 final class Runs {
-  private final Services services;
+  private final LeaderParts services;
   private final Context context;
   private final Map<WorkflowKey, Run> live = new LinkedHashMap<>();
   private final Map<WorkflowKey, ParkedRun> parked = new HashMap<>();
@@ -35,7 +35,7 @@ final class Runs {
   private final SequencedMap<String, Long> loggedAt = new LinkedHashMap<>();
 
   /** Loads the workflows that earlier leaders left. */
-  Runs(Services services) {
+  Runs(LeaderParts services) {
     this.services = services;
     this.context = services.context();
     Store store = context.store;
@@ -63,13 +63,13 @@ final class Runs {
       List<StepRecord> steps,
       List<StepRecord> items,
       boolean cleared,
-      @Nullable Reads prepared) {
+      @Nullable WorkflowReads prepared) {
     String namespace = submission.key().namespace();
     log(namespace, program);
-    context.journal.record(namespace, new Fact.Started(submission), submission.input().size());
+    context.pendingFacts.record(namespace, new Fact.Started(submission), submission.input().size());
     for (int index = 0; index < steps.size(); index++) {
       StepRecord step = steps.get(index);
-      context.journal.record(
+      context.pendingFacts.record(
           namespace, new Fact.StepCommitted(submission.key(), index, step), step.bytes());
     }
     var progress = new Progress(request, steps.size(), Phase.RUNNING, items, null);
@@ -92,16 +92,16 @@ final class Runs {
       loggedAt.pollFirstEntry();
     }
     if (loggedAt.putIfAbsent(namespace + "/" + program.digest(), context.now()) == null) {
-      context.journal.record(namespace, new Fact.ProgramLogged(program), program.bytes());
+      context.pendingFacts.record(namespace, new Fact.ProgramLogged(program), program.bytes());
     }
   }
 
-  private Logbook add(
+  private ProgressLog add(
       Submission submission,
       Progress progress,
       Supplier<Program> program,
       Function<Program, Prefix> load,
-      @Nullable Reads prepared) {
+      @Nullable WorkflowReads prepared) {
     WorkflowKey key = submission.key();
     Function<String, Optional<Prefix>> unloaded =
         cause -> {
@@ -111,7 +111,7 @@ final class Runs {
     Optional<Prefix> prefix =
         context
             .node
-            .suspects()
+            .quarantine()
             .surviving(key, () -> Optional.of(load.apply(program.get())), unloaded);
     prefix.ifPresent(
         _ -> programHolds.put(key, context.node.programs().hold(key.namespace(), program.get())));
@@ -127,13 +127,13 @@ final class Runs {
     } else if (prepared != null) {
       prepared.retire(Integer.MAX_VALUE, List.of());
     }
-    return requireNonNull(logbook(key));
+    return requireNonNull(progressLog(key));
   }
 
   private UnloadedProgram outline(Submission submission, Supplier<Program> program) {
     return context
         .node
-        .suspects()
+        .quarantine()
         .surviving(
             submission.key(),
             () -> UnloadedProgram.of(context, submission, program.get()),
@@ -144,7 +144,7 @@ final class Runs {
     Run run = requireNonNull(live.get(key));
     Prefix prefix = run.prefix();
     // To end the term for this would gain nothing: the next leader would park it in the same way.
-    context.node.suspects().finishing(key, run::letGo, run.reads()::count);
+    context.node.quarantine().finishing(key, run::letGo, run.reads()::count);
     live.remove(key);
     park(prefix.submission(), run.progress(), prefix, UnloadedProgram.UNREADABLE, cause);
   }
@@ -165,13 +165,13 @@ final class Runs {
   void blame(WorkflowBug bug) {
     Run run = live.get(bug.workflow);
     if (bug.write != null) {
-      context.node.suspects().note(bug, bug.write);
+      context.node.quarantine().note(bug, bug.write);
     }
     // A write that was never committed is begun again by its step.
     if (run != null) {
-      context.node.suspects().note(bug, run.prefix().submission(), run.movingAt());
+      context.node.quarantine().note(bug, run.prefix().submission(), run.movingAt());
     } else if (parked.containsKey(bug.workflow)) {
-      context.node.suspects().noteNotices(bug);
+      context.node.quarantine().noteNotices(bug);
     }
   }
 
@@ -187,10 +187,10 @@ final class Runs {
   }
 
   /** Null unless the workflow is live, whether it runs or is parked. */
-  @Nullable Logbook logbook(WorkflowKey key) {
+  @Nullable ProgressLog progressLog(WorkflowKey key) {
     Run run = live.get(key);
     ParkedRun aside = parked.get(key);
-    return run != null ? run.logbook() : aside != null ? aside.logbook() : null;
+    return run != null ? run.progressLog() : aside != null ? aside.progressLog() : null;
   }
 
   /** Null for one that is parked. */
@@ -200,8 +200,8 @@ final class Runs {
 
   /** A workflow's progress with all that this leader has decided, committed or not. */
   @Nullable Progress progress(WorkflowKey key) {
-    Logbook logbook = logbook(key);
-    return logbook != null ? logbook.progress() : context.store.progress(key);
+    ProgressLog progressLog = progressLog(key);
+    return progressLog != null ? progressLog.progress() : context.store.progress(key);
   }
 
   /** The workflow, with the turn begun that an earlier leader may have told others of. */

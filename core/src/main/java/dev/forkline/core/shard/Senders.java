@@ -2,7 +2,7 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.guard.Gate;
+import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
@@ -32,7 +32,7 @@ final class Senders {
 
   private static final class Contact {
     final Write.Attempt attempt;
-    final Lease lease;
+    final AttemptPermit lease;
     final long withinMillis;
     long askAt = Alarms.NEVER;
     int unanswered;
@@ -50,7 +50,7 @@ final class Senders {
     /** When the last question left that was answered with "open". */
     long stillOpenAt = Long.MIN_VALUE;
 
-    Contact(Write.Attempt attempt, Lease lease, long withinMillis) {
+    Contact(Write.Attempt attempt, AttemptPermit lease, long withinMillis) {
       this.attempt = attempt;
       this.lease = lease;
       this.withinMillis = withinMillis;
@@ -71,22 +71,22 @@ final class Senders {
   }
 
   /** An attempt of this leader's, which is not asked about before it is dispatched. */
-  void expect(Write.Attempt attempt, long withinMillis, Gate.Permit permit) {
+  void expect(Write.Attempt attempt, long withinMillis, CallGate.Permit permit) {
     // A write waits for its intent in any case, and the allowance is logged with that.
     context.allowances.allow(count(attempt, withinMillis, permit), withinMillis);
     requireNonNull(contacts.get(attempt.call())).lease.undispatched = true;
   }
 
-  private Allowances.Place count(Write.Attempt attempt, long withinMillis, Gate.Permit permit) {
+  private Allowances.Place count(Write.Attempt attempt, long withinMillis, CallGate.Permit permit) {
     var place = context.allowances.place(write.workflow().namespace(), tool, attempt.worker());
     contacts.put(
         attempt.call(),
-        new Contact(attempt, new Lease(context, permit, place, wake), withinMillis));
+        new Contact(attempt, new AttemptPermit(context, permit, place, wake), withinMillis));
     return place;
   }
 
   /** An attempt of an earlier leader's. It is only ever asked about, never dispatched again. */
-  void inherit(Write.Attempt attempt, long withinMillis, Gate.Target target) {
+  void inherit(Write.Attempt attempt, long withinMillis, CallGate.Target target) {
     count(attempt, withinMillis, context.node.gate().adopted(target, context.now()));
     watch(attempt.call(), context.now());
   }

@@ -1,21 +1,21 @@
 package dev.forkline.core.shard;
 
-import dev.forkline.core.sharing.Commons;
+import dev.forkline.core.sharing.CallSearch;
 import dev.forkline.core.sharing.Requirement;
-import dev.forkline.core.sharing.Seeker;
 import dev.forkline.core.sharing.SharedQuery;
+import dev.forkline.core.sharing.SharedReads;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** All that one leader has in its node's {@link Commons}, and the way to each for news. */
+/** All that one leader has in its node's {@link SharedReads}, and the way to each for news. */
 final class Sharers {
   /** One search, until it is ended. */
-  record Search(long number, Seeker seeker, Runnable onNews) {}
+  record Search(long number, CallSearch seeker, Runnable onNews) {}
 
-  final Set<Offering> offerings = new LinkedHashSet<>();
+  final Set<SharedAttempt> offerings = new LinkedHashSet<>();
 
   private final Context context;
   private final Map<Long, Search> searches = new LinkedHashMap<>();
@@ -25,10 +25,11 @@ final class Sharers {
     this.context = context;
   }
 
-  Search begin(Commons commons, SharedQuery query, Requirement requirement, Runnable onNews) {
+  Search begin(
+      SharedReads sharedReads, SharedQuery query, Requirement requirement, Runnable onNews) {
     long number = numbers++;
     Runnable post = () -> context.node.post().accept(new Event.SharingChanged(number));
-    var search = new Search(number, new Seeker(commons, query, requirement, post), onNews);
+    var search = new Search(number, new CallSearch(sharedReads, query, requirement, post), onNews);
     searches.put(number, search);
     return search;
   }
@@ -49,6 +50,6 @@ final class Sharers {
   /** Its calls' replies will go to its successor, so those who wait for them must look again. */
   void closeAll() {
     List.copyOf(searches.values()).forEach(this::end);
-    List.copyOf(offerings).forEach(Offering::withdraw);
+    List.copyOf(offerings).forEach(SharedAttempt::withdraw);
   }
 }

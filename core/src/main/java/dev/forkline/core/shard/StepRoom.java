@@ -1,7 +1,7 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.ReadRoom;
-import dev.forkline.core.room.Room;
 import dev.forkline.runbook.Limits;
 
 /**
@@ -14,7 +14,7 @@ import dev.forkline.runbook.Limits;
 final class StepRoom {
   private final ReadRoom room;
   private final ReadRoom.StepName name;
-  private final Room.Portion portion;
+  private final ByteBudget.Reservation portion;
   private final StepPace pace;
   private final Runnable onGrant;
   private final Runnable wake;
@@ -37,7 +37,7 @@ final class StepRoom {
     this.name = name;
     this.wake = wake;
     this.room = room;
-    portion = room.portion(new Room.Line(name.namespace(), tool));
+    portion = room.portion(new ByteBudget.Line(name.namespace(), tool));
     pace = new StepPace(room, name.namespace(), onGrant);
   }
 
@@ -67,7 +67,7 @@ final class StepRoom {
     boolean admitted =
         staysWithinLimit(cost)
             && pace.allowsEarly()
-            && portion.tryGrowTo(heldBytes + cost, Room.Need.SPARE);
+            && portion.tryGrowTo(heldBytes + cost, ByteBudget.Need.SPARE);
     if (admitted) {
       pace.started();
     }
@@ -77,8 +77,9 @@ final class StepRoom {
   /** Whether a result that must wait for other reads may stay, although it adds so much. */
   boolean keeps(long moreBytes, boolean inTurn) {
     return inTurn
-        ? portion.tryGrowTo(heldBytes + moreBytes, Room.Need.PRESSING)
-        : staysWithinLimit(moreBytes) && portion.tryGrowTo(heldBytes + moreBytes, Room.Need.MODEST);
+        ? portion.tryGrowTo(heldBytes + moreBytes, ByteBudget.Need.PRESSING)
+        : staysWithinLimit(moreBytes)
+            && portion.tryGrowTo(heldBytes + moreBytes, ByteBudget.Need.MODEST);
   }
 
   /** Ahead of its turn nothing fails a step for its size, so nothing else would stop it. */

@@ -5,8 +5,8 @@ import dev.forkline.runbook.OutputCheck;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.tool.RequestBuilder;
 import dev.forkline.runbook.tool.RequestException;
-import dev.forkline.runbook.tool.Requests;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ record TrialRequests(Map<String, Tool> tools, Dialect dialect) implements Output
       return null;
     }
     try {
-      var _ = Requests.build(tool, dialect, args, STAND_IN, _ -> STAND_IN);
+      var _ = RequestBuilder.build(tool, dialect, args, STAND_IN, _ -> STAND_IN);
       return null;
     } catch (RequestException e) {
       // Only a worker has the secrets, and the stand-in for one may be what has failed.

@@ -32,7 +32,7 @@ interface Turn {
     record Pending(Phase phase) implements Verdict {}
 
     /** Settled, on the results of these calls. */
-    record Confirmed(StepRecord record, List<Call> calls) implements Verdict {
+    record Confirmed(StepRecord record, List<ReadCall> calls) implements Verdict {
       Confirmed(StepRecord record) {
         this(record, List.of());
       }

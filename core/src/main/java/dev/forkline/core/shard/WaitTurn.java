@@ -7,11 +7,11 @@ import dev.forkline.runbook.Json;
 /** A {@code wait} step. Its end is logged, so a new leader does not start it over. */
 final class WaitTurn implements Turn {
   private final Run run;
-  private final Entry entry;
+  private final StepRecorder entry;
   private final Phase.Sleeping phase;
   private final long endsAt;
 
-  WaitTurn(Run run, Entry entry, Demand.Wait demand) {
+  WaitTurn(Run run, StepRecorder entry, Demand.Wait demand) {
     this.run = run;
     long until = entry.turnAt() + demand.millis();
     phase =

@@ -70,7 +70,7 @@ final class Watchers {
 
   /** A status can change and change back within one batch, and then the client goes on waiting. */
   private void answer(Watcher watcher) {
-    context.journal.then(
+    context.pendingFacts.then(
         watcher.get().key().namespace(),
         () -> {
           AnswerPlan plan = plan(watcher.get().key(), watcher.get().fromStep(), false);
@@ -116,12 +116,13 @@ final class Watchers {
 
   /** Answers with what the store holds once everything decided so far is committed. */
   void answer(long id, WorkflowKey key, int fromStep, boolean created) {
-    context.journal.then(key.namespace(), () -> show(id, key, plan(key, fromStep, created)));
+    context.pendingFacts.then(key.namespace(), () -> show(id, key, plan(key, fromStep, created)));
   }
 
   /** Even a refusal waits for a commit: a deposed leader could be wrong about it. */
   void answer(long id, WorkflowKey key, Supplier<Reply> reply) {
-    context.journal.then(key.namespace(), () -> context.emit(new Effect.Answer(id, reply.get())));
+    context.pendingFacts.then(
+        key.namespace(), () -> context.emit(new Effect.Answer(id, reply.get())));
   }
 
   /** What is committed now; null if there is no such workflow. */
@@ -139,7 +140,7 @@ final class Watchers {
 
   private Reply.Remarks remarks(WorkflowKey key, Progress committed) {
     // A live workflow's state has room for one doubt only, so any others wait for its end.
-    Delivery left = committed.status().isEnded() ? writes.leftInDoubt(key) : null;
+    WriteDriver left = committed.status().isEnded() ? writes.leftInDoubt(key) : null;
     boolean fourth = context.hasFormat(Formats.FOURTH);
     return new Reply.Remarks(
         endings.committedAt(key),
@@ -150,7 +151,7 @@ final class Watchers {
         fourth ? noticesUnderWay(key, committed) : null);
   }
 
-  private static Reply.LeftWrite describe(Delivery write) {
+  private static Reply.LeftWrite describe(WriteDriver write) {
     Write.Order order = write.order();
     return new Reply.LeftWrite(
         Tool.of(order.tool()).name(),

@@ -7,7 +7,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Write;
-import dev.forkline.core.worker.Desk;
+import dev.forkline.core.worker.WorkerState;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
@@ -514,7 +514,7 @@ final class WriteMachine {
   }
 
   private long longestArrivalMillis() {
-    return longestWithinMillis() + tool.timeoutMillis() + Desk.LATE_REPLY_MILLIS;
+    return longestWithinMillis() + tool.timeoutMillis() + WorkerState.LATE_REPLY_MILLIS;
   }
 
   /**

@@ -16,10 +16,10 @@ import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.ItemRows;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.OutputCheck;
-import dev.forkline.runbook.Roster;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ final class WriteTurn implements Turn {
       "its list no longer begins with the items that it has begun, so the rest are not sent";
 
   private final Run run;
-  private final Entry entry;
+  private final StepRecorder entry;
   private final Step step;
   private final KeptCalls calls;
   private final int items;
@@ -56,7 +56,7 @@ final class WriteTurn implements Turn {
   /** The {@code idempotency_key} of the item whose turn it is. */
   private @Nullable WantedKey sharedKey;
 
-  private @Nullable Delivery delivery;
+  private @Nullable WriteDriver delivery;
   private @Nullable KeyClaim claim;
   private Reply.@Nullable Retrying retrying;
   private boolean stopping;
@@ -69,14 +69,14 @@ final class WriteTurn implements Turn {
   private long openUntil;
   private boolean open;
 
-  WriteTurn(Run run, Entry entry, Demand.Calls demand, boolean evaluated, Writes writes) {
+  WriteTurn(Run run, StepRecorder entry, Demand.Calls demand, boolean evaluated, Writes writes) {
     this.run = run;
     this.entry = entry;
     this.step = entry.step();
     this.writes = writes;
     calls = run.keep(demand, evaluated);
     items = demand.items().size();
-    List<Roster.Item> listed = demand.roster() == null ? List.of() : demand.roster().items();
+    List<ItemRows.Item> listed = demand.roster() == null ? List.of() : demand.roster().items();
     uncalled =
         IntStream.range(0, listed.size()).filter(i -> listed.get(i).error() != null).toArray();
     turnToNextItem(demand);
@@ -91,8 +91,8 @@ final class WriteTurn implements Turn {
 
   /** The turn of a step that has begun, and that is now evaluated as {@code demand}. */
   static WriteTurn goingOnWith(
-      BegunStep logged, Run run, Entry entry, Demand demand, Writes writes) {
-    Delivery open = logged.open();
+      BegunStep logged, Run run, StepRecorder entry, Demand demand, Writes writes) {
+    WriteDriver open = logged.open();
     // With no stop, it was halted by a leader whose evaluation did not fit.
     boolean halted = open != null && open.state().halted() && run.progress().stop() == null;
     if (!halted && logged.fits(demand)) {
@@ -141,7 +141,7 @@ final class WriteTurn implements Turn {
 
   /** For the item whose turn it is. */
   OutputCheck outputCheck() {
-    List<Roster.Row> earlier =
+    List<ItemRows.Row> earlier =
         run.prefix().stored().load(done()).stream().map(WriteTurn::row).toList();
     Prefix prefix = run.prefix();
     var tools = prefix.runbook().tools().stream().collect(toMap(name -> name, prefix::tool));
@@ -207,7 +207,7 @@ final class WriteTurn implements Turn {
         return all(demand, StepRecord.Result.FAILED, item.error(), item);
       }
       finishItem();
-      run.logbook().addItem(item);
+      run.progressLog().addItem(item);
       turnToNextItem(demand);
       if (isTooLarge()) {
         return all(demand, StepRecord.Result.FAILED, TOO_LARGE);
@@ -299,7 +299,7 @@ final class WriteTurn implements Turn {
     // A held write does not ask for the key, which it would keep from runbooks that are not held.
     if (doubt == null) {
       boolean held = claim.isHeld();
-      run.wakeAt(entry.context().now() + (held ? Backoff.RECHECK_MILLIS : KeyLinks.REPEAT_MILLIS));
+      run.wakeAt(entry.context().now() + (held ? Backoff.RECHECK_MILLIS : ShardMail.REPEAT_MILLIS));
       if (held) {
         claim.onHeld();
         return held();
@@ -315,7 +315,7 @@ final class WriteTurn implements Turn {
     return step.limits(run.prefix().tool(step)).tool();
   }
 
-  private Verdict pollDelivery(Delivery delivery) {
+  private Verdict pollDelivery(WriteDriver delivery) {
     Write.State state = delivery.state();
     StepRecord.Timing timing = timing(state);
     if (state.stage() instanceof Write.Stage.Due due && !due.reason().isEmpty()) {
@@ -386,11 +386,11 @@ final class WriteTurn implements Turn {
       run.noticeDoubt(step.id(), doubt);
     }
     if (waits) {
-      return new Verdict.Pending(run.logbook().doubting(step.id(), doubt, args));
+      return new Verdict.Pending(run.progressLog().doubting(step.id(), doubt, args));
     }
-    run.logbook().carryOnPast(doubt);
+    run.progressLog().carryOnPast(doubt);
     if (step.idempotencyWindowMillis() > 0) {
-      run.logbook().remember(step.id(), doubt);
+      run.progressLog().remember(step.id(), doubt);
     }
     return new Verdict.Confirmed(
         entry.of(
@@ -441,8 +441,8 @@ final class WriteTurn implements Turn {
       sharedFrom = sharedFrom != null ? sharedFrom : item.sharedFrom();
       error = error != null ? error : item.error();
     }
-    Roster roster = demand.roster();
-    List<Roster.Row> rows = finished.stream().map(WriteTurn::row).toList();
+    ItemRows roster = demand.roster();
+    List<ItemRows.Row> rows = finished.stream().map(WriteTurn::row).toList();
     if (result == StepRecord.Result.FAILED) {
       String total = diverged ? "its" : Integer.toString(args.size());
       error = "after %d of %s items: %s".formatted(outputs.size(), total, error);
@@ -490,13 +490,13 @@ final class WriteTurn implements Turn {
             .formatted(doubted, items.get(doubted.getFirst()).error());
   }
 
-  private static Roster.Row row(StepRecord item) {
-    Roster.Status status =
+  private static ItemRows.Row row(StepRecord item) {
+    ItemRows.Status status =
         switch (item.result()) {
-          case COMPLETED, SKIPPED -> Roster.Status.COMPLETED;
-          case FAILED -> Roster.Status.FAILED;
-          case IN_DOUBT -> Roster.Status.IN_DOUBT;
+          case COMPLETED, SKIPPED -> ItemRows.Status.COMPLETED;
+          case FAILED -> ItemRows.Status.FAILED;
+          case IN_DOUBT -> ItemRows.Status.IN_DOUBT;
         };
-    return new Roster.Row(status, item.output(), item.error());
+    return new ItemRows.Row(status, item.output(), item.error());
   }
 }

@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** A leader's writes that are not forgotten yet, and the way to each for a worker's reports. */
 final class Writes {
   private final Context context;
-  private final Map<WriteId, Delivery> deliveries = new LinkedHashMap<>();
+  private final Map<WriteId, WriteDriver> deliveries = new LinkedHashMap<>();
   private final DigestWaits digestWaits = new DigestWaits();
-  private final Map<WorkflowKey, List<Delivery>> byWorkflow = new HashMap<>();
+  private final Map<WorkflowKey, List<WriteDriver>> byWorkflow = new HashMap<>();
 
   /**
    * Those that throw, and why. They stay as the log has them, and their workers keep their news.
@@ -46,9 +46,9 @@ final class Writes {
 
   private void load(Write write) {
     WriteId id = write.order().id();
-    Suspects suspects = context.node.suspects();
-    Optional.ofNullable(suspects.against(id))
-        .or(() -> suspects.surviving(id.workflow(), () -> compileTool(write), Optional::of))
+    Quarantine quarantine = context.node.quarantine();
+    Optional.ofNullable(quarantine.against(id))
+        .or(() -> quarantine.surviving(id.workflow(), () -> compileTool(write), Optional::of))
         .ifPresentOrElse(
             cause -> parked.put(id, new Parked(cause, write.state())), () -> add(write, true));
   }
@@ -90,9 +90,9 @@ final class Writes {
    *
    * @param cleared false if the cluster of a backup may have made it
    */
-  Delivery begin(Write.Order order, boolean notice, boolean cleared) {
+  WriteDriver begin(Write.Order order, boolean notice, boolean cleared) {
     invariant(!deliveries.containsKey(order.id()), "a write begins once", order.id());
-    Delivery delivery =
+    WriteDriver delivery =
         add(
             new Write(order, WriteMachine.fresh(notice, cleared ? context.restoreId() : null)),
             false);
@@ -100,16 +100,16 @@ final class Writes {
     return delivery;
   }
 
-  private Delivery add(Write write, boolean stored) {
+  private WriteDriver add(Write write, boolean stored) {
     WriteId id = write.order().id();
-    var delivery = new Delivery(context, write, stored, digestWaits, () -> onForgotten(id));
+    var delivery = new WriteDriver(context, write, stored, digestWaits, () -> onForgotten(id));
     deliveries.put(id, delivery);
     byWorkflow.computeIfAbsent(id.workflow(), _ -> new ArrayList<>(1)).add(delivery);
     return delivery;
   }
 
   private void onForgotten(WriteId id) {
-    Delivery forgotten = requireNonNull(deliveries.remove(id));
+    WriteDriver forgotten = requireNonNull(deliveries.remove(id));
     digestWaits.forget(id);
     byWorkflow.computeIfPresent(
         id.workflow(), (_, its) -> its.remove(forgotten) && its.isEmpty() ? null : its);
@@ -119,34 +119,34 @@ final class Writes {
     }
   }
 
-  @Nullable Delivery get(WriteId id) {
+  @Nullable WriteDriver get(WriteId id) {
     return deliveries.get(id);
   }
 
-  List<Delivery> of(WorkflowKey workflow) {
+  List<WriteDriver> of(WorkflowKey workflow) {
     return List.copyOf(byWorkflow.getOrDefault(workflow, List.of()));
   }
 
   /** Those that the log says a step waits for. */
-  List<Delivery> attached() {
+  List<WriteDriver> attached() {
     return deliveries.values().stream().filter(write -> !write.state().detached()).toList();
   }
 
-  List<Delivery> unhaltedNotices() {
+  List<WriteDriver> unhaltedNotices() {
     return deliveries.values().stream()
         .filter(write -> write.order().id().isNotice() && !write.state().halted())
         .toList();
   }
 
   /** The notices of a workflow that a restore keeps back until a person decides. */
-  List<Delivery> unclearedNotices(WorkflowKey workflow) {
+  List<WriteDriver> unclearedNotices(WorkflowKey workflow) {
     return context.restoreId() == null
         ? List.of()
-        : of(workflow).stream().filter(Delivery::isNoticeKeptBack).toList();
+        : of(workflow).stream().filter(WriteDriver::isNoticeKeptBack).toList();
   }
 
   /** One whose doubt outlives its step. */
-  @Nullable Delivery leftInDoubt(WorkflowKey workflow) {
+  @Nullable WriteDriver leftInDoubt(WorkflowKey workflow) {
     return of(workflow).stream()
         .filter(write -> write.order().id().isNotice() || write.order().sharedKey() != null)
         .filter(write -> write.doubt() != null)
@@ -158,7 +158,7 @@ final class Writes {
     if (isParked(ended.write())) {
       return;
     }
-    Delivery delivery = deliveries.get(ended.write());
+    WriteDriver delivery = deliveries.get(ended.write());
     if (delivery != null) {
       delivery.onOutcome(
           ended.call(),
@@ -173,32 +173,32 @@ final class Writes {
   void acknowledge(WorkerId worker, FromWorker.WriteEnded ended) {
     var ack = new ToWorker.Acknowledge(ended.call(), ended.outcome() instanceof Outcome.Succeeded);
     String namespace = ended.write().workflow().namespace();
-    context.journal.eventually(namespace, () -> context.send(worker, ack));
+    context.pendingFacts.eventually(namespace, () -> context.send(worker, ack));
   }
 
   void onOpen(FromWorker.WriteOpen open) {
-    Delivery delivery = deliveries.get(open.write());
+    WriteDriver delivery = deliveries.get(open.write());
     if (delivery != null) {
       delivery.senders().onOpen(open.call(), open.toolMillis());
     }
   }
 
   void onDigest(WorkerId worker, Uplink.Fingerprint told) {
-    Delivery delivery = deliveries.get(digestWaits.writeOf(told.original()));
+    WriteDriver delivery = deliveries.get(digestWaits.writeOf(told.original()));
     if (delivery != null) {
       delivery.onDigest(worker, told);
     }
   }
 
   void onRecorded(WriteId holder) {
-    Delivery delivery = deliveries.get(holder);
+    WriteDriver delivery = deliveries.get(holder);
     if (delivery != null) {
       delivery.onRecorded();
     }
   }
 
   void onNewLeader(int shard) {
-    for (Delivery delivery : deliveries.values()) {
+    for (WriteDriver delivery : deliveries.values()) {
       KeyId key = delivery.order().sharedKey();
       if (key != null && key.shard(context.seat.shards()) == shard) {
         delivery.reportToKeyShard();
@@ -211,7 +211,7 @@ final class Writes {
   }
 
   void resign() {
-    deliveries.values().forEach(Delivery::resign);
+    deliveries.values().forEach(WriteDriver::resign);
   }
 
   int count() {

@@ -4,7 +4,7 @@ import dev.forkline.core.state.CallId;
 import java.util.Map;
 
 /**
- * From one coordinator's {@link Commons} to another's.
+ * From one coordinator's {@link SharedReads} to another's.
  *
  * @param sender its latest milestone
  * @param sentAt on the sender's clock

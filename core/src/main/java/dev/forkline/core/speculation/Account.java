@@ -12,11 +12,11 @@ import java.util.List;
 final class Account {
   private final Learning learning;
   private final TrackRecord record;
-  private final Quotes quotes;
+  private final WorkflowPrices quotes;
   private final WastePrice price;
   private final int era;
 
-  Account(Learning learning, TrackRecord record, Quotes quotes) {
+  Account(Learning learning, TrackRecord record, WorkflowPrices quotes) {
     this.learning = learning;
     this.record = record;
     this.quotes = quotes;

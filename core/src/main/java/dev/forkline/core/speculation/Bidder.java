@@ -2,7 +2,7 @@ package dev.forkline.core.speculation;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.guard.Gate.Bid;
+import dev.forkline.core.guard.CallGate.Bid;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Planner.HedgeWatcher;
 import dev.forkline.core.speculation.Planner.Want;
@@ -31,13 +31,13 @@ final class Bidder {
   private final Outlook outlook;
   private final ForkTree tree;
   private final TrackRecord record;
-  private final Quotes quotes;
+  private final WorkflowPrices quotes;
   private final Account account;
-  private final Draft draft;
+  private final PlanDraft draft;
   private final long waitedMillis;
   private final List<Candidate> candidates;
   private final List<Want> wants = new ArrayList<>();
-  private @Nullable Futures futures;
+  private @Nullable SampledFutures futures;
   private double urgency = 1;
   private boolean tried;
 
@@ -45,9 +45,9 @@ final class Bidder {
       Outlook outlook,
       ForkTree tree,
       TrackRecord record,
-      Quotes quotes,
+      WorkflowPrices quotes,
       Account account,
-      Draft draft,
+      PlanDraft draft,
       long waitedMillis) {
     this.outlook = outlook;
     this.tree = tree;
@@ -85,7 +85,7 @@ final class Bidder {
       return true;
     }
     Step step = candidate.level().step;
-    Futures.Stakes stakes = futures().stakes(candidate);
+    SampledFutures.Stakes stakes = futures().stakes(candidate);
     double saved = odds * stakes.costOfDelay(Double.POSITIVE_INFINITY);
     double price = quotes.priceOf(step, quotes.meanMillis(step)) * candidate.unstarted() / urgency;
     if (saved <= price * (1 - odds) || wouldGoStale(candidate)) {
@@ -114,7 +114,7 @@ final class Bidder {
     }
   }
 
-  private boolean waitingPays(Futures.Stakes stakes, double odds, double price) {
+  private boolean waitingPays(SampledFutures.Stakes stakes, double odds, double price) {
     for (double reads : DELAYS) {
       double delay = reads * quotes.typicalMillis();
       double refutedByThen = 1 - Math.pow(odds, stakes.doubtSettledWithin(delay));
@@ -170,9 +170,9 @@ final class Bidder {
   }
 
   /** Many plans have nothing to decide, and never need one. */
-  private Futures futures() {
+  private SampledFutures futures() {
     if (futures == null) {
-      futures = new Futures(tree, candidates, record, draft.now);
+      futures = new SampledFutures(tree, candidates, record, draft.now);
       double wait = (waitedMillis + futures.untilEnd()) / (ORDINARY_WAIT * quotes.typicalMillis());
       urgency = Math.clamp(wait, 1, MAX_URGENCY);
     }

@@ -8,7 +8,7 @@ import java.util.List;
  * @param premises the fork's own, and that the barriers before it are skipped
  * @param calls those of its calls that have started
  */
-record Candidate(Level level, Fork fork, Premises premises, List<Outlook.Call> calls) {
+record Candidate(ForkLevel level, Fork fork, Premises premises, List<Outlook.Call> calls) {
   double odds() {
     return premises.odds();
   }

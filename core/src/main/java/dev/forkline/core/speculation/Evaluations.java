@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** Remembers what one step's expressions gave in one workflow, so that each runs once a value. */
 final class Evaluations {
   private final Step step;
-  private final List<Value> values = new ArrayList<>(0);
+  private final List<FacetValue> values = new ArrayList<>(0);
   private final List<Prospect> prospects = new ArrayList<>(0);
 
   // Most steps of a live workflow are long past or far ahead, so these are made when first used.
-  private @Nullable Map<Facet, Value> real;
-  private @Nullable Map<List<Value>, Optional<Boolean>> skips;
-  private @Nullable Map<List<Value>, Optional<Prospect>> calls;
+  private @Nullable Map<Facet, FacetValue> real;
+  private @Nullable Map<List<FacetValue>, Optional<Boolean>> skips;
+  private @Nullable Map<List<FacetValue>, Optional<Prospect>> calls;
   private @Nullable Prospect whenSkipped;
 
   /** The step as it would be called on a path that no fork has foreseen. */
@@ -41,28 +41,28 @@ final class Evaluations {
   }
 
   /** The value that one of this step's views has for a facet. */
-  Value value(Facet facet, JsonNode view, Scope scope) {
+  FacetValue value(Facet facet, JsonNode view, Scope scope) {
     JsonNode meaning = facet.meaning(scope, view);
-    for (Value value : values) {
+    for (FacetValue value : values) {
       if (value.facet.equals(facet)
           && value.view.isNull() == view.isNull()
           && value.meaning.equals(meaning)) {
         return value;
       }
     }
-    values.add(new Value(facet, meaning, view));
+    values.add(new FacetValue(facet, meaning, view));
     return values.getLast();
   }
 
   /** The value of this step's sure view, which {@code scope} holds. */
-  Value realValue(Facet facet, Scope scope) {
+  FacetValue realValue(Facet facet, Scope scope) {
     real = made(real);
     return real.computeIfAbsent(
         facet, _ -> value(facet, requireNonNull(scope.view(facet.step)), scope));
   }
 
   /** Whether these values make its condition false; null if they make it fail. */
-  @Nullable Boolean skipped(List<Value> read, Scope scope) {
+  @Nullable Boolean skipped(List<FacetValue> read, Scope scope) {
     skips = made(skips);
     return skips
         .computeIfAbsent(read, _ -> Optional.ofNullable(step.skipped(assume(read, scope))))
@@ -70,7 +70,7 @@ final class Evaluations {
   }
 
   /** The calls that these values lead to; null if none. Paths that rejoin get the same object. */
-  @Nullable Prospect prospect(List<Value> read, Scope scope) {
+  @Nullable Prospect prospect(List<FacetValue> read, Scope scope) {
     calls = made(calls);
     return calls
         .computeIfAbsent(
@@ -138,9 +138,9 @@ final class Evaluations {
     return map != null ? map : new HashMap<>(2);
   }
 
-  private static Scope assume(List<Value> values, Scope real) {
+  private static Scope assume(List<FacetValue> values, Scope real) {
     Scope scope = real;
-    for (Value value : values) {
+    for (FacetValue value : values) {
       scope = scope.with(value.facet.step, value.view);
     }
     return scope;

@@ -70,15 +70,15 @@ final class Facet {
   }
 
   /** How a meaning of this facet stands to one of another facet of the same step. */
-  Value.Relation compare(JsonNode meaning, Facet other, JsonNode otherMeaning) {
-    var relation = Value.Relation.UNRELATED;
+  FacetValue.Relation compare(JsonNode meaning, Facet other, JsonNode otherMeaning) {
+    var relation = FacetValue.Relation.UNRELATED;
     for (int i = 0; i < uses.size(); i++) {
       for (int j = 0; j < other.uses.size(); j++) {
         if (uses.get(i).text().equals(other.uses.get(j).text())) {
           if (!part(meaning, i).equals(other.part(otherMeaning, j))) {
-            return Value.Relation.CONTRARY;
+            return FacetValue.Relation.CONTRARY;
           }
-          relation = Value.Relation.AGREEING;
+          relation = FacetValue.Relation.AGREEING;
         }
       }
     }

@@ -23,7 +23,7 @@ final class ForkTree {
   private static final int MAX_PATHS = 8;
 
   /** Values for some facets, and what they rest on. */
-  private record Path(List<Value> values, Premises premises) {
+  private record Path(List<FacetValue> values, Premises premises) {
     double odds() {
       return premises.odds();
     }
@@ -32,7 +32,7 @@ final class ForkTree {
   private static final List<Path> START = List.of(new Path(List.of(), Premises.NONE));
   private static final Comparator<Path> LIKELIEST = (a, b) -> Double.compare(b.odds(), a.odds());
 
-  final List<Level> levels = new ArrayList<>();
+  final List<ForkLevel> levels = new ArrayList<>();
   final Guesser guesser;
   private final Outlook outlook;
   private final RealPath real;
@@ -43,7 +43,12 @@ final class ForkTree {
   private final @Nullable List<Path>[] pathsByFacet;
 
   @SuppressWarnings("unchecked") // Java cannot make an array of a generic type.
-  ForkTree(Outlook outlook, RealPath real, Wiring wiring, Guesser guesser, Quotes quotes) {
+  ForkTree(
+      Outlook outlook,
+      RealPath real,
+      GuessableFacets wiring,
+      Guesser guesser,
+      WorkflowPrices quotes) {
     this.outlook = outlook;
     this.real = real;
     this.guesser = guesser;
@@ -52,10 +57,10 @@ final class ForkTree {
     prunes = !quotes.unlimited();
     width = prunes ? quotes.tactics().width() : 1;
     pathsByFacet = (@Nullable List<Path>[]) new List<?>[wiring.facetCount()];
-    int end = Math.min(real.end(), turn + Wiring.REACH);
+    int end = Math.min(real.end(), turn + GuessableFacets.REACH);
     for (Step step : outlook.runbook().steps().subList(turn, end)) {
       int index = step.index();
-      var level = new Level(step, wiring.of(index), index - turn, scope.view(index) != null);
+      var level = new ForkLevel(step, wiring.of(index), index - turn, scope.view(index) != null);
       levels.add(level);
       if (!level.sure) {
         weighCondition(level);
@@ -64,7 +69,7 @@ final class ForkTree {
     }
   }
 
-  private void weighCondition(Level level) {
+  private void weighCondition(ForkLevel level) {
     if (level.links.condition.isEmpty()) {
       level.runOdds = 1;
       return;
@@ -80,7 +85,7 @@ final class ForkTree {
     }
   }
 
-  private void growForks(Level level) {
+  private void growForks(ForkLevel level) {
     if (!level.links.evaluated) {
       return;
     }
@@ -125,7 +130,7 @@ final class ForkTree {
     List<Path> paths = pathsByFacet[facet.id];
     if (paths == null) {
       if (scope.view(facet.step) != null) {
-        Value sure = guesser.evaluations(facet.step).realValue(facet, scope);
+        FacetValue sure = guesser.evaluations(facet.step).realValue(facet, scope);
         paths = List.of(new Path(List.of(sure), Premises.NONE));
       } else {
         paths = likelyValues(levels.get(facet.step - turn), facet);
@@ -135,7 +140,7 @@ final class ForkTree {
     return paths;
   }
 
-  private List<Path> likelyValues(Level level, Facet facet) {
+  private List<Path> likelyValues(ForkLevel level, Facet facet) {
     var paths = new ArrayList<Path>();
     Evaluations evaluations = guesser.evaluations(facet.step);
     double unforeseen = level.runOdds;
@@ -178,7 +183,7 @@ final class ForkTree {
     }
   }
 
-  private static void add(List<Path> paths, Value value, Premises premises) {
+  private static void add(List<Path> paths, FacetValue value, Premises premises) {
     for (int i = 0; i < paths.size(); i++) {
       Path path = paths.get(i);
       if (path.values().getFirst().equals(value)) {
@@ -196,12 +201,12 @@ final class ForkTree {
   }
 
   /** The level that a facet is read from; null if its value is sure. */
-  @Nullable Level unsureSource(Facet facet) {
+  @Nullable ForkLevel unsureSource(Facet facet) {
     return scope.view(facet.step) == null ? levels.get(facet.step - turn) : null;
   }
 
   /** The odds that the first guess at a facet is wrong, on its step's likeliest fork. */
-  double missOdds(Level source, Facet facet) {
+  double missOdds(ForkLevel source, Facet facet) {
     Prospect likeliest =
         source.forks.isEmpty()
             ? guesser.evaluations(facet.step).unforeseen
@@ -212,7 +217,7 @@ final class ForkTree {
   /** The forks that have no result, and that may be called now. In the order of their steps. */
   List<Candidate> candidates() {
     var candidates = new ArrayList<Candidate>();
-    for (Level level : levels) {
+    for (ForkLevel level : levels) {
       for (Fork fork : level.links.early ? level.forks : List.<Fork>of()) {
         Premises premises = fork.prospect().view() == null ? pastBarriers(level, fork) : null;
         if (premises != null && (premises.isSure() || !guessesMarkedArgument(level.step))) {
@@ -224,7 +229,7 @@ final class ForkTree {
   }
 
   /** A fork's premises, and that each barrier before it is skipped; null if one will not be. */
-  private @Nullable Premises pastBarriers(Level level, Fork fork) {
+  private @Nullable Premises pastBarriers(ForkLevel level, Fork fork) {
     Premises premises = fork.premises();
     for (int barrier : level.links.barriers) {
       if (barrier >= turn && premises != null && !real.isSkipped(barrier)) {

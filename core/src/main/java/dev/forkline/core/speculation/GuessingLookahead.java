@@ -21,10 +21,10 @@ final class GuessingLookahead implements Planner.Lookahead {
   private final Outlook outlook;
   private final Learning learning;
   private final TrackRecord record;
-  private final Wiring wiring;
+  private final GuessableFacets wiring;
   private final RealPath real;
   private final Guesser guesser;
-  private final Quotes quotes;
+  private final WorkflowPrices quotes;
   private final Account account;
   private final LateHedger lateHedger;
   private final Refutations refutations = new Refutations();
@@ -49,7 +49,7 @@ final class GuessingLookahead implements Planner.Lookahead {
     wiring = record.wiring(outlook);
     real = new RealPath(outlook);
     guesser = new Guesser(outlook, real, wiring, learning, record);
-    quotes = new Quotes(wiring.earlyReads(), catalog, record, tactics);
+    quotes = new WorkflowPrices(wiring.earlyReads(), catalog, record, tactics);
     account = new Account(learning, record, quotes);
     lateHedger = new LateHedger(outlook, record, quotes, account);
   }
@@ -63,7 +63,7 @@ final class GuessingLookahead implements Planner.Lookahead {
     if (parallel == null) {
       parallel = new ParallelEstimate(wiring, outlook.runbook().steps().size(), now);
     }
-    var draft = new Draft(real.advance(), now);
+    var draft = new PlanDraft(real.advance(), now);
     Luxury luxury = outlook.luxury();
     List<Candidate> running = learns() && luxury == Luxury.GUESSES ? guess(draft) : List.of();
     refutations.watch(running);
@@ -78,7 +78,7 @@ final class GuessingLookahead implements Planner.Lookahead {
   }
 
   /** Adds the forks that are worth their price, and returns all that are running. */
-  private List<Candidate> guess(Draft draft) {
+  private List<Candidate> guess(PlanDraft draft) {
     teachEarlyResults();
     if (!wiring.hasEarlyReadsFrom(outlook.turn())) {
       return List.of();

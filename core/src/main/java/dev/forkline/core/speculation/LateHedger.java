@@ -1,6 +1,6 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.core.guard.Gate.Bid;
+import dev.forkline.core.guard.CallGate.Bid;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.HedgeRecord.Payoff;
 import dev.forkline.core.speculation.Planner.Want;
@@ -13,10 +13,10 @@ final class LateHedger {
 
   private final Outlook outlook;
   private final TrackRecord record;
-  private final Quotes quotes;
+  private final WorkflowPrices quotes;
   private final Account account;
 
-  LateHedger(Outlook outlook, TrackRecord record, Quotes quotes, Account account) {
+  LateHedger(Outlook outlook, TrackRecord record, WorkflowPrices quotes, Account account) {
     this.outlook = outlook;
     this.record = record;
     this.quotes = quotes;
@@ -29,7 +29,7 @@ final class LateHedger {
    * @param turnMillis how long the turn has lasted. A call that has not left may be in a long
    *     queue, and is looked at no sooner than that
    */
-  void hedge(Draft draft, List<Candidate> candidates, long turnMillis) {
+  void hedge(PlanDraft draft, List<Candidate> candidates, long turnMillis) {
     for (Want want : draft.wants) {
       lookAgainWhenLate(draft, step(want.version()), 0, turnMillis);
     }
@@ -56,7 +56,7 @@ final class LateHedger {
    * Sends a needed call again that seems to have been dropped by a crowded server. Guessing may be
    * to blame for that, so it need not have been seen to pay. Returns whether it seems lost.
    */
-  private boolean rescue(Draft draft, Outlook.Call call, List<Candidate> candidates) {
+  private boolean rescue(PlanDraft draft, Outlook.Call call, List<Candidate> candidates) {
     long lostAt = call.lostAt();
     if (draft.now < lostAt) {
       draft.lookAgainAt(lostAt);
@@ -72,7 +72,7 @@ final class LateHedger {
     return true;
   }
 
-  private void lookAgainWhenLate(Draft draft, Step step, long age, long leastMillis) {
+  private void lookAgainWhenLate(PlanDraft draft, Step step, long age, long leastMillis) {
     double late = record.timing(step.id()).lateMillis();
     if (age < late && draft.looksAgainAfter(late - age) && mayPay(step, HedgeTime.LATE)) {
       draft.lookAgainIn(Math.max(late - age, (double) leastMillis));
@@ -90,7 +90,8 @@ final class LateHedger {
         || seen.isTrialDue();
   }
 
-  private boolean hedge(Draft draft, Outlook.Call call, int before, List<Candidate> candidates) {
+  private boolean hedge(
+      PlanDraft draft, Outlook.Call call, int before, List<Candidate> candidates) {
     Step step = step(call.version());
     long age = draft.now - call.sentAt();
     TrackRecord.Timing timing = record.timing(step.id());
@@ -118,7 +119,7 @@ final class LateHedger {
   }
 
   /** The odds that an open call is needed. */
-  private static double odds(Draft draft, Outlook.Call call, List<Candidate> candidates) {
+  private static double odds(PlanDraft draft, Outlook.Call call, List<Candidate> candidates) {
     if (call.isInTurn()
         || draft.wants.stream().anyMatch(w -> w.sure() && w.version().equals(call.version()))) {
       return 1;

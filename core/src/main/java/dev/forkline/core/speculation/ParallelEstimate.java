@@ -5,7 +5,7 @@ import dev.forkline.runbook.Step;
 
 /** Works out, step by step, how much longer a workflow would have taken without guesses. */
 final class ParallelEstimate {
-  private final Wiring wiring;
+  private final GuessableFacets wiring;
   private final long startedAt;
 
   /** By step, from the start: when real results gave its output, and when they would have. */
@@ -15,7 +15,7 @@ final class ParallelEstimate {
   private long confirmedAfter;
   private long parallelConfirmedAfter;
 
-  ParallelEstimate(Wiring wiring, int steps, long startedAt) {
+  ParallelEstimate(GuessableFacets wiring, int steps, long startedAt) {
     this.wiring = wiring;
     this.startedAt = startedAt;
     sureAfter = new long[steps];

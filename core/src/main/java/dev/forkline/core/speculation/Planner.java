@@ -1,6 +1,6 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.core.guard.Gate;
+import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
@@ -56,8 +56,8 @@ public interface Planner {
    * @param watcher hears how a hedge went
    */
   record Want(
-      Version version, boolean sure, Gate.@Nullable Bid bid, @Nullable HedgeWatcher watcher) {
-    public Want(Version version, boolean sure, Gate.@Nullable Bid bid) {
+      Version version, boolean sure, CallGate.@Nullable Bid bid, @Nullable HedgeWatcher watcher) {
+    public Want(Version version, boolean sure, CallGate.@Nullable Bid bid) {
       this(version, sure, bid, null);
     }
   }

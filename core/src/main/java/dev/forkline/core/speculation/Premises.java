@@ -17,7 +17,7 @@ record Premises(List<Guess> guesses, double odds, int awaited) {
   static final double ALMOST_SURE = 0.999;
 
   /** A value that is not sure yet, with its odds over all the paths that lead to it. */
-  record Guess(Value value, double odds) {}
+  record Guess(FacetValue value, double odds) {}
 
   /** For what may be reached by paths that nobody has foreseen. */
   static Premises unforeseen(double odds) {
@@ -29,7 +29,7 @@ record Premises(List<Guess> guesses, double odds, int awaited) {
   }
 
   /** These premises, and that a step then gives this value. */
-  Premises plus(Value value) {
+  Premises plus(FacetValue value) {
     if (isSure()) {
       return this;
     }
@@ -48,11 +48,11 @@ record Premises(List<Guess> guesses, double odds, int awaited) {
     double sharedOdds = 1;
     for (Guess theirs : other.guesses) {
       for (Guess ours : guesses) {
-        Value.Relation relation = ours.value().relationTo(theirs.value());
-        if (relation == Value.Relation.CONTRARY) {
+        FacetValue.Relation relation = ours.value().relationTo(theirs.value());
+        if (relation == FacetValue.Relation.CONTRARY) {
           return null;
         }
-        if (relation == Value.Relation.AGREEING) {
+        if (relation == FacetValue.Relation.AGREEING) {
           sharedOdds = Math.min(sharedOdds, Math.max(ours.odds(), theirs.odds()));
         }
       }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** One set of arguments that a step may be called with, and what is known of the output. */
 final class Prospect {
   /** A value, with its odds if the step is called like this. */
-  record Chance(Value value, double odds) {}
+  record Chance(FacetValue value, double odds) {}
 
   /** A facet's values. They are asked for again once more than {@code goodFor} steps are sure. */
   record Chances(Facet facet, List<Chance> list, int goodFor) {}

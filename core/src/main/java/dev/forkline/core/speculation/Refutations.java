@@ -53,7 +53,7 @@ final class Refutations {
 
   private static boolean refutes(int step, Premises premises, Scope real, Guesser guesser) {
     for (Premises.Guess guess : premises.guesses()) {
-      Value guessed = guess.value();
+      FacetValue guessed = guess.value();
       if (guessed.facet.step == step
           && !guessed.meansTheSameAs(guesser.evaluations(step).realValue(guessed.facet, real))) {
         return true;

@@ -2,9 +2,9 @@ package dev.forkline.core.speculation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.ItemRows;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Poll;
-import dev.forkline.runbook.Roster;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
@@ -40,7 +40,7 @@ record Result(boolean asked, @Nullable JsonNode view, boolean failed) {
     Json output =
         demand.roster() == null
             ? Json.array(outputs)
-            : demand.roster().output(outputs.stream().map(Roster.Row::completed).toList());
+            : demand.roster().output(outputs.stream().map(ItemRows.Row::completed).toList());
     return ends(step.poll(), scope, output) ? new Result(true, step.view(output), false) : AWAITED;
   }
 

@@ -6,8 +6,8 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /**
- * The things about a step that {@link Futures} leave to chance. Each has a fixed shuffle of the
- * samples for each step, so that steps draw independently and every run draws alike.
+ * The things about a step that {@link SampledFutures} leave to chance. Each has a fixed shuffle of
+ * the samples for each step, so that steps draw independently and every run draws alike.
  */
 enum SampleShuffle {
   TIME,
@@ -17,14 +17,14 @@ enum SampleShuffle {
   SECOND_ATTEMPT;
 
   private static final int[][] SHUFFLES =
-      IntStream.range(0, values().length * Wiring.REACH)
+      IntStream.range(0, values().length * GuessableFacets.REACH)
           .mapToObj(SampleShuffle::shuffle)
           .toArray(int[][]::new);
 
   /** For each sample, a rank from 0 to {@code SAMPLES - 1}. Nobody may change the array. */
   @SuppressWarnings("EnumOrdinal") // Only picks a row; nothing is stored.
   int[] ranks(int place) {
-    return SHUFFLES[ordinal() * Wiring.REACH + place];
+    return SHUFFLES[ordinal() * GuessableFacets.REACH + place];
   }
 
   /** Whether something with these odds happens at this rank. */

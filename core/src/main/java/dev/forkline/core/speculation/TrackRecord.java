@@ -94,7 +94,7 @@ final class TrackRecord {
   private final Map<String, Timing> timings = new ConcurrentHashMap<>();
   private final Map<Topic, Rate> accuracies = new ConcurrentHashMap<>();
   private volatile long missesInARow;
-  private volatile @Nullable Wiring wiring;
+  private volatile @Nullable GuessableFacets wiring;
 
   TrackRecord(String namespace, String runbook, NamespaceRecord shared) {
     this.shared = shared;
@@ -104,10 +104,10 @@ final class TrackRecord {
   }
 
   /** The wiring of a workflow's program. Only the latest is kept. */
-  Wiring wiring(Outlook outlook) {
-    Wiring known = wiring;
+  GuessableFacets wiring(Outlook outlook) {
+    GuessableFacets known = wiring;
     if (known == null || !known.program.equals(outlook.submission().program())) {
-      known = new Wiring(outlook);
+      known = new GuessableFacets(outlook);
       wiring = known;
     }
     return known;

@@ -1,7 +1,7 @@
 package dev.forkline.core.worker;
 
 import dev.forkline.core.protocol.ToWorker;
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.Json;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -27,7 +27,7 @@ public final class OrderPacker {
     if (tool == null) {
       return new Downlink.Order(order);
     }
-    if (tool.size() > Room.SMALL_BYTES) {
+    if (tool.size() > ByteBudget.SMALL_BYTES) {
       return packAlone(order);
     }
     Integer known = slots.get(tool);

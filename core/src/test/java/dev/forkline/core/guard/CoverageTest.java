@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class CoverageTest {
   @Test
   void leaderThatIsKnownToBeDeposedCoversNothing() {
-    var seats = new Seats(1);
+    var seats = new LedShards(1);
     seats.seated(0, 3, SeatLog.UNCONTESTED);
     seats.tookOver(0);
     var tool = new ToolId("default", "logs");

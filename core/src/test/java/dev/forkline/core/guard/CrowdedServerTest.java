@@ -26,24 +26,24 @@ class CrowdedServerTest {
     site.latency = _ -> 8_000;
     site.confirmed(0, "cart");
     while (site.open.size() < slots) {
-      site.guess(0, new Gate.Bid(0.9, 900, false), true);
+      site.guess(0, new CallGate.Bid(0.9, 900, false), true);
       site.run(10);
     }
   }
 
-  private Gate.Permit ask(String fields) {
+  private CallGate.Permit ask(String fields) {
     return ask(0, fields);
   }
 
-  private Gate.Permit ask(int shard, String fields) {
+  private CallGate.Permit ask(int shard, String fields) {
     return ask(shard, fields, Long.MAX_VALUE);
   }
 
-  private Gate.Permit ask(int shard, String fields, long patientUntil) {
+  private CallGate.Permit ask(int shard, String fields, long patientUntil) {
     String source = "{'kind':'tool','name':'other','url':'http://127.0.0.1/other'," + fields + "}";
     Tool tool = Tool.of(Json.parse(source.replace('\'', '"')));
     var target =
-        new Gate.Target("default", "triage", tool, Json.NULL, Priority.NORMAL, patientUntil);
+        new CallGate.Target("default", "triage", tool, Json.NULL, Priority.NORMAL, patientUntil);
     return site.leaderOf(shard).guard.confirmed(target, 0, () -> {}, site.now);
   }
 
@@ -52,7 +52,7 @@ class CrowdedServerTest {
   void aWriteOnAnyNodeWaitsUntilTheGuessesHaveLeft(int slots, int shard) {
     fillWithGuesses(slots);
     site.run(1_500);
-    Gate.Permit write = ask(shard, "'effect':'write'");
+    CallGate.Permit write = ask(shard, "'effect':'write'");
 
     site.run(6_000);
     assertThat(write.isGranted()).isFalse();
@@ -64,8 +64,8 @@ class CrowdedServerTest {
   @Test
   void butNotPastItsPatienceThoughAnotherWaitsBeforeIt() {
     fillWithGuesses(4);
-    Gate.Permit patient = ask("'effect':'write'");
-    Gate.Permit hurried = ask(0, "'effect':'write'", site.now + 1_000);
+    CallGate.Permit patient = ask("'effect':'write'");
+    CallGate.Permit hurried = ask(0, "'effect':'write'", site.now + 1_000);
 
     site.run(900);
     assertThat(hurried.isGranted()).isFalse();
@@ -78,7 +78,7 @@ class CrowdedServerTest {
   @Test
   void writesThatHaveWaitedForLongLeaveAtThePaceAtWhichTheyCame() {
     fillWithGuesses(4);
-    var writes = new ArrayList<Gate.Permit>();
+    var writes = new ArrayList<CallGate.Permit>();
     for (int write = 0; write < 20; write++) {
       writes.add(ask("'effect':'write'"));
       site.run(200);
@@ -88,17 +88,17 @@ class CrowdedServerTest {
     }
 
     site.run(1_000);
-    assertThat(writes).filteredOn(Gate.Permit::isGranted).hasSizeBetween(5, 9);
+    assertThat(writes).filteredOn(CallGate.Permit::isGranted).hasSizeBetween(5, 9);
     site.run(3_500);
-    assertThat(writes).allMatch(Gate.Permit::isGranted);
+    assertThat(writes).allMatch(CallGate.Permit::isGranted);
   }
 
   @Test
   void alsoIfTheyCameSecondsApart() {
     fillWithGuesses(4);
-    Gate.Permit first = ask("'effect':'write'");
+    CallGate.Permit first = ask("'effect':'write'");
     site.run(3_000);
-    Gate.Permit second = ask("'effect':'write'");
+    CallGate.Permit second = ask("'effect':'write'");
     while (!first.isGranted()) {
       site.run(10);
     }
@@ -120,7 +120,7 @@ class CrowdedServerTest {
   @Test
   void aReadThatFailsThereWasCrowdedOut() {
     fillWithGuesses(4);
-    Gate.Permit read = ask("'effect':'read'");
+    CallGate.Permit read = ask("'effect':'read'");
     read.end(new Outcome.Unknown("503", 0), 1, site.now);
 
     assertThat(read.wasCrowdedOut()).isTrue();
@@ -130,7 +130,7 @@ class CrowdedServerTest {
   void oneThatFailsWithNoGuessOpenWasNot() {
     fillWithGuesses(4);
     site.run(10_000);
-    Gate.Permit read = requireNonNull(site.confirmed().permit);
+    CallGate.Permit read = requireNonNull(site.confirmed().permit);
     read.end(new Outcome.Unknown("503", 0), 1, site.now);
 
     assertThat(read.wasCrowdedOut()).isFalse();

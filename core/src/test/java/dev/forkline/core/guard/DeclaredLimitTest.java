@@ -102,7 +102,7 @@ class DeclaredLimitTest {
 
   @Test
   void aLeaseFromBeforeItsNodeLostEveryShardIsVoid() {
-    var seats = new Seats(7);
+    var seats = new LedShards(7);
     var quota = new Quota(1, 0, 0, 30_000);
     var gate = new ToolGate(new ToolId("default", "logs"), quota, seats, () -> {});
     seats.seated(0, 1, SeatLog.UNCONTESTED);
@@ -115,7 +115,8 @@ class DeclaredLimitTest {
     gate.obey("keeper", new Mail.Grant(gate.id, quota, new Mail.Serial(1, 1), late), 2_000);
 
     var target =
-        new Gate.Target("default", "triage", new Site(1, "'max_concurrency':1", 1).tool, Json.NULL);
+        new CallGate.Target(
+            "default", "triage", new Site(1, "'max_concurrency':1", 1).tool, Json.NULL);
     assertThat(
             gate.confirmed(null, Lane.COMMON, Guessing.DEFAULT, target, 0, () -> {}, 2_000)
                 .isGranted())

@@ -38,7 +38,7 @@ class GatewayTest {
   /** Returns the share of the first path's guesses that were let in. */
   private double offer(int seconds) {
     var admitted = new ArrayList<Boolean>();
-    var bid = new Gate.Bid(0.9, 900, false);
+    var bid = new CallGate.Bid(0.9, 900, false);
     site.run(
         seconds * 1_000L,
         4 * 16,

@@ -36,7 +36,7 @@ class GuessAdmissionTest {
     int wanted = 4;
     for (int ask = 0; ask < 3; ask++) {
       for (int left = wanted; left > 0; left--) {
-        wanted -= site.guess(0, new Gate.Bid(0.9, 500, false), true) ? 1 : 0;
+        wanted -= site.guess(0, new CallGate.Bid(0.9, 500, false), true) ? 1 : 0;
       }
       site.run(25);
     }
@@ -52,9 +52,11 @@ class GuessAdmissionTest {
     site.confirmed();
     site.run(1_000);
 
-    for (Gate.Bid bid :
+    for (CallGate.Bid bid :
         List.of(
-            Gate.Bid.ofPreparation(0.2), Gate.Bid.ofPreparation(1), new Gate.Bid(0.1, 1, false))) {
+            CallGate.Bid.ofPreparation(0.2),
+            CallGate.Bid.ofPreparation(1),
+            new CallGate.Bid(0.1, 1, false))) {
       int count = 0;
       while (site.guess(bid, true)) {
         count++;
@@ -70,7 +72,7 @@ class GuessAdmissionTest {
   void preparationsAloneGrowTheWindowOfAServerThatDeclaresNothing() {
     var site = new Site(3, "'timeout':'30s'", 1);
     site.latency = _ -> site.about(1_000, 0.2);
-    site.run(30_000, 100, () -> site.guess(Gate.Bid.ofPreparation(0.6), true));
+    site.run(30_000, 100, () -> site.guess(CallGate.Bid.ofPreparation(0.6), true));
     assertThat(site.mostOpen).isGreaterThan(20);
   }
 
@@ -85,7 +87,7 @@ class GuessAdmissionTest {
         400,
         () -> {
           double saved = site.random.nextDouble();
-          if (site.guess(new Gate.Bid(0.8, saved, false), true)) {
+          if (site.guess(new CallGate.Bid(0.8, saved, false), true)) {
             won.add(saved);
           }
         });
@@ -170,10 +172,10 @@ class GuessAdmissionTest {
     for (int run = 0; run < 10; run++) {
       site.run(8_640_000);
       int shard = run;
-      site.guess(shard, new Gate.Bid(0.8, 800, false), true);
+      site.guess(shard, new CallGate.Bid(0.8, 800, false), true);
       site.run(25);
       assertThat(List.of(0.8, 0.6, 0.5))
-          .allMatch(odds -> site.guess(shard, new Gate.Bid(odds, 1_000 * odds, false), true));
+          .allMatch(odds -> site.guess(shard, new CallGate.Bid(odds, 1_000 * odds, false), true));
     }
   }
 
@@ -187,7 +189,7 @@ class GuessAdmissionTest {
   private static void hedgeOften(Site site) {
     site.confirmed();
     for (int i = 0; i < 5; i++) {
-      site.guess(new Gate.Bid(1, 1_000, true), false);
+      site.guess(new CallGate.Bid(1, 1_000, true), false);
     }
   }
 }

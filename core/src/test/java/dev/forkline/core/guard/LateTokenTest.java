@@ -13,8 +13,8 @@ class LateTokenTest {
   /** The time from a write that waited 3 s for a slow log to the next call. */
   private long gap(boolean keeperChanges) {
     int shard = (Site.KEEPERS_SHARD + 1) % Site.SHARDS;
-    var target = new Gate.Target("default", "triage", site.tool, Json.NULL);
-    Gate.Permit write = site.leaderOf(shard).guard.confirmed(target, 0, () -> {}, site.now);
+    var target = new CallGate.Target("default", "triage", site.tool, Json.NULL);
+    CallGate.Permit write = site.leaderOf(shard).guard.confirmed(target, 0, () -> {}, site.now);
     while (!write.isGranted()) {
       site.run(10);
     }

@@ -52,10 +52,10 @@ class RateThroughFaultsTest {
     var site = site(2, rate, 1);
     Site.Node woken = site.leaderOf(Site.KEEPERS_SHARD);
     Site.Node other = site.leaderOf((Site.KEEPERS_SHARD + 1) % Site.SHARDS);
-    var target = new Gate.Target("default", "triage", site.tool, Json.NULL);
+    var target = new CallGate.Target("default", "triage", site.tool, Json.NULL);
     site.confirmed(Site.KEEPERS_SHARD, "cart");
     site.run(200);
-    Gate.Permit next = woken.guard.confirmed(target, 0, () -> {}, site.now);
+    CallGate.Permit next = woken.guard.confirmed(target, 0, () -> {}, site.now);
     site.run(100);
 
     site.pause(woken, 9_000);
@@ -81,9 +81,9 @@ class RateThroughFaultsTest {
       Site.Node other = site.leaderOf(othersShard);
       int[] lost =
           IntStream.range(0, Site.SHARDS).filter(it -> site.leaderOf(it).equals(woken)).toArray();
-      var target = new Gate.Target("default", "triage", site.tool, Json.NULL);
+      var target = new CallGate.Target("default", "triage", site.tool, Json.NULL);
       site.run(100);
-      Gate.Permit write = woken.guard.confirmed(target, 0, () -> {}, site.now);
+      CallGate.Permit write = woken.guard.confirmed(target, 0, () -> {}, site.now);
       site.confirmed(othersShard, "cart");
       site.run(pausedAfter);
 
@@ -109,18 +109,18 @@ class RateThroughFaultsTest {
     var site = site(2, 4, 4);
     int othersShard = (Site.KEEPERS_SHARD + 1) % Site.SHARDS;
     Site.Node other = site.leaderOf(othersShard);
-    var target = new Gate.Target("default", "triage", site.tool, Json.NULL);
-    List<Gate.Permit> writes =
+    var target = new CallGate.Target("default", "triage", site.tool, Json.NULL);
+    List<CallGate.Permit> writes =
         Stream.generate(() -> other.guard.confirmed(target, 0, () -> {}, site.now))
             .limit(4)
             .toList();
     site.run(1_000);
-    assertThat(writes).allMatch(Gate.Permit::isGranted);
+    assertThat(writes).allMatch(CallGate.Permit::isGranted);
     site.commitMillis = 60_000;
     site.run(25_000);
     site.commitMillis = 2;
 
-    writes.forEach(Gate.Permit::dispatched);
+    writes.forEach(CallGate.Permit::dispatched);
     long spentAt = site.now;
     site.kill(site.leaderOf(Site.KEEPERS_SHARD), true);
     IntStream.range(0, Site.SHARDS).forEach(shard -> site.elect(shard, other, true));

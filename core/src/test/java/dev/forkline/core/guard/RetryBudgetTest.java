@@ -33,8 +33,8 @@ class RetryBudgetTest {
   void oneReadAtATimeTriesAHungServerWithoutItsRest() {
     var site = new Site(1, "'timeout':'30s'", 1);
     Guard guard = site.leaderOf(0).guard;
-    var mine = new Gate.Target("default", "triage", site.tool, Json.NULL);
-    var neighbours = new Gate.Target("team", "triage", site.tool, Json.NULL);
+    var mine = new CallGate.Target("default", "triage", site.tool, Json.NULL);
+    var neighbours = new CallGate.Target("team", "triage", site.tool, Json.NULL);
 
     assertThat(guard.takesRetry(mine, false, site.now)).isTrue();
     assertThat(guard.takesRetry(neighbours, false, site.now + 29_000)).isFalse();

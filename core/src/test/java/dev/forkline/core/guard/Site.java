@@ -25,7 +25,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Guards on several nodes and one tool, in virtual time. Calls are counted at the tool. */
-final class Site implements Catalog, Exchange.Cluster {
+final class Site implements Catalog, LeaseProtocol.Cluster {
   static final int SHARDS = 24;
   static final int KEEPERS_SHARD = new ToolId("default", "logs").shard(SHARDS);
   private static final Outcome ANSWER = new Outcome.Succeeded(Json.NULL, null);
@@ -39,7 +39,7 @@ final class Site implements Catalog, Exchange.Cluster {
     final long askedAt = now;
     Priority priority = Priority.NORMAL;
     long sentAt = -1;
-    Gate.@Nullable Permit permit;
+    CallGate.@Nullable Permit permit;
 
     Call(int shard, String subject) {
       this.shard = shard;
@@ -54,7 +54,7 @@ final class Site implements Catalog, Exchange.Cluster {
   final class Node {
     final String id;
     final Guard guard = new Guard(Site.this, random.nextLong(), this::nudge);
-    private final Exchange exchange = new Exchange(guard, Site.this);
+    private final LeaseProtocol leaseProtocol = new LeaseProtocol(guard, Site.this);
     private long wakeAt = Long.MAX_VALUE;
     boolean up = true;
 
@@ -80,8 +80,8 @@ final class Site implements Catalog, Exchange.Cluster {
       if (at == wakeAt) {
         wakeAt = Long.MAX_VALUE;
         if (up) {
-          exchange.send(now).forEach((to, mail) -> carry(id, to, mail));
-          wakeBy(Math.max(now + 1, exchange.dueAt()));
+          leaseProtocol.send(now).forEach((to, mail) -> carry(id, to, mail));
+          wakeBy(Math.max(now + 1, leaseProtocol.dueAt()));
         }
       }
     }
@@ -228,10 +228,10 @@ final class Site implements Catalog, Exchange.Cluster {
           () -> {
             for (Node node : nodes) {
               if (node.up && node.id.equals(to)) {
-                node.exchange.receive(from, copy, now);
+                node.leaseProtocol.receive(from, copy, now);
                 node.nudge();
               } else if (node.unread != null && node.id.equals(to)) {
-                node.unread.add(() -> node.exchange.receive(from, copy, now));
+                node.unread.add(() -> node.leaseProtocol.receive(from, copy, now));
               }
             }
           });
@@ -244,7 +244,7 @@ final class Site implements Catalog, Exchange.Cluster {
     leaders.remove(shard);
     for (Set<Call> calls : List.of(queued, open)) {
       for (Call call : List.copyOf(calls)) {
-        Gate.Permit permit = call.permit;
+        CallGate.Permit permit = call.permit;
         if (call.shard == shard && permit != null) {
           call.permit = null;
           if (old != null && old.up) {
@@ -265,7 +265,7 @@ final class Site implements Catalog, Exchange.Cluster {
     node.guard.seated(shard, ++terms[shard], new Log(shard, terms[shard]), now);
     for (Call call : open) {
       if (call.shard == shard) {
-        Gate.Permit permit = node.guard.adopted(target(call), now);
+        CallGate.Permit permit = node.guard.adopted(target(call), now);
         if (adopts) {
           call.permit = permit;
         } else {
@@ -363,18 +363,18 @@ final class Site implements Catalog, Exchange.Cluster {
   }
 
   boolean guess(double odds, boolean needed) {
-    return guess(new Gate.Bid(odds, 1_000 * odds, false), needed);
+    return guess(new CallGate.Bid(odds, 1_000 * odds, false), needed);
   }
 
   /** Returns whether it was let through. It is settled a second later. */
-  boolean guess(Gate.Bid bid, boolean needed) {
+  boolean guess(CallGate.Bid bid, boolean needed) {
     return guess(random.nextInt(SHARDS), bid, needed);
   }
 
-  boolean guess(int shard, Gate.Bid bid, boolean needed) {
+  boolean guess(int shard, CallGate.Bid bid, boolean needed) {
     var call = new Call(shard, "checkout");
     Node node = leaders.get(call.shard);
-    Gate.Permit permit = node == null ? null : node.guard.speculative(target(call), bid, now);
+    CallGate.Permit permit = node == null ? null : node.guard.speculative(target(call), bid, now);
     if (permit != null) {
       call.permit = permit;
       send(call);
@@ -430,8 +430,8 @@ final class Site implements Catalog, Exchange.Cluster {
     return leaderOf(0).guard.statistics(now).getFirst();
   }
 
-  private Gate.Target target(Call call) {
-    return new Gate.Target(
+  private CallGate.Target target(Call call) {
+    return new CallGate.Target(
         call.shard % namespaces == 0 ? "default" : "team-" + call.shard % namespaces,
         "triage",
         ownPaths && call.shard % namespaces > 0 ? otherPath : tool,

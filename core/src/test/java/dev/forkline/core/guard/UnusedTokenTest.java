@@ -92,7 +92,7 @@ class UnusedTokenTest {
     var site = new Site(3, SLOW, 1);
     site.confirmed();
     site.run(60_000);
-    var bid = new Gate.Bid(0.99, 1_000, false);
+    var bid = new CallGate.Bid(0.99, 1_000, false);
 
     long began = site.now;
     while (!site.guess(0, bid, true) && site.now - began < 200) {
@@ -118,7 +118,7 @@ class UnusedTokenTest {
   void norDoesOneThatHasAskedForAGuess() {
     var site = new Site(3, SLOW, 1);
     int shard = (Site.KEEPERS_SHARD + 1) % Site.SHARDS;
-    site.guess(shard, new Gate.Bid(0.9, 900, false), true);
+    site.guess(shard, new CallGate.Bid(0.9, 900, false), true);
     site.run(2_000);
 
     site.kill(site.leaderOf(shard), true);

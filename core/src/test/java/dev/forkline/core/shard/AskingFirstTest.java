@@ -13,7 +13,7 @@ class AskingFirstTest {
   @Test
   void theWorkersAreAskedBeforeTheWorkflowsAreLoadedAndOnlyOnce() {
     Stage stage = new Story("steps: [{id: look, tool: logs}]").stage;
-    var node = new Surroundings(stage, stage, stage, new Permits(), stage, _ -> {});
+    var node = new NodePorts(stage, stage, stage, new Permits(), stage, _ -> {});
     var atOnce = new ArrayList<Effect>();
     var readAfterwards = new ArrayList<String>();
     var real = new MemoryStore();
@@ -28,7 +28,8 @@ class AskingFirstTest {
               return method.invoke(real, arguments);
             });
 
-    Leader leader = Leader.askingFirst(new Seat(0, 1, 2), (Store) watched, node, 0, atOnce::add);
+    Leader leader =
+        Leader.askingFirst(new ShardTerm(0, 1, 2), (Store) watched, node, 0, atOnce::add);
 
     var question = new Effect.Send(stage.all().getFirst(), new ToWorker.Adopt(0, 2));
     assertThat(atOnce).containsExactly(question);

@@ -7,9 +7,9 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Status;
-import dev.forkline.core.worker.Desk;
-import dev.forkline.core.worker.DeskEffect;
-import dev.forkline.core.worker.DeskEvent;
+import dev.forkline.core.worker.WorkerEffect;
+import dev.forkline.core.worker.WorkerEvent;
+import dev.forkline.core.worker.WorkerState;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** A leader and a real desk, with a job of half an hour, and a link that can be cut. */
 class CutOffJobTest {
   private final Story story = new Story("steps: [{id: search, tool: search}]");
-  private final Desk desk = new Desk();
+  private final WorkerState state = new WorkerState();
   private final List<CallId> stopped = new ArrayList<>();
   private boolean linked = true;
 
@@ -25,19 +25,19 @@ class CutOffJobTest {
     story.stage.redefine("search", "timeout", "30m");
     story.submit("w");
     ToWorker.Read job = story.reads.getFirst();
-    atWorker(new DeskEvent.Ordered("c0", job));
+    atWorker(new WorkerEvent.Ordered("c0", job));
     pass(100);
     return job.call().id();
   }
 
-  private void atWorker(DeskEvent event) {
-    for (DeskEffect effect : desk.on(event, story.now())) {
-      if (effect instanceof DeskEffect.Tell(_, var report) && linked) {
+  private void atWorker(WorkerEvent event) {
+    for (WorkerEffect effect : state.on(event, story.now())) {
+      if (effect instanceof WorkerEffect.Tell(_, var report) && linked) {
         story.report(report);
-      } else if (effect instanceof DeskEffect.StopJob(var job, var outcome)
+      } else if (effect instanceof WorkerEffect.StopJob(var job, var outcome)
           && !stopped.contains(job)) {
         stopped.add(job);
-        atWorker(new DeskEvent.CallEnded(job, outcome));
+        atWorker(new WorkerEvent.CallEnded(job, outcome));
       }
     }
   }
@@ -46,9 +46,9 @@ class CutOffJobTest {
     for (long passed = 0; passed < millis; passed += 100) {
       List<ToWorker> orders = linked ? List.copyOf(story.otherOrders) : List.of();
       story.otherOrders.clear();
-      orders.forEach(order -> atWorker(new DeskEvent.Ordered("c0", order)));
+      orders.forEach(order -> atWorker(new WorkerEvent.Ordered("c0", order)));
       story.pass(100);
-      atWorker(new DeskEvent.TimePassed());
+      atWorker(new WorkerEvent.TimePassed());
     }
   }
 
@@ -98,7 +98,7 @@ class CutOffJobTest {
   void aResultWhoseReportWasLostIsReportedAgain() {
     CallId job = start();
     linked = false;
-    atWorker(new DeskEvent.CallEnded(job, Story.success("1")));
+    atWorker(new WorkerEvent.CallEnded(job, Story.success("1")));
     linked = true;
     pass(2_500);
 
@@ -110,8 +110,8 @@ class CutOffJobTest {
   void aPauseOfTheWorkerCancelsNothing() {
     start();
     story.pass(30_000);
-    atWorker(new DeskEvent.Stalled(30_000));
-    atWorker(new DeskEvent.TimePassed());
+    atWorker(new WorkerEvent.Stalled(30_000));
+    atWorker(new WorkerEvent.TimePassed());
 
     assertThat(stopped).isEmpty();
   }

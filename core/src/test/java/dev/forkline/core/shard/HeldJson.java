@@ -35,7 +35,7 @@ final class HeldJson {
   private static Stream<?> parts(Object whole) {
     return switch (whole) {
       // The story and its stand-ins for the node remember all that they were shown.
-      case Surroundings _, Story _, Stage _, Permits _ -> Stream.of();
+      case NodePorts _, Story _, Stage _, Permits _ -> Stream.of();
       case Collection<?> all -> all.stream();
       case Map<?, ?> map -> Stream.concat(map.keySet().stream(), map.values().stream());
       case Object own when own.getClass().getName().startsWith("dev.forkline.") ->

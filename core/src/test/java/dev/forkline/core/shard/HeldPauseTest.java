@@ -9,9 +9,9 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Status;
-import dev.forkline.core.worker.Desk;
-import dev.forkline.core.worker.DeskEffect;
-import dev.forkline.core.worker.DeskEvent;
+import dev.forkline.core.worker.WorkerEffect;
+import dev.forkline.core.worker.WorkerEvent;
+import dev.forkline.core.worker.WorkerState;
 import dev.forkline.runbook.Json;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A {@code Retry-After} is in the log, or until then at a real desk, and every leader waits it out.
  */
 class HeldPauseTest {
-  private final Desk desk = new Desk();
+  private final WorkerState state = new WorkerState();
   private Story story = started("{id: look, tool: logs, retry_for: 1m}");
 
   private static Story started(String steps) {
@@ -37,13 +37,13 @@ class HeldPauseTest {
   }
 
   /** What the worker says of it is lost. */
-  private List<DeskEffect> atWorker(DeskEvent event) {
-    return desk.on(event, story.now());
+  private List<WorkerEffect> atWorker(WorkerEvent event) {
+    return state.on(event, story.now());
   }
 
-  private void heard(DeskEvent event) {
-    for (DeskEffect effect : atWorker(event)) {
-      if (effect instanceof DeskEffect.Tell(_, var report)) {
+  private void heard(WorkerEvent event) {
+    for (WorkerEffect effect : atWorker(event)) {
+      if (effect instanceof WorkerEffect.Tell(_, var report)) {
         story.report(report);
       }
     }
@@ -51,17 +51,17 @@ class HeldPauseTest {
 
   private CallId order(String step) {
     ToWorker.Read read = story.readsOf(step).getLast();
-    atWorker(new DeskEvent.Ordered("c0", read));
+    atWorker(new WorkerEvent.Ordered("c0", read));
     return read.call().id();
   }
 
   private void failOver() {
     story.otherOrders.stream()
         .filter(ToWorker.Forget.class::isInstance)
-        .forEach(order -> atWorker(new DeskEvent.Ordered("c0", order)));
-    atWorker(new DeskEvent.TimePassed());
+        .forEach(order -> atWorker(new WorkerEvent.Ordered("c0", order)));
+    atWorker(new WorkerEvent.TimePassed());
     story.elect();
-    heard(new DeskEvent.Ordered("c1", new ToWorker.Adopt(0, 2)));
+    heard(new WorkerEvent.Ordered("c1", new ToWorker.Adopt(0, 2)));
   }
 
   /** The worker rounds an age up, by a millisecond that any real report spends on its way. */
@@ -77,7 +77,7 @@ class HeldPauseTest {
     story.stage.sure = sure;
     story.guess("a", "look", "{}");
     story.stage.planning = false;
-    heard(new DeskEvent.CallEnded(order("look"), refusal(pauseMillis)));
+    heard(new WorkerEvent.CallEnded(order("look"), refusal(pauseMillis)));
   }
 
   @ParameterizedTest
@@ -85,12 +85,12 @@ class HeldPauseTest {
   void itRunsFromTheReplyThoughTheWorkerStalledOrWaitedForRoom(boolean stalled) {
     CallId call = order("look");
     if (!stalled) {
-      atWorker(new DeskEvent.WaitBegan(call));
+      atWorker(new WorkerEvent.WaitBegan(call));
     }
     story.pass(4_000);
-    atWorker(stalled ? new DeskEvent.Stalled(4_000) : new DeskEvent.WaitEnded(call));
+    atWorker(stalled ? new WorkerEvent.Stalled(4_000) : new WorkerEvent.WaitEnded(call));
     story.pass(100);
-    atWorker(new DeskEvent.CallEnded(call, refusal(3_000)));
+    atWorker(new WorkerEvent.CallEnded(call, refusal(3_000)));
     long endsAt = story.now() + 3_000;
     story.pass(500);
 
@@ -104,8 +104,8 @@ class HeldPauseTest {
     story = started("{id: look, tool: logs, retry_for: 3s}");
     CallId call = order("look");
     story.pass(20_000);
-    atWorker(new DeskEvent.Stalled(20_000));
-    atWorker(new DeskEvent.CallEnded(call, refusal(3_000)));
+    atWorker(new WorkerEvent.Stalled(20_000));
+    atWorker(new WorkerEvent.CallEnded(call, refusal(3_000)));
 
     failOver();
 
@@ -119,12 +119,12 @@ class HeldPauseTest {
     CallId call = order("look");
     story.permits.full = true;
     story.pass(1_000);
-    heard(new DeskEvent.TimePassed());
+    heard(new WorkerEvent.TimePassed());
     story.pass(600);
     assertThat(story.forgotten()).contains(call);
-    atWorker(new DeskEvent.Ordered("c0", new ToWorker.Forget(List.of(call))));
+    atWorker(new WorkerEvent.Ordered("c0", new ToWorker.Forget(List.of(call))));
     story.otherOrders.clear();
-    atWorker(new DeskEvent.CallEnded(call, refusal(8_000)));
+    atWorker(new WorkerEvent.CallEnded(call, refusal(8_000)));
     story.permits.full = false;
 
     failOver();
@@ -137,9 +137,9 @@ class HeldPauseTest {
     story = started("{id: look, tool: owners, timeout: 1s, retry_for: " + retryFor + "}");
     CallId call = order("look");
     story.pass(400);
-    heard(new DeskEvent.AskedToWait(call, pauseMillis));
+    heard(new WorkerEvent.AskedToWait(call, pauseMillis));
     story.pass(600);
-    heard(new DeskEvent.TimePassed());
+    heard(new WorkerEvent.TimePassed());
     return call;
   }
 
@@ -159,10 +159,10 @@ class HeldPauseTest {
     CallId call = timeOutInAPause("1m", 12_000);
     long endsAt = story.now() + 11_400;
     story.pass(600);
-    atWorker(new DeskEvent.Ordered("c0", new ToWorker.Forget(List.of(call))));
+    atWorker(new WorkerEvent.Ordered("c0", new ToWorker.Forget(List.of(call))));
     story.otherOrders.clear();
     if (ended) {
-      heard(new DeskEvent.CallEnded(call, new Outcome.Rejected("not wanted", false)));
+      heard(new WorkerEvent.CallEnded(call, new Outcome.Rejected("not wanted", false)));
     }
 
     failOver();
@@ -182,7 +182,7 @@ class HeldPauseTest {
     CallId call = timeOutInAPause("15s", 12_000);
     long endsAt = story.now() + 11_400;
     story.pass(10_000);
-    heard(new DeskEvent.CallEnded(call, Story.success("1")));
+    heard(new WorkerEvent.CallEnded(call, Story.success("1")));
 
     assertRetriedAt(endsAt);
   }
@@ -191,7 +191,7 @@ class HeldPauseTest {
   void oneThatComesJustAfterItsStepsTimeoutHoldsTheRetry() {
     CallId call = timeOutInAPause("1m", 0);
 
-    heard(new DeskEvent.AskedToWait(call, 8_000));
+    heard(new WorkerEvent.AskedToWait(call, 8_000));
 
     assertRetriedAt(story.now() + 8_000);
   }
@@ -207,8 +207,8 @@ class HeldPauseTest {
     story.reply("slow", "1");
 
     assertRetriedAt(endsAt);
-    atWorker(new DeskEvent.TimePassed());
-    assertThat(desk.remembered()).isZero();
+    atWorker(new WorkerEvent.TimePassed());
+    assertThat(state.remembered()).isZero();
   }
 
   @Test
@@ -246,7 +246,7 @@ class HeldPauseTest {
 
   @Test
   void oneFromItsStepsTurnOutlastsANewLimitAndItsLeader() {
-    heard(new DeskEvent.CallEnded(order("look"), refusal(30_000)));
+    heard(new WorkerEvent.CallEnded(order("look"), refusal(30_000)));
     long endsAt = story.now() + 30_000;
 
     story.stage.redefine("logs", "max_concurrency", 20);
@@ -369,7 +369,7 @@ class HeldPauseTest {
   void itsWorkerKeepsItUntilItIsCommitted() {
     story.replicating = false;
     CallId call = order("look");
-    heard(new DeskEvent.CallEnded(call, refusal(30_000)));
+    heard(new WorkerEvent.CallEnded(call, refusal(30_000)));
     story.pass(2_000);
     assertThat(story.forgotten()).isEmpty();
 
@@ -420,7 +420,7 @@ class HeldPauseTest {
   void endlessOnesAreBoundedInBytes() {
     endOthers(100_000, refusal(Long.MAX_VALUE));
 
-    assertThat(desk.remembered()).isBetween(10_000, 70_000);
+    assertThat(state.remembered()).isBetween(10_000, 70_000);
   }
 
   /** They are another shard's. */
@@ -429,8 +429,8 @@ class HeldPauseTest {
     for (int number = 0; number < count; number++) {
       var id = new CallId(1, 1, number);
       var call = new ToolCall(id, Story.key("b"), "look", Json.NULL, Json.NULL, false, null, null);
-      atWorker(new DeskEvent.Ordered("c0", new ToWorker.Read(call, model.version())));
-      atWorker(new DeskEvent.CallEnded(id, outcome));
+      atWorker(new WorkerEvent.Ordered("c0", new ToWorker.Read(call, model.version())));
+      atWorker(new WorkerEvent.CallEnded(id, outcome));
     }
   }
 }

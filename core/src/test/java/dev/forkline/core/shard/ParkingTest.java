@@ -37,7 +37,7 @@ class ParkingTest {
   private Story story(String runbook) {
     var story = new Story(runbook);
     story.stage.planning = false;
-    story.suspects = new Suspects(UncheckedIOException.class::isInstance, survived::add);
+    story.quarantine = new Quarantine(UncheckedIOException.class::isInstance, survived::add);
     story.failOver();
     return story;
   }
@@ -77,7 +77,7 @@ class ParkingTest {
     assertThat(story.status("b")).isEqualTo(Status.COMPLETED);
 
     story.stage.brokenTool = null;
-    story.suspects = Suspects.none();
+    story.quarantine = Quarantine.none();
     story.failOver();
     story.endWrite(DONE);
 
@@ -174,7 +174,7 @@ class ParkingTest {
     Story story = story("deadline: 1m\nsteps: [{id: tell, tool: chat}]");
     story.submit("a");
     var bug = new WorkflowBug(Story.key("a"), null, new IllegalStateException("a planted bug"));
-    story.suspects.note(bug, story.writes.getLast().write());
+    story.quarantine.note(bug, story.writes.getLast().write());
     story.failOver();
 
     story.pass(61_000);
@@ -188,13 +188,13 @@ class ParkingTest {
     story.submit("a");
     story.endWrite(new Outcome.NotApplied("429", 1000, true));
     var bug = new WorkflowBug(Story.key("a"), null, new IllegalStateException("a planted bug"));
-    story.suspects.note(bug, story.writes.getLast().write());
+    story.quarantine.note(bug, story.writes.getLast().write());
     story.failOver();
 
     story.pass(61_000);
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
 
-    story.suspects = Suspects.none();
+    story.quarantine = Quarantine.none();
     story.failOver();
     story.pass(1000);
     assertThat(story.writes).hasSize(1);
@@ -209,11 +209,11 @@ class ParkingTest {
     story.submit("a");
     story.endWrite(new Outcome.NotApplied("429", 1000, true));
     var bug = new WorkflowBug(Story.key("a"), null, new IllegalStateException("a planted bug"));
-    story.suspects.note(bug, story.writes.getLast().write());
+    story.quarantine.note(bug, story.writes.getLast().write());
     story.failOver();
     story.pass(61_000);
 
-    story.suspects = Suspects.none();
+    story.quarantine = Quarantine.none();
     story.restore(story.batches.size());
     story.resolve("a", "tell", 2, null, false);
 
@@ -251,7 +251,7 @@ class ParkingTest {
     Story story = story(TIMED);
     story.submit("a");
     var bug = new WorkflowBug(Story.key("a"), null, new IllegalStateException("a planted bug"));
-    story.suspects.note(bug, story.get("a").submission(), 0);
+    story.quarantine.note(bug, story.get("a").submission(), 0);
     story.failOver();
     assertParked(story, "a");
     return story;
@@ -291,12 +291,12 @@ class ParkingTest {
     story.submit("a");
     story.endWrite(new Outcome.Unknown("502", 0));
     var bug = new WorkflowBug(Story.key("a"), null, new IllegalStateException("a planted bug"));
-    story.suspects.note(bug, story.writes.getLast().write());
+    story.quarantine.note(bug, story.writes.getLast().write());
     story.endWrite(new Outcome.NotApplied("429", 1000, true));
     story.failOver();
     cancel(story, "a");
 
-    story.suspects = Suspects.none();
+    story.quarantine = Quarantine.none();
     story.failOver();
     story.pass(5000);
 
@@ -311,7 +311,7 @@ class ParkingTest {
     assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
     assertThat(story.writes).hasSize(2);
     story.endWrite(DONE);
-    story.suspects = Suspects.none();
+    story.quarantine = Quarantine.none();
     story.failOver();
 
     assertThat(story.writtenArgs()).containsExactly("{}", "{'doubted':'wake'}");

@@ -1,6 +1,6 @@
 package dev.forkline.core.shard;
 
-import dev.forkline.core.guard.Gate;
+import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.guard.Quota;
 import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.protocol.Outcome;
@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A gate that remembers what it is told about each call. */
-final class Permits implements Gate {
+final class Permits implements CallGate {
   /** For each speculative call that is settled, whether it was needed. */
   final List<Boolean> needed = new ArrayList<>();
 

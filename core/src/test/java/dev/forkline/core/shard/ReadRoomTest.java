@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.ReadRoom;
-import dev.forkline.core.room.Room;
 import dev.forkline.core.state.Status;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,7 +27,7 @@ class ReadRoomTest {
 
   private static Story inRoomOf(long bytes, String runbook) {
     var story = new Story(runbook);
-    story.stage.room = new ReadRoom(bytes, Room.SMALL_BYTES, Integer.MAX_VALUE);
+    story.stage.room = new ReadRoom(bytes, ByteBudget.SMALL_BYTES, Integer.MAX_VALUE);
     story.stage.planning = false;
     story.failOver();
     return story;
@@ -91,7 +91,7 @@ class ReadRoomTest {
     var story =
         new Story(
             "steps: [{id: look, tool: logs, for_each: input.items, args: {n: '${{ item }}'}}]");
-    story.stage.room = new ReadRoom(1L << 30, Room.SMALL_BYTES, 32);
+    story.stage.room = new ReadRoom(1L << 30, ByteBudget.SMALL_BYTES, 32);
     story.failOver();
     story.ask(
         Story.submission("wide", "{'items': " + IntStream.range(0, 1_000).boxed().toList() + "}"));

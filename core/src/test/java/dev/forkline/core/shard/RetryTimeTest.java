@@ -7,8 +7,8 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.sharing.CallSearch;
 import dev.forkline.core.sharing.Requirement;
-import dev.forkline.core.sharing.Seeker;
 import dev.forkline.core.sharing.SharedQuery;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Mode;
@@ -401,7 +401,8 @@ class RetryTimeTest {
     story.pass(30);
     String tool = requireNonNull(story.stage.tool("default", "metrics")).digest();
     var query = SharedQuery.of("default", tool, Dialect.REVISED, Story.json("{}"));
-    var neighbour = new Seeker(story.commons, query, new Requirement(null, 0, 0, 0), () -> {});
+    var neighbour =
+        new CallSearch(story.sharedReads, query, new Requirement(null, 0, 0, 0), () -> {});
     assertThat(neighbour.offer(new CallId(7, 1, 1), 10_000, story.now())).isTrue();
     story.pass(5_500);
     story.end(story.reads.getFirst(), refusal(0));

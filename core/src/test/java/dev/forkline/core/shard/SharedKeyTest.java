@@ -89,7 +89,7 @@ class SharedKeyTest {
     story.keyMail.clear();
     story.deliveringKeyMail = true;
 
-    story.pass(KeyLinks.REPEAT_MILLIS);
+    story.pass(ShardMail.REPEAT_MILLIS);
 
     assertThat(story.census()).isEqualTo(new Census(0, 0, 0, 0, 0, 0));
   }
@@ -207,7 +207,7 @@ class SharedKeyTest {
     assertThat(story.writes).hasSize(1);
     assertThat(story.get("c").steps()).isEmpty();
 
-    story.pass(KeyLinks.REPEAT_MILLIS);
+    story.pass(ShardMail.REPEAT_MILLIS);
     assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'c'}");
   }
 

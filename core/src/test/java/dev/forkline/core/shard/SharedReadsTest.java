@@ -7,8 +7,8 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.sharing.CallSearch;
 import dev.forkline.core.sharing.Requirement;
-import dev.forkline.core.sharing.Seeker;
 import dev.forkline.core.sharing.SharedCall;
 import dev.forkline.core.sharing.SharedQuery;
 import dev.forkline.core.state.CallId;
@@ -74,12 +74,12 @@ class SharedReadsTest {
     String tool = Objects.requireNonNull(story.stage.tool("default", "metrics")).digest();
     var query = SharedQuery.of("default", tool, Dialect.REVISED, Story.json("{}"));
     var call = new CallId(7, 1, story.now());
-    var seeker = new Seeker(story.commons, query, new Requirement(null, 0, 0, 0), () -> {});
+    var seeker = new CallSearch(story.sharedReads, query, new Requirement(null, 0, 0, 0), () -> {});
     assertThat(seeker.offer(call, 10_000, story.now())).isTrue();
     seeker.leave(story.now());
     return () -> {
       var success = new SharedCall.Success(Story.json(output), story.now(), 1);
-      story.commons.conclude(query, call, success, story.now());
+      story.sharedReads.conclude(query, call, success, story.now());
       story.pass(1);
     };
   }
@@ -98,7 +98,7 @@ class SharedReadsTest {
     assertThat(List.of("a", "b", "c"))
         .map(id -> last(story, id).timing().isShared())
         .containsExactly(false, true, true);
-    assertThat(story.commons.queries()).isZero();
+    assertThat(story.sharedReads.queries()).isZero();
   }
 
   @Test

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.codec.Formats;
-import dev.forkline.core.guard.Gate;
+import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.port.Admission;
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.Catalog;
@@ -130,8 +130,8 @@ final class Stage implements Catalog, Workers, Planner, Admission {
             if (guess.step().equals(step.id())
                 && guess.workflow().equals(outlook.submission().key())) {
               guesses.remove(guess);
-              var bid = new Gate.Bid(1, 1, step.index() == outlook.turn());
-              Gate.Bid offered = sure && !bid.hedge() ? null : bid;
+              var bid = new CallGate.Bid(1, 1, step.index() == outlook.turn());
+              CallGate.Bid offered = sure && !bid.hedge() ? null : bid;
               wants.add(new Want(outlook.version(step, guess.args()), sure, offered));
             }
           }

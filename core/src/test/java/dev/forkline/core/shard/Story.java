@@ -12,7 +12,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
-import dev.forkline.core.sharing.Commons;
+import dev.forkline.core.sharing.SharedReads;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Doubt;
@@ -93,8 +93,8 @@ final class Story {
   final StoryTime time = new StoryTime();
 
   /** The node's, so it outlasts each leader. */
-  final Commons commons =
-      new Commons("c0", 1, Commons.MAX_KEPT_BYTES, () -> List.of("c0"), () -> {});
+  final SharedReads sharedReads =
+      new SharedReads("c0", 1, SharedReads.MAX_KEPT_BYTES, () -> List.of("c0"), () -> {});
 
   /** How many pieces of large values have been read from the store. */
   int piecesRead;
@@ -103,7 +103,7 @@ final class Story {
   final Set<WorkflowKey> expired = new HashSet<>();
 
   /** The next leader's. With those that it starts with, any exception fails the story. */
-  Suspects suspects = Suspects.none();
+  Quarantine quarantine = Quarantine.none();
 
   /** If it is set, the store throws it for each piece of a large value. */
   @Nullable RuntimeException badPieces;
@@ -154,9 +154,12 @@ final class Story {
   }
 
   private Leader newLeader() {
-    var node = new Surroundings(stage, stage, stage, permits, stage, time, posted::add);
-    node = node.sharingThrough(commons).suspecting(suspects).leadingWallClocksBy(() -> clockLead);
-    return new Leader(new Seat(0, 1, ++term, skewMillis), store, node, now);
+    var node = new NodePorts(stage, stage, stage, permits, stage, time, posted::add);
+    node =
+        node.sharingThrough(sharedReads)
+            .suspecting(quarantine)
+            .leadingWallClocksBy(() -> clockLead);
+    return new Leader(new ShardTerm(0, 1, ++term, skewMillis), store, node, now);
   }
 
   /** A new leader takes over what is committed, and the worker hands it these reads. */
@@ -407,7 +410,7 @@ final class Story {
     if (deliveringKeyMail && !keyMail.isEmpty()) {
       on(new Event.Told(keyMail.remove()));
     }
-    commons.work(now);
+    sharedReads.work(now);
     if (posted.peek() instanceof Event.SharingChanged) {
       on(posted.remove());
     }

@@ -1,7 +1,7 @@
 package dev.forkline.core.shard;
 
 import dev.forkline.core.port.Timeshare;
-import dev.forkline.runbook.expression.Ration;
+import dev.forkline.runbook.expression.WorkRation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -20,8 +20,8 @@ final class StoryTime implements Timeshare {
   }
 
   @Override
-  public Ration ration() {
-    return new Ration(ration);
+  public WorkRation ration() {
+    return new WorkRation(ration);
   }
 
   @Override

@@ -26,7 +26,7 @@ final class Nodes {
     final String node;
     final SharedQuery query;
     private final Requirement requirement;
-    private final Seeker seeker;
+    private final CallSearch seeker;
     private boolean news = true;
     Guidance guidance = new Guidance.StandBy();
     @Nullable CallId call;
@@ -35,7 +35,7 @@ final class Nodes {
       this.node = node;
       this.query = query;
       this.requirement = requirement;
-      seeker = new Seeker(commons(node), query, requirement, () -> news = true);
+      seeker = new CallSearch(commons(node), query, requirement, () -> news = true);
     }
 
     private void act() {
@@ -82,7 +82,7 @@ final class Nodes {
   final Set<String> paused = new HashSet<>();
 
   private final Map<String, Long> skews = new LinkedHashMap<>();
-  private final Map<String, Commons> all = new LinkedHashMap<>();
+  private final Map<String, SharedReads> all = new LinkedHashMap<>();
   private final List<Read> reads = new ArrayList<>();
   private final long maxKeptBytes;
   private int delivered;
@@ -101,10 +101,10 @@ final class Nodes {
   void restart(String node) {
     all.put(
         node,
-        new Commons(node, ++lives, maxKeptBytes, () -> List.copyOf(skews.keySet()), () -> {}));
+        new SharedReads(node, ++lives, maxKeptBytes, () -> List.copyOf(skews.keySet()), () -> {}));
   }
 
-  Commons commons(String node) {
+  SharedReads commons(String node) {
     return requireNonNull(all.get(node));
   }
 

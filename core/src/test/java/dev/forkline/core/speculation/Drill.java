@@ -16,8 +16,8 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.Event;
 import dev.forkline.core.shard.Leader;
-import dev.forkline.core.shard.Seat;
-import dev.forkline.core.shard.Surroundings;
+import dev.forkline.core.shard.NodePorts;
+import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.shard.Urgency;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Mode;
@@ -132,12 +132,12 @@ final class Drill implements Catalog {
   Trace run() {
     var store = new MemoryStore();
     var node =
-        new Surroundings(
+        new NodePorts(
             this, new LoneWorker(() -> now), (_, _) -> null, new OpenGate(), planner, _ -> {});
     start = now += 1_000_000;
     sent.clear();
     replies.clear();
-    var leader = new Leader(new Seat(0, 1, 1), store, node, now);
+    var leader = new Leader(new ShardTerm(0, 1, 1), store, node, now);
     var key = new WorkflowKey(namespace, id);
     var submit = new Request.Submit(key, "drill", json(input), mode, false, "test", null);
     deliver(leader, store, new Event.Asked(1, submit));

@@ -18,13 +18,13 @@ class DrainingJobsTest {
     var call =
         new ToolCall(new CallId(0, 1, 1), workflow, "a", Json.NULL, Json.NULL, false, null, null);
     var version = new Version(workflow, "n", 0, 0, "t", Json.NULL, -1);
-    var desk = new Desk();
-    desk.on(new DeskEvent.Ordered("c0", new ToWorker.Read(call, version)), 0);
-    desk.on(new DeskEvent.DrainBegan(), 0);
+    var state = new WorkerState();
+    state.on(new WorkerEvent.Ordered("c0", new ToWorker.Read(call, version)), 0);
+    state.on(new WorkerEvent.DrainBegan(), 0);
 
-    assertThat(desk.on(new DeskEvent.TimePassed(), Desk.DRAIN_JOBS_MILLIS - 1)).isEmpty();
-    assertThat(desk.on(new DeskEvent.TimePassed(), desk.nextWakeAt()))
-        .containsExactly(new DeskEffect.StopJob(call.id(), new Outcome.NotSent()));
-    assertThat(desk.isSettled()).isFalse();
+    assertThat(state.on(new WorkerEvent.TimePassed(), WorkerState.DRAIN_JOBS_MILLIS - 1)).isEmpty();
+    assertThat(state.on(new WorkerEvent.TimePassed(), state.nextWakeAt()))
+        .containsExactly(new WorkerEffect.StopJob(call.id(), new Outcome.NotSent()));
+    assertThat(state.isSettled()).isFalse();
   }
 }

@@ -19,7 +19,7 @@ class LostLogTest {
   private static final CallId CALL = new CallId(0, 5, 1);
   private static final Outcome ALPHAS = new Outcome.Succeeded(Json.parse("\"alpha's\""), null);
 
-  private final Desk desk = new Desk();
+  private final WorkerState state = new WorkerState();
 
   private static ToolCall call(CallId id, String namespace) {
     return new ToolCall(
@@ -30,73 +30,73 @@ class LostLogTest {
     return new WriteId(new WorkflowKey(namespace, "w"), "n", "a", 0);
   }
 
-  private List<DeskEffect> order(ToWorker order) {
-    return desk.on(new DeskEvent.Ordered("c0", order), 0);
+  private List<WorkerEffect> order(ToWorker order) {
+    return state.on(new WorkerEvent.Ordered("c0", order), 0);
   }
 
-  private List<DeskEffect> read(CallId id, String namespace) {
+  private List<WorkerEffect> read(CallId id, String namespace) {
     ToolCall call = call(id, namespace);
     return order(
         new ToWorker.Read(call, new Version(call.workflow(), "n", 0, 0, "t", Json.NULL, -1)));
   }
 
-  private List<DeskEffect> release(String namespace) {
+  private List<WorkerEffect> release(String namespace) {
     return order(new ToWorker.Release(call(CALL, namespace), writeOf(namespace), 100));
   }
 
   @Test
   void aReadIsNotAnsweredWithAnothersReply() {
     read(CALL, "alpha");
-    desk.on(new DeskEvent.CallEnded(CALL, ALPHAS), 0);
+    state.on(new WorkerEvent.CallEnded(CALL, ALPHAS), 0);
 
     assertThat(read(CALL, "beta"))
         .containsExactly(
-            new DeskEffect.Tell("c0", new FromWorker.ReadEnded(CALL, new Outcome.NotSent(), 0)));
+            new WorkerEffect.Tell("c0", new FromWorker.ReadEnded(CALL, new Outcome.NotSent(), 0)));
   }
 
   @Test
   void aWriteIsNotAnsweredWithAnothersOutcomeWhichIsKept() {
     release("alpha");
-    desk.on(new DeskEvent.CallEnded(CALL, ALPHAS), 0);
+    state.on(new WorkerEvent.CallEnded(CALL, ALPHAS), 0);
 
     assertThat(release("beta"))
         .containsExactly(
-            new DeskEffect.Tell(
+            new WorkerEffect.Tell(
                 "c0", new FromWorker.WriteEnded(CALL, writeOf("beta"), new Outcome.NotSent(), 0)));
     assertThat(release("alpha"))
         .containsExactly(
-            new DeskEffect.Tell(
+            new WorkerEffect.Tell(
                 "c0", new FromWorker.WriteEnded(CALL, writeOf("alpha"), ALPHAS, 0)));
   }
 
   @Test
   void anotherClusterIsNotToldOfAWritesSuccess() {
     release("alpha");
-    desk.on(new DeskEvent.CallEnded(CALL, ALPHAS), 0);
+    state.on(new WorkerEvent.CallEnded(CALL, ALPHAS), 0);
 
-    desk.on(new DeskEvent.ClusterChanged(), 0);
+    state.on(new WorkerEvent.ClusterChanged(), 0);
 
-    assertThat(desk.on(new DeskEvent.TimePassed(), 5_000))
+    assertThat(state.on(new WorkerEvent.TimePassed(), 5_000))
         .singleElement()
         .matches(
             effect ->
-                effect instanceof DeskEffect.TellAll(FromWorker.WriteEnded ended)
+                effect instanceof WorkerEffect.TellAll(FromWorker.WriteEnded ended)
                     && ended.outcome() instanceof Outcome.Unknown);
     order(new ToWorker.Acknowledge(CALL, false));
-    desk.on(new DeskEvent.TimePassed(), 10_000);
-    assertThat(desk.remembered()).isZero();
+    state.on(new WorkerEvent.TimePassed(), 10_000);
+    assertThat(state.remembered()).isZero();
   }
 
   @Test
   void anotherClustersTermsStartAfresh() {
     read(CALL, "alpha");
-    desk.on(new DeskEvent.CallEnded(CALL, ALPHAS), 0);
+    state.on(new WorkerEvent.CallEnded(CALL, ALPHAS), 0);
 
-    desk.on(new DeskEvent.ClusterChanged(), 0);
+    state.on(new WorkerEvent.ClusterChanged(), 0);
 
-    assertThat(desk.remembered()).isZero();
+    assertThat(state.remembered()).isZero();
     assertThat(read(new CallId(0, 1, 1), "beta"))
         .singleElement()
-        .isInstanceOf(DeskEffect.MakeRead.class);
+        .isInstanceOf(WorkerEffect.MakeRead.class);
   }
 }

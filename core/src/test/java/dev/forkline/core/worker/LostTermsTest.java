@@ -17,16 +17,16 @@ class LostTermsTest {
   private static final WorkflowKey WORKFLOW = new WorkflowKey("default", "inc-1");
   private static final Version VERSION = new Version(WORKFLOW, "n", 0, 0, "t", Json.NULL, -1);
 
-  private final Desk desk = new Desk();
+  private final WorkerState state = new WorkerState();
   private long numbers;
 
   private boolean makesARead(long term, long now) {
     var id = new CallId(0, term, ++numbers);
     var call = new ToolCall(id, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null);
     boolean made =
-        desk.on(new DeskEvent.Ordered("c0", new ToWorker.Read(call, VERSION)), now).stream()
-            .anyMatch(DeskEffect.MakeRead.class::isInstance);
-    desk.on(new DeskEvent.CallEnded(id, new Outcome.Succeeded(Json.NULL, null)), now);
+        state.on(new WorkerEvent.Ordered("c0", new ToWorker.Read(call, VERSION)), now).stream()
+            .anyMatch(WorkerEffect.MakeRead.class::isInstance);
+    state.on(new WorkerEvent.CallEnded(id, new Outcome.Succeeded(Json.NULL, null)), now);
     return made;
   }
 
@@ -34,14 +34,14 @@ class LostTermsTest {
   void aShardThatHasLostItsTermsIsServedWithinSeconds() {
     makesARead(9, 0);
     makesARead(9, 0);
-    desk.on(new DeskEvent.Ordered("c0", new ToWorker.Forget(List.of(new CallId(0, 9, 1)))), 0);
+    state.on(new WorkerEvent.Ordered("c0", new ToWorker.Forget(List.of(new CallId(0, 9, 1)))), 0);
     for (long now = 1_000; now < 6_000; now += 100) {
       assertThat(makesARead(2, now)).isFalse();
     }
 
     assertThat(makesARead(2, 6_000)).isTrue();
-    long expired = Reads.MAX_KEPT_MILLIS + 1;
-    desk.on(new DeskEvent.TimePassed(), expired);
+    long expired = HeldReads.MAX_KEPT_MILLIS + 1;
+    state.on(new WorkerEvent.TimePassed(), expired);
     assertThat(makesARead(2, expired)).isTrue();
   }
 

@@ -19,7 +19,7 @@ class StalledWorkerTest {
   private static final CallId CALL = new CallId(3, 1, 1);
   private static final Outcome REPLY = new Outcome.Succeeded(Json.NULL, null);
 
-  private final Desk desk = new Desk();
+  private final WorkerState state = new WorkerState();
 
   private void order(CallId id, long now) {
     var call =
@@ -27,12 +27,13 @@ class StalledWorkerTest {
             id, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null, 500L, null, null, null,
             null);
     var version = new Version(WORKFLOW, "n", 0, 0, "t", Json.NULL, -1);
-    desk.on(new DeskEvent.Ordered("c0", new ToWorker.Read(call, version)), now);
+    state.on(new WorkerEvent.Ordered("c0", new ToWorker.Read(call, version)), now);
   }
 
   private void assertTook(long millis, long now) {
-    assertThat(desk.on(new DeskEvent.CallEnded(CALL, REPLY), now))
-        .containsExactly(new DeskEffect.Tell("c0", new FromWorker.ReadEnded(CALL, REPLY, millis)));
+    assertThat(state.on(new WorkerEvent.CallEnded(CALL, REPLY), now))
+        .containsExactly(
+            new WorkerEffect.Tell("c0", new FromWorker.ReadEnded(CALL, REPLY, millis)));
   }
 
   /** If telling of a stall walked the open calls, it would make the worker late again, for good. */
@@ -46,7 +47,7 @@ class StalledWorkerTest {
     }
 
     for (int now = 1; now <= stalls; now++) {
-      desk.on(new DeskEvent.Stalled(1), now);
+      state.on(new WorkerEvent.Stalled(1), now);
     }
 
     assertTook(60, stalls + 60);
@@ -54,11 +55,11 @@ class StalledWorkerTest {
 
   @Test
   void aStallCountsOnceDuringAWaitAndNotAtAllBeforeTheCall() {
-    desk.on(new DeskEvent.Stalled(700), 700);
+    state.on(new WorkerEvent.Stalled(700), 700);
     order(CALL, 1_000);
-    desk.on(new DeskEvent.WaitBegan(CALL), 1_010);
-    desk.on(new DeskEvent.Stalled(300), 1_400);
-    desk.on(new DeskEvent.WaitEnded(CALL), 1_500);
+    state.on(new WorkerEvent.WaitBegan(CALL), 1_010);
+    state.on(new WorkerEvent.Stalled(300), 1_400);
+    state.on(new WorkerEvent.WaitEnded(CALL), 1_500);
 
     assertTook(30, 1_520);
   }
@@ -66,22 +67,23 @@ class StalledWorkerTest {
   @Test
   void itsLeaderHearsOfAStallOnce() {
     order(CALL, 0);
-    desk.on(new DeskEvent.Stalled(1_100), 1_150);
+    state.on(new WorkerEvent.Stalled(1_100), 1_150);
 
-    assertThat(desk.on(new DeskEvent.TimePassed(), 1_150))
-        .containsExactly(new DeskEffect.Tell("c0", new FromWorker.ReadsDelayed(3, List.of(CALL))));
-    assertThat(desk.on(new DeskEvent.TimePassed(), 1_650))
-        .containsExactly(new DeskEffect.Tell("c0", new FromWorker.ReadOverdue(CALL)));
+    assertThat(state.on(new WorkerEvent.TimePassed(), 1_150))
+        .containsExactly(
+            new WorkerEffect.Tell("c0", new FromWorker.ReadsDelayed(3, List.of(CALL))));
+    assertThat(state.on(new WorkerEvent.TimePassed(), 1_650))
+        .containsExactly(new WorkerEffect.Tell("c0", new FromWorker.ReadOverdue(CALL)));
   }
 
   @Test
   void aPauseOfTheWorkerIsNoPartOfAStepsTimeout() {
     order(CALL, 0);
 
-    desk.on(new DeskEvent.Stalled(1_100), 1_150);
+    state.on(new WorkerEvent.Stalled(1_100), 1_150);
 
-    assertThat(desk.on(new DeskEvent.TimePassed(), 1_150))
-        .doesNotContain(new DeskEffect.Tell("c0", new FromWorker.ReadOverdue(CALL)));
+    assertThat(state.on(new WorkerEvent.TimePassed(), 1_150))
+        .doesNotContain(new WorkerEffect.Tell("c0", new FromWorker.ReadOverdue(CALL)));
     assertTook(60, 1_160);
   }
 }

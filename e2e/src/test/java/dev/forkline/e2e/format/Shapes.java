@@ -3,8 +3,8 @@ package dev.forkline.e2e.format;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import dev.forkline.coordinator.peers.Question;
-import dev.forkline.coordinator.peers.Topic;
+import dev.forkline.coordinator.peers.PeerQuestion;
+import dev.forkline.coordinator.peers.PeerTopic;
 import dev.forkline.core.codec.Since;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
@@ -69,13 +69,13 @@ final class Shapes {
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("dev.forkline.coordinator", "dev.forkline.api")) {
       for (Field field : owner.reflect().getDeclaredFields()) {
-        if (List.of(Question.class, Topic.class).contains(field.getType())
+        if (List.of(PeerQuestion.class, PeerTopic.class).contains(field.getType())
             && Modifier.isStatic(field.getModifiers())) {
           field.setAccessible(true);
           Object carrier = field.get(null);
-          if (carrier instanceof Question<?, ?> question) {
+          if (carrier instanceof PeerQuestion<?, ?> question) {
             sent.put(question.name(), List.of(question.type(), question.answer()));
-          } else if (carrier instanceof Topic<?> topic) {
+          } else if (carrier instanceof PeerTopic<?> topic) {
             sent.put(topic.name(), List.of(topic.type()));
           }
         }

@@ -3,7 +3,7 @@ package dev.forkline.e2e.integration;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.TlsFiles;
-import dev.forkline.transport.certs.Authority;
+import dev.forkline.transport.certs.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,7 +12,7 @@ import java.util.List;
 /** A real API server and its etcd, under a private authority. There are no nodes or controllers. */
 final class Kubernetes {
   final String url;
-  final Authority authority;
+  final CertificateAuthority authority;
   private final Machine machine;
   private final TlsFiles admin;
 
@@ -20,7 +20,7 @@ final class Kubernetes {
     this.machine = machine;
     int port = FreePorts.inARow(3);
     url = "https://127.0.0.1:" + port;
-    authority = Authority.in(machine.directory.resolve("pki"));
+    authority = CertificateAuthority.in(machine.directory.resolve("pki"));
     admin = authority.issue("apiserver", List.of());
     String etcd = "http://127.0.0.1:" + (port + 1);
     String peer = "http://127.0.0.1:" + (port + 2);

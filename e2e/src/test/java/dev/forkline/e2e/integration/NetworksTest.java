@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.TlsFiles;
-import dev.forkline.transport.certs.Authority;
+import dev.forkline.transport.certs.CertificateAuthority;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -111,7 +111,7 @@ class NetworksTest {
   @Test
   void secureCallsTunnelThroughItAndARefusedTunnelSendsNothing() throws Exception {
     TlsFiles files =
-        Authority.in(directory.resolve("pki"))
+        CertificateAuthority.in(directory.resolve("pki"))
             .issue("tool", List.of("secure.test", "secure_tool.test"));
     int port = FreePorts.one();
     machine.serve(

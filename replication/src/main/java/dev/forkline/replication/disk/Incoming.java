@@ -16,25 +16,25 @@ public final class Incoming {
   /** Syncing as it arrives makes finishing quick, however large the snapshot. */
   private static final long SYNC_EVERY_BYTES = 8 << 20;
 
-  private record Offer(long transfer, long bytes, Room.Verdict verdict) {}
+  private record Offer(long transfer, long bytes, DiskSpace.Verdict verdict) {}
 
   private final int group;
   private final Path dir;
-  private final Room room;
+  private final DiskSpace room;
   private volatile @Nullable Offer offer;
   private volatile long heardNanos;
 
-  Incoming(int group, Path dir, Room room) {
+  Incoming(int group, Path dir, DiskSpace room) {
     this.group = group;
     this.dir = dir;
     this.room = room;
   }
 
   /** Counts the room for a transfer, which may go ahead only on {@code TAKE}. */
-  public synchronized Room.Verdict offer(long transfer, long bytes, long ownBytes)
+  public synchronized DiskSpace.Verdict offer(long transfer, long bytes, long ownBytes)
       throws IOException {
     Disk.delete(dir);
-    Room.Verdict verdict = room.claim(group, bytes, ownBytes);
+    DiskSpace.Verdict verdict = room.claim(group, bytes, ownBytes);
     heardNanos = System.nanoTime();
     offer = new Offer(transfer, bytes, verdict);
     return verdict;
@@ -42,7 +42,7 @@ public final class Incoming {
 
   public boolean isTaking(long transfer) {
     Offer now = offer;
-    return now != null && now.transfer() == transfer && now.verdict() == Room.Verdict.TAKE;
+    return now != null && now.transfer() == transfer && now.verdict() == DiskSpace.Verdict.TAKE;
   }
 
   /** In words for an operator; null if no snapshot is on offer. */
@@ -86,7 +86,8 @@ public final class Incoming {
   }
 
   /** Throws unless every file has arrived whole. The claim stands while the old store does. */
-  synchronized void finish(long transfer, Manifest manifest, Path destination) throws IOException {
+  synchronized void finish(long transfer, SnapshotManifest manifest, Path destination)
+      throws IOException {
     resume(transfer);
     for (Path path : Disk.tree(dir)) {
       Disk.sync(path);

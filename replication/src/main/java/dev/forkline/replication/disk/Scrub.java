@@ -19,15 +19,15 @@ public final class Scrub implements AutoCloseable {
   /** For all the replicas in this process, in bytes a second. */
   private static final RateLimiter PACE = RateLimiter.create(32 << 20);
 
-  private final Snapshots snapshots;
+  private final ReplicaSnapshots snapshots;
   private final Thread thread = Thread.ofVirtual().name("scrub").unstarted(this::run);
   private volatile @Nullable CorruptSnapshotException damage;
 
-  private Scrub(Snapshots snapshots) {
+  private Scrub(ReplicaSnapshots snapshots) {
     this.snapshots = snapshots;
   }
 
-  public static Scrub start(Snapshots snapshots) {
+  public static Scrub start(ReplicaSnapshots snapshots) {
     var scrub = new Scrub(snapshots);
     scrub.thread.start();
     return scrub;
@@ -55,7 +55,7 @@ public final class Scrub implements AutoCloseable {
     if (first == null) {
       return;
     }
-    for (Manifest.Item table : first.manifest().files()) {
+    for (SnapshotManifest.Item table : first.manifest().files()) {
       Snapshot now = snapshots.latest();
       if (Snapshot.isTable(table) && now != null && now.manifest().files().contains(table)) {
         read(now, table);
@@ -63,7 +63,7 @@ public final class Scrub implements AutoCloseable {
     }
   }
 
-  private void read(Snapshot snapshot, Manifest.Item table) {
+  private void read(Snapshot snapshot, SnapshotManifest.Item table) {
     try {
       snapshot.read(table, (_, data) -> PACE.acquire(Math.max(1, data.length)));
     } catch (CorruptSnapshotException e) {

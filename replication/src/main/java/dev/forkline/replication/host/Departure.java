@@ -28,14 +28,15 @@ final class Departure {
 
   private Departure() {}
 
-  static void leave(Gate gate, Peers peers) throws IOException, InterruptedException {
-    if (gate.trust() instanceof Trust.Whole) {
-      seeAnyChangeThrough(gate, peers);
+  static void leave(TrustFilter trustFilter, GroupCalls peers)
+      throws IOException, InterruptedException {
+    if (trustFilter.trust() instanceof Trust.Whole) {
+      seeAnyChangeThrough(trustFilter, peers);
     }
-    if (!gate.shut() || !becomesFollower(gate.engine())) {
+    if (!trustFilter.shut() || !becomesFollower(trustFilter.engine())) {
       return;
     }
-    Standing own = gate.standing();
+    Standing own = trustFilter.standing();
     // On a busy machine, the keeper may be slow to answer, or still be taking over the lead.
     for (int tries = 0; tries < MAX_TRIES && !leave(own, peers); tries++) {
       MILLISECONDS.sleep(PAUSE_MILLIS);
@@ -43,15 +44,16 @@ final class Departure {
   }
 
   /** Once the leader has heard this, it begins no change of members that needs this replica. */
-  private static void seeAnyChangeThrough(Gate gate, Peers peers) throws InterruptedException {
-    gate.announceLeaving();
+  private static void seeAnyChangeThrough(TrustFilter trustFilter, GroupCalls peers)
+      throws InterruptedException {
+    trustFilter.announceLeaving();
     long due = System.nanoTime() + CHANGE_NANOS;
-    while (isChanging(gate.standing(), peers) && due - System.nanoTime() > 0) {
+    while (isChanging(trustFilter.standing(), peers) && due - System.nanoTime() > 0) {
       MILLISECONDS.sleep(PAUSE_MILLIS);
     }
   }
 
-  private static boolean isChanging(Standing own, Peers peers) throws InterruptedException {
+  private static boolean isChanging(Standing own, GroupCalls peers) throws InterruptedException {
     List<Message.Reply> replies = peers.callAll(othersThan(own), new Message.Leaving(own));
     Roster roster = own.roster();
     // A member that has been dropped may never hear of it, and nobody waits for that one.
@@ -72,7 +74,7 @@ final class Departure {
     return own.roster().all().stream().filter(member -> !member.id().equals(own.id())).toList();
   }
 
-  private static boolean leave(Standing own, Peers peers) throws InterruptedException {
+  private static boolean leave(Standing own, GroupCalls peers) throws InterruptedException {
     var others = new ArrayList<>(othersThan(own));
     var tickets = new HashMap<String, Long>();
     var willing = new ArrayList<Standing>();

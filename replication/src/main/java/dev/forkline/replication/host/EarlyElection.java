@@ -21,21 +21,24 @@ final class EarlyElection {
    * Ratis skips the pre-vote when it is told to stand, so that is held here if {@code asksFirst}. A
    * member grants it only if it has not heard the leader for a time-out either.
    */
-  static void against(String leader, String self, boolean asksFirst, Gate gate) throws IOException {
-    Engine engine = gate.engine();
-    if (!(gate.trust() instanceof Trust.Whole) || !follows(engine, leader)) {
+  static void against(String leader, String self, boolean asksFirst, TrustFilter trustFilter)
+      throws IOException {
+    Engine engine = trustFilter.engine();
+    if (!(trustFilter.trust() instanceof Trust.Whole) || !follows(engine, leader)) {
       return;
     }
     Roster roster = engine.roster();
     Set<String> willing = new HashSet<>(Set.of(self));
     for (Member voter : roster.all()) {
       boolean asked = !voter.id().equals(self) && !voter.id().equals(leader);
-      if (asked && !roster.quorum(willing::contains) && (!asksFirst || wouldVote(voter, gate))) {
+      if (asked
+          && !roster.quorum(willing::contains)
+          && (!asksFirst || wouldVote(voter, trustFilter))) {
         willing.add(voter.id());
       }
     }
     if (roster.includes(self) && roster.quorum(willing::contains) && follows(engine, leader)) {
-      gate.onTakeOver(new Message.TakeOver(engine.orderToStand(leader)));
+      trustFilter.onTakeOver(new Message.TakeOver(engine.orderToStand(leader)));
     }
   }
 
@@ -43,9 +46,12 @@ final class EarlyElection {
     return engine.role() == Role.FOLLOWER && leader.equals(engine.leader());
   }
 
-  private static boolean wouldVote(Member voter, Gate gate) {
+  private static boolean wouldVote(Member voter, TrustFilter trustFilter) {
     try {
-      return gate.voting().askForVote(voter, gate.engine().preVote(voter.id())).granted();
+      return trustFilter
+          .voting()
+          .askForVote(voter, trustFilter.engine().preVote(voter.id()))
+          .granted();
     } catch (IOException unreachable) {
       return false;
     }

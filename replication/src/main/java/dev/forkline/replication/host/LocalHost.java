@@ -9,15 +9,15 @@ import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Machine;
 import dev.forkline.replication.Member;
+import dev.forkline.replication.disk.DiskSpace;
 import dev.forkline.replication.disk.GroupDir;
 import dev.forkline.replication.disk.GroupDir.Tombstone;
-import dev.forkline.replication.disk.Room;
 import dev.forkline.replication.disk.SyncTimer;
 import dev.forkline.replication.recovery.Standing;
-import dev.forkline.replication.wire.Dialer;
 import dev.forkline.replication.wire.Listener;
 import dev.forkline.replication.wire.Message;
-import dev.forkline.replication.wire.Network;
+import dev.forkline.replication.wire.ReplicaDialer;
+import dev.forkline.replication.wire.ReplicaNetwork;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.List;
@@ -43,10 +43,10 @@ public final class LocalHost implements Host {
   private final Map<String, Member> moved = new ConcurrentHashMap<>();
   private final FileChannel lock;
   private final Listener listener;
-  private final Dialer dialer;
-  private final Network network;
+  private final ReplicaDialer dialer;
+  private final ReplicaNetwork network;
   private final SyncTimer syncs;
-  private final Room room;
+  private final DiskSpace room;
   private boolean closed;
 
   /**
@@ -55,7 +55,9 @@ public final class LocalHost implements Host {
    * @param interference wraps the network; only tests interfere
    */
   public LocalHost(
-      HostConfig config, Function<Log, Machine> machines, UnaryOperator<Network> interference)
+      HostConfig config,
+      Function<Log, Machine> machines,
+      UnaryOperator<ReplicaNetwork> interference)
       throws IOException {
     this.config = config;
     this.machines = machines;
@@ -70,8 +72,8 @@ public final class LocalHost implements Host {
       lock.close();
       throw e;
     }
-    dialer = new Dialer(config);
-    room = Room.of(config.dataDir());
+    dialer = new ReplicaDialer(config);
+    room = DiskSpace.of(config.dataDir());
     syncs = SyncTimer.start(config.dataDir().resolve("sync-timer"));
     network =
         interference.apply(

@@ -14,25 +14,25 @@ import org.jspecify.annotations.Nullable;
 /** Gives and asks for votes, as far as the replica's {@link Trust} allows. */
 final class Voting {
   private final String self;
-  private final Gate gate;
+  private final TrustFilter trustFilter;
   private final Engine engine;
-  private final Recovery recovery;
+  private final ReplicaRecovery recovery;
   private final AtomicReference<@Nullable Campaign> campaign = new AtomicReference<>();
   private @Nullable RequestVoteRequestProto newcomersVote;
 
-  Voting(String self, Gate gate, Engine engine, Recovery recovery) {
+  Voting(String self, TrustFilter trustFilter, Engine engine, ReplicaRecovery recovery) {
     this.self = self;
-    this.gate = gate;
+    this.trustFilter = trustFilter;
     this.engine = engine;
     this.recovery = recovery;
   }
 
   Message.Reply onVote(RequestVoteRequestProto request) throws IOException {
-    if (gate.trust() instanceof Trust.Suspect) {
+    if (trustFilter.trust() instanceof Trust.Suspect) {
       return new Message.Recovering();
     }
     if (engine.isNewcomer()) {
-      synchronized (gate) { // Entries arrive under this lock, and may make it a member.
+      synchronized (trustFilter) { // Entries arrive under this lock, and may make it a member.
         if (engine.isNewcomer()) {
           return voteAsNewcomer(request);
         }
@@ -47,12 +47,12 @@ final class Voting {
    */
   private Message.Ballot voteAsNewcomer(RequestVoteRequestProto request) throws IOException {
     if (!request.equals(newcomersVote)) {
-      if (gate.stale()
+      if (trustFilter.stale()
           || !mayVote(request)
           || termOf(request) <= engine.term()
           || !Protos.position(request.getCandidateLastEntry()).reaches(engine.last())) {
         return new Message.Ballot(
-            false, Math.max(engine.term(), gate.trust().floor()), recovery.incarnation());
+            false, Math.max(engine.term(), trustFilter.trust().floor()), recovery.incarnation());
       }
       if (!request.getPreVote()) {
         recovery.votedIn(termOf(request));
@@ -71,7 +71,7 @@ final class Voting {
     Engine.Vote vote = engine.onVote(request);
     // A vote that was being given as the gate shut may be missing from the farewell.
     return new Message.Ballot(
-        vote.granted() && !gate.isShut(), vote.term(), recovery.incarnation());
+        vote.granted() && !trustFilter.isShut(), vote.term(), recovery.incarnation());
   }
 
   /** A candidate votes for itself, so the same rule holds it back. */
@@ -103,13 +103,15 @@ final class Voting {
   }
 
   private Message.Ballot ballot(Member voter, RequestVoteRequestProto request) throws IOException {
-    return gate.call(voter, new Message.Vote(request)) instanceof Message.Ballot ballot
+    return trustFilter.call(voter, new Message.Vote(request)) instanceof Message.Ballot ballot
         ? ballot
         : refusedVote();
   }
 
   private boolean mayVote(RequestVoteRequestProto request) {
-    return gate.trust().votes(termOf(request), Protos.position(request.getCandidateLastEntry()));
+    return trustFilter
+        .trust()
+        .votes(termOf(request), Protos.position(request.getCandidateLastEntry()));
   }
 
   /** Ratis's pre-vote carries the term before the one that it is about. */
@@ -119,6 +121,6 @@ final class Voting {
 
   /** Its term lifts the candidate past those in which this replica may have voted. */
   private Message.Ballot refusedVote() {
-    return new Message.Ballot(false, gate.trust().floor(), recovery.incarnation());
+    return new Message.Ballot(false, trustFilter.trust().floor(), recovery.incarnation());
   }
 }

@@ -22,16 +22,16 @@ final class ElectionLock {
   private ElectionLock(RaftServer.Division division, Object election) {
     this.division = division;
     this.election = election;
-    adapter = Insides.adapterOf(election);
+    adapter = RatisInternals.adapterOf(election);
   }
 
   /** Call this before the division starts. */
   static void install(RaftServer.Division division) {
-    Insides.beforeEachElection(
+    RatisInternals.beforeEachElection(
         division,
         () -> {
           synchronized (division) {
-            Object election = Insides.electionOfThisThread(division);
+            Object election = RatisInternals.electionOfThisThread(division);
             if (election != null) { // Otherwise it has been ended already, and will do nothing.
               new ElectionLock(division, election).interpose();
             }
@@ -41,7 +41,7 @@ final class ElectionLock {
 
   private void interpose() {
     Class<?> type = adapter.getClass();
-    Insides.setAdapter(
+    RatisInternals.setAdapter(
         election,
         Proxy.newProxyInstance(
             type.getClassLoader(), type.getInterfaces(), (_, method, args) -> on(method, args)));
@@ -53,7 +53,7 @@ final class ElectionLock {
     }
     synchronized (division) {
       // The election checked this without the lock. Ratis ignores what an ended one throws.
-      if (!Insides.isRunning(election)) {
+      if (!RatisInternals.isRunning(election)) {
         throw new IllegalStateException("the candidacy has ended");
       }
       return pass(method, args);

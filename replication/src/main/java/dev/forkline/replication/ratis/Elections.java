@@ -36,7 +36,7 @@ final class Elections {
     synchronized (division) {
       if (info.getLifeCycleState() == LifeCycle.State.STARTING
           && Rosters.isCurrent(division, division.getId())) {
-        Insides.startAsFollower(division);
+        RatisInternals.startAsFollower(division);
       }
     }
   }
@@ -59,15 +59,15 @@ final class Elections {
           && !isFreeFor(candidate, request.getCandidateTerm())) {
         return false;
       }
-      Insides.becomeFollower(division, request.getCandidateTerm());
-      Insides.grantVote(division, candidate);
-      Insides.saveTermAndVote(division);
+      RatisInternals.becomeFollower(division, request.getCandidateTerm());
+      RatisInternals.grantVote(division, candidate);
+      RatisInternals.saveTermAndVote(division);
       return true;
     }
   }
 
   private boolean isFreeFor(RaftPeerId candidate, long term) throws IOException {
-    RaftPeerId votedFor = Insides.votedFor(division);
+    RaftPeerId votedFor = RatisInternals.votedFor(division);
     return term == info.getCurrentTerm()
         && (votedFor == null || votedFor.equals(candidate))
         && !hearsALeaderOtherThan(candidate);
@@ -97,9 +97,9 @@ final class Elections {
         return;
       }
       long term = info.getCurrentTerm();
-      boolean failed = info.isCandidate() && Insides.hasNoElection(division);
-      if (failed || (info.isCandidate() && term > Insides.forcedTerm(division))) {
-        Insides.becomeFollower(division, term);
+      boolean failed = info.isCandidate() && RatisInternals.hasNoElection(division);
+      if (failed || (info.isCandidate() && term > RatisInternals.forcedTerm(division))) {
+        RatisInternals.becomeFollower(division, term);
       }
       if (failed || unsaved) {
         saveTerm();
@@ -110,7 +110,7 @@ final class Elections {
   /** No vote was asked for in that term, so nothing rests on it meanwhile. */
   private void saveTerm() {
     try {
-      Insides.saveTermAndVote(division);
+      RatisInternals.saveTermAndVote(division);
       unsaved = false;
     } catch (IOException e) {
       if (!unsaved) {

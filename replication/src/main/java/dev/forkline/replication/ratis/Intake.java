@@ -139,7 +139,7 @@ final class Intake {
   private Future<?> cut(RaftLog log, long from) {
     try {
       for (long index = from; index < log.getNextIndex(); index++) {
-        Insides.forget(division, log.get(index));
+        RatisInternals.forget(division, log.get(index));
       }
       return log.truncate(from);
     } catch (IOException e) {

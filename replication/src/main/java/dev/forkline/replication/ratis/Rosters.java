@@ -2,7 +2,7 @@ package dev.forkline.replication.ratis;
 
 import static org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase.CONFIGURATIONENTRY;
 
-import dev.forkline.replication.disk.Tip;
+import dev.forkline.replication.disk.LogTip;
 import dev.forkline.replication.recovery.Roster;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -93,7 +93,7 @@ final class Rosters {
       if (entry == null) {
         passedTheMachines = true;
       } else if (entry.getConfigurationEntry().getOldPeersCount() > 0) {
-        return entry.getTerm() == nextTerm ? named() : Tip.rosterOf(entry, named());
+        return entry.getTerm() == nextTerm ? named() : LogTip.rosterOf(entry, named());
       } else if (passedTheMachines) {
         break;
       } else {

@@ -3,9 +3,9 @@ package dev.forkline.replication.ratis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.replication.CorruptSnapshotException;
-import dev.forkline.replication.disk.Manifest;
+import dev.forkline.replication.disk.ReplicaSnapshots;
 import dev.forkline.replication.disk.Snapshot;
-import dev.forkline.replication.disk.Snapshots;
+import dev.forkline.replication.disk.SnapshotManifest;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.util.Comparator;
@@ -34,8 +34,8 @@ final class Sender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(Sender.class);
 
   private final Owner owner;
-  private final Snapshots snapshots;
-  private final Backlog backlog;
+  private final ReplicaSnapshots snapshots;
+  private final LogRetention backlog;
   private final LongSupplier heldByTheStaying;
   private final long term;
   private final long heartbeatNanos;
@@ -51,8 +51,8 @@ final class Sender extends LogAppenderBase {
       LeaderState leader,
       FollowerInfo follower,
       Owner owner,
-      Snapshots snapshots,
-      Backlog backlog,
+      ReplicaSnapshots snapshots,
+      LogRetention backlog,
       LongSupplier heldByTheStaying) {
     super(server, leader, follower);
     this.owner = owner;
@@ -210,7 +210,7 @@ final class Sender extends LogAppenderBase {
       }
       case Message.Outdated(long laterTerm) -> {
         if (laterTerm > term) { // Ratis would ignore a newcomer's, and never get it to follow.
-          Insides.stepDown(getLeaderState(), laterTerm);
+          RatisInternals.stepDown(getLeaderState(), laterTerm);
         }
       }
       default -> voidAcknowledgements();
@@ -254,7 +254,7 @@ final class Sender extends LogAppenderBase {
     }
     long counted = getServer().getRaftConf().getLogEntryIndex();
     long end = end();
-    for (long bytes = 0; next < end && bytes < Parts.PART_BYTES; next++) {
+    for (long bytes = 0; next < end && bytes < EntryChunks.PART_BYTES; next++) {
       LogEntryProto entry = read(next);
       if (entry == null) {
         return null;
@@ -320,7 +320,7 @@ final class Sender extends LogAppenderBase {
       return false;
     }
     LOGGER.info("{} sends snapshot {}", getFollower().getName(), snapshot.position().index());
-    for (Manifest.Item file : snapshot.manifest().files()) {
+    for (SnapshotManifest.Item file : snapshot.manifest().files()) {
       snapshot.read(
           file, (offset, data) -> deliver(new Message.Chunk(transfer, file.name(), offset, data)));
     }

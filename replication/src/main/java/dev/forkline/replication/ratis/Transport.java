@@ -1,7 +1,7 @@
 package dev.forkline.replication.ratis;
 
 import dev.forkline.replication.Member;
-import dev.forkline.replication.disk.Snapshots;
+import dev.forkline.replication.disk.ReplicaSnapshots;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -49,12 +49,12 @@ public final class Transport implements ServerFactory, RaftServerRpc {
   }
 
   private final Owner owner;
-  private final Snapshots snapshots;
-  private final Backlog backlog;
+  private final ReplicaSnapshots snapshots;
+  private final LogRetention backlog;
   private final Map<String, Member> peers = new ConcurrentHashMap<>();
   private final Map<String, Sender> senders = new ConcurrentHashMap<>();
 
-  Transport(Owner owner, Snapshots snapshots, Backlog backlog) {
+  Transport(Owner owner, ReplicaSnapshots snapshots, LogRetention backlog) {
     this.backlog = backlog;
     this.owner = owner;
     this.snapshots = snapshots;

@@ -25,7 +25,7 @@ public final class Listener implements AutoCloseable {
   }
 
   private final String nodeId;
-  private final Credentials credentials;
+  private final ReplicaHandshake credentials;
   private final ServerSocketChannel server;
   private final Semaphore slots = new Semaphore(MAX_CONNECTIONS);
   private final Deadlines deadlines;
@@ -35,7 +35,7 @@ public final class Listener implements AutoCloseable {
 
   public Listener(HostConfig config) throws IOException {
     nodeId = config.nodeId();
-    credentials = new Credentials(config);
+    credentials = new ReplicaHandshake(config);
     server = ServerSocketChannel.open().setOption(StandardSocketOptions.SO_REUSEADDR, true);
     try {
       server.bind(config.bind(), MAX_CONNECTIONS);
@@ -81,15 +81,15 @@ public final class Listener implements AutoCloseable {
   private void serve(SocketChannel channel, Handler handler) {
     try {
       deadlines.set(channel, GREETING_MILLIS);
-      var connection = Connection.greet(channel, credentials, nodeId, false);
+      var connection = ReplicaConnection.greet(channel, credentials, nodeId, false);
       while (server.isOpen()) {
         deadlines.set(channel, IDLE_MILLIS);
         int group = connection.in().readInt();
         credentials.checkReadsTheFormat(connection);
-        if (!(Codec.read(connection.in()) instanceof Message.Request request)) {
+        if (!(MessageCodec.read(connection.in()) instanceof Message.Request request)) {
           return;
         }
-        Codec.write(answer(handler, group, request), connection.out());
+        MessageCodec.write(answer(handler, group, request), connection.out());
       }
     } catch (IOException e) {
       LOG.debug("A connection ended: {}", e.toString());

@@ -1,7 +1,7 @@
 package dev.forkline.replication.wire;
 
 import dev.forkline.replication.Member;
-import dev.forkline.replication.disk.Manifest;
+import dev.forkline.replication.disk.SnapshotManifest;
 import dev.forkline.replication.recovery.Farewell;
 import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.recovery.Standing;
@@ -41,7 +41,7 @@ public sealed interface Message {
   record Chunk(long transfer, String file, long offset, byte[] data) implements Request {}
 
   /** Follows a snapshot's last chunk. */
-  record Install(long term, long transfer, Manifest manifest) implements Request {}
+  record Install(long term, long transfer, SnapshotManifest manifest) implements Request {}
 
   /** From a leader that is to leave the group, to its successor: finish this change. */
   record Reassign(List<Member> members) implements Request {}

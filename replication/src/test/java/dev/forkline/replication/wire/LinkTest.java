@@ -43,7 +43,7 @@ class LinkTest {
   }
 
   private Message.Reply call(HostConfig as, String node, long timeoutMillis) throws IOException {
-    try (var dialer = new Dialer(as)) {
+    try (var dialer = new ReplicaDialer(as)) {
       return dialer.call(new Member(node, "127.0.0.1:" + port), 0, REQUEST, timeoutMillis);
     }
   }
@@ -94,7 +94,7 @@ class LinkTest {
             older.tuning());
     var a = new Member("a", "127.0.0.1:" + port);
     try (var _ = listen(newer);
-        var dialer = new Dialer(older)) {
+        var dialer = new ReplicaDialer(older)) {
       assertThat(dialer.call(a, 0, REQUEST, 30_000)).isEqualTo(new Message.Appended(1));
 
       format.incrementAndGet();

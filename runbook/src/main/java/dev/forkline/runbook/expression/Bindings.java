@@ -17,7 +17,7 @@ public interface Bindings {
   }
 
   /** The value at the end of a path, or a missing node where a miss is allowed. */
-  default JsonNode follow(Access access) {
+  default JsonNode follow(AccessPath access) {
     return access.follow(this);
   }
 
@@ -34,7 +34,7 @@ public interface Bindings {
   }
 
   /** Whether what this reads may be an error that quotes a reply from which a secret was taken. */
-  default boolean quotesMask(Access access) {
+  default boolean quotesMask(AccessPath access) {
     return false;
   }
 

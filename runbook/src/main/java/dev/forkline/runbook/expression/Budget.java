@@ -17,7 +17,7 @@ public final class Budget {
 
   private long left = Limits.MAX_EXPRESSION_COST;
   private int treesLeft = (int) Limits.MAX_EXPRESSION_COST;
-  private final @Nullable Ration ration = Ration.current();
+  private final @Nullable WorkRation ration = WorkRation.current();
 
   void spend(long cost) {
     left -= cost;
@@ -38,7 +38,7 @@ public final class Budget {
   void spendOnText(long length) {
     left -= length;
     checkSolvent();
-    Ration.spendHere(length);
+    WorkRation.spendHere(length);
   }
 
   /** Notes a value that an expression reads. */

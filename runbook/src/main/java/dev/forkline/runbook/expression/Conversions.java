@@ -86,7 +86,7 @@ final class Conversions {
       try {
         byte[] json = JsonText.checked(text.getBytes(UTF_8));
         values += JsonScan.valuesRead(Usage.whole(), json);
-        Budget.CURRENT.get().foresee(Tariff.ELEMENT * values);
+        Budget.CURRENT.get().foresee(WorkCosts.ELEMENT * values);
         return Values.toCel(Usage.whole().read(json));
       } catch (IllegalArgumentException e) {
         throw new ExpressionException(what + " cannot be read: " + e.getMessage());

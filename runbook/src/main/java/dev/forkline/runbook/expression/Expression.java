@@ -25,7 +25,7 @@ public final class Expression {
   private static final int MAX_PINNED_SIZE = 64 << 10;
 
   private final String source;
-  private final List<Access> accesses;
+  private final List<AccessPath> accesses;
 
   /** Why it cannot mean what it says, if it cannot. */
   private final @Nullable String flaw;
@@ -36,7 +36,7 @@ public final class Expression {
   /** The tariff is made first, because it refuses what would be too costly to plan. */
   private record Program(
       CelExpr tree,
-      Tariff tariff,
+      WorkCosts tariff,
       MaskWatch masks,
       Supplier<Set<Long>> written,
       @Nullable Function<Dialect, CelRuntime.Program> withQuotients,
@@ -45,7 +45,7 @@ public final class Expression {
     static Program of(Hoisting hoisting) {
       return new Program(
           hoisting.rewritten().getExpr(),
-          new Tariff(hoisting.rewritten()),
+          new WorkCosts(hoisting.rewritten()),
           new MaskWatch(hoisting.rewritten()),
           Suppliers.memoize(() -> KeyBindings.writtenIn(hoisting.rewritten().getExpr())),
           QuotientLinker.dividesAndCompares(hoisting.rewritten()) ? withQuotients(hoisting) : null,
@@ -88,7 +88,7 @@ public final class Expression {
   }
 
   private Expression(
-      String source, List<Access> accesses, @Nullable Program program, @Nullable String flaw) {
+      String source, List<AccessPath> accesses, @Nullable Program program, @Nullable String flaw) {
     this.source = source;
     this.accesses = accesses;
     this.program = program;
@@ -100,7 +100,7 @@ public final class Expression {
   }
 
   /** The expression that is just this path. */
-  Expression(Access path) {
+  Expression(AccessPath path) {
     this(path.toString(), List.of(path), null, null);
   }
 
@@ -127,7 +127,7 @@ public final class Expression {
   public boolean isPlainPath() {
     return isPath()
         && !accesses.getFirst().isOptional()
-        && accesses.getFirst().purpose() == Access.Purpose.VALUE;
+        && accesses.getFirst().purpose() == AccessPath.Purpose.VALUE;
   }
 
   boolean isPath() {
@@ -140,7 +140,7 @@ public final class Expression {
   }
 
   /** Everything that it can read. */
-  public List<Access> accesses() {
+  public List<AccessPath> accesses() {
     return accesses;
   }
 
@@ -169,8 +169,8 @@ public final class Expression {
       return program == null
           ? bindings.budget().hold(bindings.budget().read(bindings.follow(accesses.getFirst())))
           : toJson.apply(run(program, bindings));
-    } catch (Ration.RanOut e) {
-      throw Ration.ranOut();
+    } catch (WorkRation.RanOut e) {
+      throw WorkRation.ranOut();
     } catch (ExpressionException e) {
       // The library's messages quote the operands.
       boolean secret = accesses.stream().anyMatch(access -> access.variable() == Variable.SECRETS);
@@ -241,13 +241,13 @@ public final class Expression {
   private final class Evaluation implements CelEvaluationListener {
     private final Object[] slots = new Object[accesses.size()];
     private final Bindings bindings;
-    private final Tariff.Meter meter;
+    private final WorkCosts.Meter meter;
     private final MaskWatch masks;
     private final Set<Long> notNull;
     private boolean hasMasks;
     private boolean quotesMasks;
 
-    Evaluation(Bindings bindings, Tariff.Meter meter, MaskWatch masks, Set<Long> notNull) {
+    Evaluation(Bindings bindings, WorkCosts.Meter meter, MaskWatch masks, Set<Long> notNull) {
       this.bindings = bindings;
       this.meter = meter;
       this.masks = masks;
@@ -274,7 +274,7 @@ public final class Expression {
       return Optional.of(value);
     }
 
-    private JsonNode follow(Access access) {
+    private JsonNode follow(AccessPath access) {
       try {
         return bindings.follow(access);
       } catch (ExpressionException e) {
@@ -299,15 +299,15 @@ public final class Expression {
     }
   }
 
-  private static Object operand(Access access, JsonNode end) {
-    if (access.purpose() == Access.Purpose.PRESENCE) {
+  private static Object operand(AccessPath access, JsonNode end) {
+    if (access.purpose() == AccessPath.Purpose.PRESENCE) {
       return !end.isMissingNode();
     }
     if (end.isMissingNode()) {
       return Optional.empty();
     }
-    boolean anyValueWillDo = access.purpose() == Access.Purpose.NULLNESS && !end.isNull();
-    boolean anyItemsWillDo = access.purpose() == Access.Purpose.SIZE && end.isArray();
+    boolean anyValueWillDo = access.purpose() == AccessPath.Purpose.NULLNESS && !end.isNull();
+    boolean anyItemsWillDo = access.purpose() == AccessPath.Purpose.SIZE && end.isArray();
     Object value =
         anyValueWillDo
             ? true

@@ -16,7 +16,8 @@ import java.util.Set;
  * {@code regex.extractAll}, paid for as it reads.
  *
  * <p>One search is linear, but a pattern such as {@code a*b|a} reads to the end of the text for
- * each match. The {@link Tariff} cannot foresee that, and the library's function cannot be stopped.
+ * each match. The {@link WorkCosts} cannot foresee that, and the library's function cannot be
+ * stopped.
  */
 final class ExtractAll {
   private static final String NAME = "regex.extractAll";
@@ -51,7 +52,7 @@ final class ExtractAll {
       String match = next.group(group);
       if (match != null) {
         found.add(match);
-        Budget.CURRENT.get().foresee((long) Tariff.ELEMENT * found.size());
+        Budget.CURRENT.get().foresee((long) WorkCosts.ELEMENT * found.size());
       }
     }
     return found;

@@ -11,8 +11,8 @@ import dev.cel.common.ast.CelMutableExpr.CelMutableMap;
 import dev.cel.common.ast.CelMutableExpr.CelMutableSelect;
 import dev.cel.common.ast.CelMutableExprConverter;
 import dev.cel.common.ast.CelReference;
-import dev.forkline.runbook.expression.Access.Hop;
-import dev.forkline.runbook.expression.Access.Purpose;
+import dev.forkline.runbook.expression.AccessPath.Hop;
+import dev.forkline.runbook.expression.AccessPath.Purpose;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +22,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds each {@link Access} in a checked expression, and puts a numbered slot in its place.
+ * Finds each {@link AccessPath} in a checked expression, and puts a numbered slot in its place.
  *
  * <p>The library walks the whole of a value at every selection on it. With slots it only ever sees
  * the ends of paths. It also cannot reach anything that is not listed here, so a form that this
@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class Hoisting {
   private static final String SLOT_PREFIX = "@";
 
-  private final List<Access> accesses = new ArrayList<>();
-  private final Map<Long, Access> places = new HashMap<>();
+  private final List<AccessPath> accesses = new ArrayList<>();
+  private final Map<Long, AccessPath> places = new HashMap<>();
   private final Map<Long, CelReference> references;
   private final CelAbstractSyntaxTree rewritten;
 
@@ -49,12 +49,12 @@ final class Hoisting {
   }
 
   /** By slot. */
-  List<Access> accesses() {
+  List<AccessPath> accesses() {
     return List.copyOf(accesses);
   }
 
   /** The access that a node of the original expression is, if it is one. */
-  @Nullable Access at(long node) {
+  @Nullable AccessPath at(long node) {
     return places.get(node);
   }
 
@@ -77,7 +77,7 @@ final class Hoisting {
   }
 
   private void visit(CelMutableExpr node, Set<String> locals, Purpose purpose) {
-    Access access = access(node, locals);
+    AccessPath access = access(node, locals);
     if (access != null) {
       hoist(node, access.purpose() == Purpose.VALUE ? access.forPurpose(purpose) : access);
       return;
@@ -120,7 +120,7 @@ final class Hoisting {
     visit(loop.loopStep(), inner, Purpose.VALUE);
   }
 
-  private void hoist(CelMutableExpr node, Access access) {
+  private void hoist(CelMutableExpr node, AccessPath access) {
     if (!accesses.contains(access)) {
       accesses.add(access);
     }
@@ -130,17 +130,17 @@ final class Hoisting {
     references.put(node.id(), CelReference.newBuilder().setName(slot).build());
   }
 
-  private static @Nullable Access access(CelMutableExpr node, Set<String> locals) {
+  private static @Nullable AccessPath access(CelMutableExpr node, Set<String> locals) {
     return switch (node.getKind()) {
       case IDENT -> {
         // A leading dot reaches past a loop variable of the same name.
         String name = node.ident().name();
         Variable variable = locals.contains(name) ? null : Variable.named(name.replace(".", ""));
-        yield variable == null ? null : new Access(variable, List.of(), Purpose.VALUE);
+        yield variable == null ? null : new AccessPath(variable, List.of(), Purpose.VALUE);
       }
       case SELECT -> {
         CelMutableSelect select = node.select();
-        Access path = extend(select.operand(), new Hop(select.field(), false, false), locals);
+        AccessPath path = extend(select.operand(), new Hop(select.field(), false, false), locals);
         yield path != null && select.testOnly() ? path.forPurpose(Purpose.PRESENCE) : path;
       }
       case CALL -> {
@@ -154,8 +154,8 @@ final class Hoisting {
     };
   }
 
-  private static @Nullable Access extend(CelMutableExpr operand, Hop hop, Set<String> locals) {
-    Access path = access(operand, locals);
+  private static @Nullable AccessPath extend(CelMutableExpr operand, Hop hop, Set<String> locals) {
+    AccessPath path = access(operand, locals);
     return path == null || path.purpose() != Purpose.VALUE ? null : path.then(hop);
   }
 

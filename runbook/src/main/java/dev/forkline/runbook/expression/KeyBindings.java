@@ -59,7 +59,7 @@ public record KeyBindings(Bindings real) implements Bindings {
   }
 
   @Override
-  public JsonNode follow(Access access) {
+  public JsonNode follow(AccessPath access) {
     return real.follow(access);
   }
 
@@ -74,7 +74,7 @@ public record KeyBindings(Bindings real) implements Bindings {
   }
 
   @Override
-  public boolean quotesMask(Access access) {
+  public boolean quotesMask(AccessPath access) {
     return real.quotesMask(access);
   }
 

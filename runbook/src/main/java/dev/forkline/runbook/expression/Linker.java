@@ -129,7 +129,7 @@ final class Linker {
 
   /** Whether its first operand is the reply's body itself, which only the revised dialect heeds. */
   private boolean isOfBody(CelMutableCall call) {
-    Access operand = hoisting.at(call.args().getFirst().id());
+    AccessPath operand = hoisting.at(call.args().getFirst().id());
     return dialect == Dialect.REVISED
         && operand != null
         && operand.variable() == Variable.BODY

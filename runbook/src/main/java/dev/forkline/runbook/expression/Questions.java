@@ -40,12 +40,14 @@ public final class Questions {
   /** The whole output of one step. */
   public static Expression wholeOf(String step) {
     return new Expression(
-        new Access(
-            Variable.STEPS, List.of(new Access.Hop(step, false, false)), Access.Purpose.VALUE));
+        new AccessPath(
+            Variable.STEPS,
+            List.of(new AccessPath.Hop(step, false, false)),
+            AccessPath.Purpose.VALUE));
   }
 
   private void visit(CelNavigableExpr node, boolean inLoop) {
-    Access path = hoisting.at(node.id());
+    AccessPath path = hoisting.at(node.id());
     if (!inLoop && isTestOfOneStep(node)) {
       // Its text only names it. The library prints strings unescaped, so that may not parse again.
       var test =
@@ -59,8 +61,8 @@ public final class Questions {
       // The same text must be the same question.
       found.add(
           new Expression(
-              path.purpose() == Access.Purpose.SIZE
-                  ? path.forPurpose(Access.Purpose.VALUE)
+              path.purpose() == AccessPath.Purpose.SIZE
+                  ? path.forPurpose(AccessPath.Purpose.VALUE)
                   : path));
     }
   }
@@ -69,7 +71,7 @@ public final class Questions {
     if (!ast.getType(node.id()).equals(Optional.of(SimpleType.BOOL))) {
       return false;
     }
-    List<Access> reads =
+    List<AccessPath> reads =
         node.allNodes()
             .map(each -> hoisting.at(each.id()))
             .filter(Objects::nonNull)
@@ -77,6 +79,6 @@ public final class Questions {
             .toList();
     return reads.stream()
             .allMatch(each -> each.variable() == Variable.STEPS && each.member() != null)
-        && reads.stream().map(Access::member).distinct().count() == 1;
+        && reads.stream().map(AccessPath::member).distinct().count() == 1;
   }
 }

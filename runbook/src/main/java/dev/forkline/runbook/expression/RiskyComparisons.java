@@ -65,19 +65,19 @@ public final class RiskyComparisons {
 
   private final CelAbstractSyntaxTree ast;
   private final Hoisting hoisting;
-  private final Function<Access, Known> paths;
+  private final Function<AccessPath, Known> paths;
   private final Set<Risk> risks = EnumSet.noneOf(Risk.class);
   private boolean dividesIntegers;
   private boolean comparesFractions;
 
-  private RiskyComparisons(String source, Function<Access, Known> paths) {
+  private RiskyComparisons(String source, Function<AccessPath, Known> paths) {
     ast = Language.check(source);
     hoisting = new Hoisting(ast);
     this.paths = paths;
   }
 
   /** {@code source} must be valid. */
-  public static Set<Risk> in(String source, Function<Access, Known> paths) {
+  public static Set<Risk> in(String source, Function<AccessPath, Known> paths) {
     var finder = new RiskyComparisons(source, paths);
     CelNavigableAst.fromAst(finder.ast).getRoot().allNodes().forEach(finder::visit);
     if (finder.dividesIntegers && finder.comparesFractions) {
@@ -140,9 +140,9 @@ public final class RiskyComparisons {
   }
 
   private Known known(CelExpr node) {
-    Access path = hoisting.at(node.id());
+    AccessPath path = hoisting.at(node.id());
     if (path != null) {
-      return path.purpose() == Access.Purpose.PRESENCE ? Known.OTHER : paths.apply(path);
+      return path.purpose() == AccessPath.Purpose.PRESENCE ? Known.OTHER : paths.apply(path);
     }
     if (calls(node, "dyn")) {
       return known(node.call().args().getFirst());

@@ -7,8 +7,9 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Picks a member or an item of a computed value, by the rules that {@link Access} has for a path.
- * Only null and an empty optional lack every part. To ask text or a number for one is an error.
+ * Picks a member or an item of a computed value, by the rules that {@link AccessPath} has for a
+ * path. Only null and an empty optional lack every part. To ask text or a number for one is an
+ * error.
  */
 final class Selections {
   private Selections() {}

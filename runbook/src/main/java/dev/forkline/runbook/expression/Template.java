@@ -34,11 +34,11 @@ public sealed interface Template {
   }
 
   /** Null unless it is one path, and nothing else. */
-  default @Nullable Access path() {
+  default @Nullable AccessPath path() {
     return this instanceof Value(var only) && only.isPath() ? only.accesses().getFirst() : null;
   }
 
-  default Stream<Access> accesses() {
+  default Stream<AccessPath> accesses() {
     return expressions().stream().flatMap(each -> each.accesses().stream());
   }
 
@@ -46,7 +46,7 @@ public sealed interface Template {
   default Usage usage(Variable variable) {
     return accesses()
         .filter(access -> access.variable() == variable)
-        .map(Access::usage)
+        .map(AccessPath::usage)
         .reduce(Usage.kind(), Usage::and);
   }
 

@@ -12,9 +12,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows selections past the ends of {@link Access}es: through loops, bindings, and the lists and
- * objects that an expression builds. It only advises a person who must make up an output, so what
- * it cannot follow is left out, as is what an item may lack. No evaluation may rest on it.
+ * Follows selections past the ends of {@link AccessPath}es: through loops, bindings, and the lists
+ * and objects that an expression builds. It only advises a person who must make up an output, so
+ * what it cannot follow is left out, as is what an item may lack. No evaluation may rest on it.
  */
 public final class Trails {
   /** The key that stands for each item of a list, or each member of an object. */
@@ -80,7 +80,7 @@ public final class Trails {
     return tree == null ? slots.getFirst() : new Scope(slots, Map.of()).follow(tree);
   }
 
-  private List<Trail> follow(Access access) {
+  private List<Trail> follow(AccessPath access) {
     List<Trail> value =
         switch (access.variable()) {
           case STEPS -> List.of(new Trail(List.of(), List.of()));
@@ -88,8 +88,9 @@ public final class Trails {
           default -> List.of();
         };
     int left = access.hops().size();
-    for (Access.Hop hop : access.hops()) {
-      boolean asks = hop.optional() || (--left == 0 && access.purpose() == Access.Purpose.PRESENCE);
+    for (AccessPath.Hop hop : access.hops()) {
+      boolean asks =
+          hop.optional() || (--left == 0 && access.purpose() == AccessPath.Purpose.PRESENCE);
       if (asks && access.variable() == Variable.ITEM) {
         return List.of();
       }

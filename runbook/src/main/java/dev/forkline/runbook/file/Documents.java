@@ -3,9 +3,9 @@ package dev.forkline.runbook.file;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import dev.forkline.runbook.Catalog;
 import dev.forkline.runbook.Field;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.KnownTools;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Mistake;
 import dev.forkline.runbook.Runbook;
@@ -32,13 +32,13 @@ public final class Documents {
   private static final String BODY = "body";
   private static final String LIST = "documents";
 
-  private final Catalog catalog;
+  private final KnownTools catalog;
   private final Consumer<Json> beforeCompiling;
-  private final Map<String, Draft> defined = new HashMap<>();
+  private final Map<String, UncheckedDocument> defined = new HashMap<>();
   private final List<Document> documents = new ArrayList<>();
   private final List<Problem> problems = new ArrayList<>();
 
-  private Documents(Catalog catalog, Consumer<Json> beforeCompiling) {
+  private Documents(KnownTools catalog, Consumer<Json> beforeCompiling) {
     this.beforeCompiling = beforeCompiling;
     this.catalog = catalog;
   }
@@ -49,11 +49,11 @@ public final class Documents {
    */
   public static Reading read(List<SourceFile> files, @Nullable Map<String, ToolEffect> knownTools) {
     List<Parsed> parsed = files.stream().map(Parsed::from).toList();
-    List<Draft> all = parsed.stream().flatMap(file -> drafts(file).stream()).toList();
+    List<UncheckedDocument> all = parsed.stream().flatMap(file -> drafts(file).stream()).toList();
     boolean whole = parsed.stream().allMatch(file -> file.stop() == null);
     var reader = new Documents(catalog(all, knownTools, whole), _ -> {});
     for (Parsed file : parsed) {
-      List<Draft> drafts = drafts(file);
+      List<UncheckedDocument> drafts = drafts(file);
       drafts.forEach(reader::check);
       if (file.stop() != null) {
         reader.problems.add(file.stop());
@@ -90,8 +90,8 @@ public final class Documents {
       Function<String, @Nullable Tool> storedTools,
       Consumer<Json> beforeCompiling) {
     var problems = new ArrayList<Problem>();
-    Draft whole = only(Parsed.fromJson(new SourceFile(BODY, body)), problems);
-    List<Draft> drafts = whole == null ? List.of() : listedIn(whole, problems);
+    UncheckedDocument whole = only(Parsed.fromJson(new SourceFile(BODY, body)), problems);
+    List<UncheckedDocument> drafts = whole == null ? List.of() : listedIn(whole, problems);
     if (!problems.isEmpty()) {
       return new Reading(List.of(), problems.stream().limit(Limits.MAX_PROBLEMS).toList());
     }
@@ -101,7 +101,7 @@ public final class Documents {
     return reader.reading();
   }
 
-  private static List<Draft> listedIn(Draft body, List<Problem> problems) {
+  private static List<UncheckedDocument> listedIn(UncheckedDocument body, List<Problem> problems) {
     var mistakes = new ArrayList<Mistake>();
     Field root = Field.root(body.tree().root(), "the body", mistakes);
     root.object(List.of(LIST));
@@ -118,7 +118,7 @@ public final class Documents {
         .forEach(problems::add);
     Tree listed = body.tree().member(LIST);
     return IntStream.range(0, problems.isEmpty() ? count : 0)
-        .mapToObj(index -> new Draft(LIST + "[" + index + "]", listed.item(index)))
+        .mapToObj(index -> new UncheckedDocument(LIST + "[" + index + "]", listed.item(index)))
         .toList();
   }
 
@@ -160,8 +160,9 @@ public final class Documents {
       Map<String, ToolEffect> knownTools,
       Function<String, @Nullable Tool> tools,
       Consumer<Json> beforeCompiling) {
-    var reader = new Documents(new Catalog(knownTools, knownTools.keySet(), true), beforeCompiling);
-    Draft draft = only(Parsed.fromBody(new SourceFile(BODY, body)), reader.problems);
+    var reader =
+        new Documents(new KnownTools(knownTools, knownTools.keySet(), true), beforeCompiling);
+    UncheckedDocument draft = only(Parsed.fromBody(new SourceFile(BODY, body)), reader.problems);
     if (draft != null) {
       reader.takeFromPath(draft, "kind", kind.word());
       reader.takeFromPath(draft, "name", name);
@@ -202,7 +203,7 @@ public final class Documents {
 
   private static <T> T readValue(Parsed file, String label, Function<Field, T> reader) {
     var problems = new ArrayList<Problem>();
-    Draft draft = only(file, problems);
+    UncheckedDocument draft = only(file, problems);
     if (draft == null) {
       throw new InvalidFileException(problems);
     }
@@ -218,7 +219,7 @@ public final class Documents {
     throw new InvalidFileException(problems.stream().limit(Limits.MAX_PROBLEMS).toList());
   }
 
-  private static @Nullable Draft only(Parsed file, List<Problem> problems) {
+  private static @Nullable UncheckedDocument only(Parsed file, List<Problem> problems) {
     List<Tree> trees = file.trees();
     if (trees.size() > 1) {
       // A closing --- starts one more document, which is empty.
@@ -237,13 +238,13 @@ public final class Documents {
               trees.isEmpty() ? "it is empty." : "there are " + trees.size() + " documents here.",
               "Give exactly one document."));
     } else {
-      return new Draft(file.file(), trees.getFirst());
+      return new UncheckedDocument(file.file(), trees.getFirst());
     }
     return null;
   }
 
   /** A list at the top of a file is a list of documents. */
-  private static List<Draft> drafts(Parsed file) {
+  private static List<UncheckedDocument> drafts(Parsed file) {
     return file.trees().stream()
         .flatMap(
             tree ->
@@ -251,7 +252,7 @@ public final class Documents {
                     ? IntStream.range(0, tree.root().size()).mapToObj(tree::item)
                     : Stream.of(tree))
         .filter(tree -> !tree.root().isNull())
-        .map(tree -> new Draft(file.file(), tree))
+        .map(tree -> new UncheckedDocument(file.file(), tree))
         .toList();
   }
 
@@ -259,8 +260,8 @@ public final class Documents {
    * A tool with mistakes still counts as defined, so that they are not echoed by each step that
    * calls it.
    */
-  private static Catalog catalog(
-      List<Draft> drafts, @Nullable Map<String, ToolEffect> knownTools, boolean whole) {
+  private static KnownTools catalog(
+      List<UncheckedDocument> drafts, @Nullable Map<String, ToolEffect> knownTools, boolean whole) {
     var effects = new HashMap<String, ToolEffect>(knownTools == null ? Map.of() : knownTools);
     var names = new HashSet<>(effects.keySet());
     drafts.stream()
@@ -270,10 +271,10 @@ public final class Documents {
               names.add(tool.text("name"));
               effects.compute(tool.text("name"), (_, _) -> ToolEffect.named(tool.text("effect")));
             });
-    return new Catalog(effects, names, knownTools != null && whole);
+    return new KnownTools(effects, names, knownTools != null && whole);
   }
 
-  private void takeFromPath(Draft draft, String field, String value) {
+  private void takeFromPath(UncheckedDocument draft, String field, String value) {
     if (draft.tree().root() instanceof ObjectNode object) {
       JsonNode given = object.replace(field, TextNode.valueOf(value));
       if (given != null && !value.equals(given.textValue())) {
@@ -286,7 +287,7 @@ public final class Documents {
     }
   }
 
-  private void check(Draft draft) {
+  private void check(UncheckedDocument draft) {
     var found = new ArrayList<>(draft.slips());
     Document.Kind kind = draft.kind();
     draft.dropExtensions();
@@ -317,7 +318,7 @@ public final class Documents {
 
   private void checkArgs(Function<String, @Nullable Tool> tools) {
     for (Document document : List.copyOf(documents)) {
-      Draft draft = defined.get(label(Document.Kind.RUNBOOK, document.name()));
+      UncheckedDocument draft = defined.get(label(Document.Kind.RUNBOOK, document.name()));
       if (draft != null && document.kind() == Document.Kind.RUNBOOK) {
         var mistakes = new ArrayList<>(UnusedArgs.in(document.source(), tools));
         mistakes.addAll(StaleTime.in(document.source(), tools));
@@ -333,9 +334,9 @@ public final class Documents {
     return kind.word() + " \"" + name + "\"";
   }
 
-  private void checkUnique(Draft draft, Document.Kind kind, List<Problem> found) {
+  private void checkUnique(UncheckedDocument draft, Document.Kind kind, List<Problem> found) {
     String what = label(kind, draft.text("name"));
-    Draft first = defined.putIfAbsent(what, draft);
+    UncheckedDocument first = defined.putIfAbsent(what, draft);
     if (first != null && !draft.text("name").isEmpty()) {
       found.add(
           draft.problem(

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.KeyOrder;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
-import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
@@ -88,7 +88,7 @@ final class Escaping {
     return percentEncoded(text);
   }
 
-  private static boolean readsOnly(Expression expression, Predicate<Access> allowed) {
+  private static boolean readsOnly(Expression expression, Predicate<AccessPath> allowed) {
     return !expression.accesses().isEmpty() && expression.accesses().stream().allMatch(allowed);
   }
 

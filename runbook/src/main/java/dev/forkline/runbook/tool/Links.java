@@ -85,7 +85,7 @@ public final class Links {
    *
    * @throws IllegalArgumentException if it is no URL, or has another origin than {@code home}
    */
-  public static Request follow(Request request, String address, Destination home) {
+  public static ToolRequest follow(ToolRequest request, String address, Destination home) {
     String escaped = escaped(address, UTF_8);
     URI url;
     try {
@@ -103,6 +103,7 @@ public final class Links {
       throw new IllegalArgumentException(
           "it leads out of " + home + (there == null ? "" : ", to " + there));
     }
-    return new Request(request.method(), Request.targetOf(url), request.headers(), request.body());
+    return new ToolRequest(
+        request.method(), ToolRequest.targetOf(url), request.headers(), request.body());
   }
 }

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Suppliers;
-import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
@@ -109,10 +109,10 @@ final class Omissions {
     }
 
     @Override
-    public JsonNode follow(Access access) {
+    public JsonNode follow(AccessPath access) {
       JsonNode value = real.follow(access);
-      boolean optional = access.hops().stream().anyMatch(Access.Hop::optional);
-      if (access.purpose() != Access.Purpose.VALUE) {
+      boolean optional = access.hops().stream().anyMatch(AccessPath.Hop::optional);
+      if (access.purpose() != AccessPath.Purpose.VALUE) {
         return value;
       }
       return optional && value.isNull() ? MissingNode.getInstance() : filled(value);

@@ -31,14 +31,14 @@ class CallsTest {
   private static final Map<String, String> SECRETS =
       Map.of("TOKEN", "hunter2", "BROKEN", "hunter2\nx");
 
-  private static Request request(String fields, Json args) throws RequestException {
-    return Requests.build(tool(WRITE + fields), Dialect.REVISED, args, "key-1", SECRETS::get);
+  private static ToolRequest request(String fields, Json args) throws RequestException {
+    return RequestBuilder.build(tool(WRITE + fields), Dialect.REVISED, args, "key-1", SECRETS::get);
   }
 
   @Test
   void aPlainToolGetsTheArgumentsOwnBytesAndTheDefaults() throws RequestException {
     Json args = json("{'z':1.10,'a':2}");
-    Request request = request("", args);
+    ToolRequest request = request("", args);
     assertThat(request.method() + " " + request.target()).isEqualTo("POST /api/?v=1");
     assertThat(request.headers()).containsExactly(Map.entry("Content-Type", "application/json"));
     assertThat(request.body()).isEqualTo(args.bytes());
@@ -74,13 +74,13 @@ class CallsTest {
       Object revised = dialect.getField("REVISED").get(null);
       Object request =
           loader
-              .loadClass(Requests.class.getName())
+              .loadClass(RequestBuilder.class.getName())
               .getMethod("build", tool, dialect, json, String.class, Function.class)
               .invoke(null, plain, revised, source, null, null);
       Class<?> media = loader.loadClass(MediaType.class.getName());
       Class<?> payload = loader.loadClass(Payload.class.getName());
       Class<?> reply = loader.loadClass(ToolReply.class.getName());
-      Class<?> replies = loader.loadClass(Replies.class.getName());
+      Class<?> replies = loader.loadClass(ReplyReader.class.getName());
       byte[] seven = {'7'};
       Object body =
           payload
@@ -119,7 +119,7 @@ class CallsTest {
 
   @Test
   void argumentsAreEscapedForWhereTheyLand() throws RequestException {
-    Request request =
+    ToolRequest request =
         request(
             """
         method: PUT
@@ -140,7 +140,7 @@ class CallsTest {
 
   @Test
   void aFormIsUrlEncoded() throws RequestException {
-    Request request =
+    ToolRequest request =
         request("form: ${{ args }}", json("{'query':'up{job=1}','time':1700000000.5}"));
     assertThat(new String(request.body(), UTF_8))
         .isEqualTo("query=up%7Bjob%3D1%7D&time=1700000000.5");
@@ -237,7 +237,7 @@ class CallsTest {
       text/plain; charset=ISO-8859-1  | a=\uFFFD b
       """)
   void aStringIsSentRawUnlessItsTypeIsJson(String type, String sent) throws RequestException {
-    Request request =
+    ToolRequest request =
         request(
             "headers: {content-type: '" + type + "'}\nbody: a=${{ args.x }}", json("{'x':'é b'}"));
     assertThat(new String(request.body(), UTF_8)).isEqualTo(sent);

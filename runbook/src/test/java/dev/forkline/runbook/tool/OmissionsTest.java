@@ -47,15 +47,16 @@ class OmissionsTest {
     Tool write = of("write", fields);
 
     for (Dialect dialect : new Dialect[] {Dialect.ORIGINAL, Dialect.REVISED}) {
-      assertThatThrownBy(() -> Requests.build(write, dialect, ARGS, "k", _ -> null))
+      assertThatThrownBy(() -> RequestBuilder.build(write, dialect, ARGS, "k", _ -> null))
           .hasMessageContaining("has a null");
     }
-    Request read = Requests.build(of("read", fields), Dialect.REVISED, ARGS, null, _ -> null);
-    assertThat(Requests.ofNotice(write, Dialect.REVISED, ARGS, "k", _ -> null).target())
+    ToolRequest read =
+        RequestBuilder.build(of("read", fields), Dialect.REVISED, ARGS, null, _ -> null);
+    assertThat(RequestBuilder.ofNotice(write, Dialect.REVISED, ARGS, "k", _ -> null).target())
         .isEqualTo(read.target())
         .doesNotContain("app");
     Tool delete = of("write", "method: DELETE\n" + fields);
-    assertThatThrownBy(() -> Requests.ofNotice(delete, Dialect.REVISED, ARGS, "k", _ -> null))
+    assertThatThrownBy(() -> RequestBuilder.ofNotice(delete, Dialect.REVISED, ARGS, "k", _ -> null))
         .hasMessageContaining("has a null");
   }
 
@@ -78,7 +79,8 @@ class OmissionsTest {
         "headers: {If-Match: '${{ args.?none }}'}"
       })
   void oneThatTheToolAllowsForIsLeftOut(String fields) throws RequestException {
-    Request sent = Requests.build(of("write", fields), Dialect.REVISED, ARGS, "k", _ -> null);
+    ToolRequest sent =
+        RequestBuilder.build(of("write", fields), Dialect.REVISED, ARGS, "k", _ -> null);
 
     assertThat(sent.target()).isEqualTo("/");
     assertThat(sent.headers()).doesNotContainKey("If-Match");
@@ -88,7 +90,7 @@ class OmissionsTest {
   void aQueryThatTheArgumentsLeaveEmptyStopsAWrite() {
     Tool write = of("write", "query: ${{ args.empty }}");
 
-    assertThatThrownBy(() -> Requests.build(write, Dialect.REVISED, ARGS, "k", _ -> null))
+    assertThatThrownBy(() -> RequestBuilder.build(write, Dialect.REVISED, ARGS, "k", _ -> null))
         .hasMessageContaining("is empty");
   }
 }

@@ -1,7 +1,7 @@
 package dev.forkline.transport.config;
 
 import dev.forkline.transport.Address;
-import dev.forkline.transport.Role;
+import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.TlsFiles;
 import java.nio.file.Path;
 import java.util.List;
@@ -78,8 +78,8 @@ public record NodeConfig(
     return new ConfigReader(file, false).read();
   }
 
-  public Role role() {
-    return duties instanceof Worker ? Role.WORKER : Role.COORDINATOR;
+  public NodeRole role() {
+    return duties instanceof Worker ? NodeRole.WORKER : NodeRole.COORDINATOR;
   }
 
   /** Leaves the token out. */

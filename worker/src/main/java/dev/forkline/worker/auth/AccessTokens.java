@@ -2,13 +2,13 @@ package dev.forkline.worker.auth;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.forkline.runbook.Credentials;
-import dev.forkline.runbook.tool.Request;
+import dev.forkline.runbook.ToolCredentials;
+import dev.forkline.runbook.tool.ToolRequest;
 import dev.forkline.worker.auth.Grant.AccessToken;
-import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.Origin;
+import dev.forkline.worker.http.RequestEnding;
 import dev.forkline.worker.secret.Keyring;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -51,7 +51,7 @@ public final class AccessTokens {
    */
   public CompletableFuture<Signer> signer(
       String namespace,
-      Credentials.OAuth client,
+      ToolCredentials.OAuth client,
       Origin tokenOrigin,
       Keyring keyring,
       boolean write,
@@ -126,7 +126,7 @@ public final class AccessTokens {
         long now = http.now();
         askedAt = now;
         var order = new Order(origin, grant.request(), false, Long.MAX_VALUE, now + timeoutMillis);
-        var ending = new CompletableFuture<Ending>();
+        var ending = new CompletableFuture<RequestEnding>();
         http.send(order, ending::complete);
         fetching = ending.thenApplyAsync(ended -> keep(grant.tokenIn(ended, now)), thread);
       }
@@ -165,15 +165,15 @@ public final class AccessTokens {
     }
 
     @Override
-    public Request sign(Request request) {
+    public ToolRequest sign(ToolRequest request) {
       var headers = new LinkedHashMap<>(request.headers());
       headers.put("Authorization", "Bearer " + token.value());
-      return new Request(request.method(), request.target(), headers, request.body());
+      return new ToolRequest(request.method(), request.target(), headers, request.body());
     }
 
     @Override
-    public void heard(Ending ending) {
-      if (ending instanceof Ending.Replied reply && reply.status() == 401) {
+    public void heard(RequestEnding ending) {
+      if (ending instanceof RequestEnding.Replied reply && reply.status() == 401) {
         refused = true;
         holder.drop(token);
       }

@@ -3,9 +3,9 @@ package dev.forkline.worker.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import dev.forkline.runbook.Credentials;
 import dev.forkline.runbook.Destination;
-import dev.forkline.runbook.tool.Request;
+import dev.forkline.runbook.ToolCredentials;
+import dev.forkline.runbook.tool.ToolRequest;
 import dev.forkline.worker.secret.Keyring;
 import java.io.IOException;
 import java.net.URI;
@@ -25,14 +25,14 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 public final class AwsSigner implements Signer {
   private static final AwsV4HttpSigner V4 = AwsV4HttpSigner.create();
 
-  private final Credentials.Aws aws;
+  private final ToolCredentials.Aws aws;
   private final Destination destination;
   private final AwsCredentialsIdentity identity;
 
   /**
    * @throws IOException if this worker lacks a secret
    */
-  public AwsSigner(Credentials.Aws aws, Destination destination, Keyring keyring)
+  public AwsSigner(ToolCredentials.Aws aws, Destination destination, Keyring keyring)
       throws IOException {
     this.aws = aws;
     this.destination = destination;
@@ -45,7 +45,7 @@ public final class AwsSigner implements Signer {
   }
 
   @Override
-  public Request sign(Request request) {
+  public ToolRequest sign(ToolRequest request) {
     boolean s3 = aws.service().equals("s3"); // Its paths are keys, and are not normalised.
     var unsigned =
         SdkHttpRequest.builder()
@@ -78,7 +78,7 @@ public final class AwsSigner implements Signer {
     var headers = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     headers.putAll(request.headers());
     signed.forEachHeader((name, values) -> headers.put(name, values.getFirst()));
-    return new Request(request.method(), request.target(), headers, request.body());
+    return new ToolRequest(request.method(), request.target(), headers, request.body());
   }
 
   /**

@@ -11,11 +11,11 @@ import com.nimbusds.oauth2.sdk.auth.Secret;
 import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.token.BearerAccessToken;
 import com.nimbusds.oauth2.sdk.util.JSONObjectUtils;
-import dev.forkline.runbook.Credentials;
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.tool.Request;
+import dev.forkline.runbook.ToolCredentials;
+import dev.forkline.runbook.tool.ToolRequest;
 import dev.forkline.worker.http.Codings;
-import dev.forkline.worker.http.Ending;
+import dev.forkline.worker.http.RequestEnding;
 import dev.forkline.worker.http.RetryAfter;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -23,7 +23,7 @@ import java.util.Locale;
 import java.util.Objects;
 
 /** One client's request for a token, and what the answer means. */
-record Grant(String namespace, Credentials.OAuth client, String secret) {
+record Grant(String namespace, ToolCredentials.OAuth client, String secret) {
   private static final long DEFAULT_LIFE_MILLIS = 300_000;
 
   /** Times are on the worker's clock. */
@@ -34,7 +34,7 @@ record Grant(String namespace, Credentials.OAuth client, String secret) {
     }
   }
 
-  Request request() {
+  ToolRequest request() {
     var id = new ClientID(client.clientId());
     var builder =
         new TokenRequest.Builder(
@@ -48,15 +48,15 @@ record Grant(String namespace, Credentials.OAuth client, String secret) {
     var headers = new LinkedHashMap<String, String>();
     headers.put("Accept", "application/json");
     post.getHeaderMap().forEach((name, values) -> headers.put(name, values.getFirst()));
-    return new Request(
-        "POST", Request.targetOf(client.tokenUrl()), headers, post.getBody().getBytes(UTF_8));
+    return new ToolRequest(
+        "POST", ToolRequest.targetOf(client.tokenUrl()), headers, post.getBody().getBytes(UTF_8));
   }
 
   /**
    * @throws NoTokenException if the ending brings none
    */
-  AccessToken tokenIn(Ending ending, long askedAt) {
-    if (!(ending instanceof Ending.Replied reply)) {
+  AccessToken tokenIn(RequestEnding ending, long askedAt) {
+    if (!(ending instanceof RequestEnding.Replied reply)) {
       throw new NoTokenException(ending.summary(), false, 0);
     }
     try {

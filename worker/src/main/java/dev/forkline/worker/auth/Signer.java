@@ -1,16 +1,16 @@
 package dev.forkline.worker.auth;
 
-import dev.forkline.runbook.tool.Request;
-import dev.forkline.worker.http.Ending;
+import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.worker.http.RequestEnding;
 
 /** Puts one call's credentials on each of its requests. */
 public interface Signer {
   Signer NONE = request -> request;
 
-  Request sign(Request request);
+  ToolRequest sign(ToolRequest request);
 
   /** Hears how a signed request ended. */
-  default void heard(Ending ending) {}
+  default void heard(RequestEnding ending) {}
 
   /** Whether the tool has refused a token, which the next call will not use. */
   default boolean wasRefused() {

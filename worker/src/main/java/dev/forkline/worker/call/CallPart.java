@@ -16,7 +16,7 @@ record CallPart(
     ToolCall call,
     ReplyRoom room,
     Sending sending,
-    Bars.Pass pass,
+    BarredReads.Pass pass,
     Verdicts verdicts,
     HttpCall.Maker maker,
     Verdicts.AnswerReader reader,

@@ -2,10 +2,10 @@ package dev.forkline.worker.call;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.RoundRobin;
 import dev.forkline.worker.http.Codings;
-import dev.forkline.worker.http.Ending;
+import dev.forkline.worker.http.RequestEnding;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -21,36 +21,36 @@ final class CallThreads {
   /** For replies that are large, or may turn out to be: their values take many times their size. */
   private static final CallThreads ONE_BY_ONE = new CallThreads("large-replies", 1);
 
-  private static final Room.Line OF_NO_CALL = new Room.Line("", "");
+  private static final ByteBudget.Line OF_NO_CALL = new ByteBudget.Line("", "");
   private static final int MAX_ASIDE_BYTES = 1 << 20;
 
   private final Executor threads;
-  private final RoundRobin<Room.Line, Runnable> tasks = new RoundRobin<>();
+  private final RoundRobin<ByteBudget.Line, Runnable> tasks = new RoundRobin<>();
 
   private CallThreads(String name, int count) {
     threads = Executors.newFixedThreadPool(count, new DefaultThreadFactory(name, true));
   }
 
   /** {@code usual} is the thread for this tool's small replies. */
-  static Executor forReply(Ending.Replied reply, Room.Line line, Executor usual) {
+  static Executor forReply(RequestEnding.Replied reply, ByteBudget.Line line, Executor usual) {
     if (reply.body().length > MAX_ASIDE_BYTES || !Codings.of(reply.headers()).isEmpty()) {
       return ONE_BY_ONE.of(line);
     }
-    return reply.body().length > Room.SMALL_BYTES ? ASIDE.of(line) : usual;
+    return reply.body().length > ByteBudget.SMALL_BYTES ? ASIDE.of(line) : usual;
   }
 
   Executor ofNoCall() {
     return of(OF_NO_CALL);
   }
 
-  Executor of(Room.Line line) {
+  Executor of(ByteBudget.Line line) {
     return task -> {
       add(line, task);
       threads.execute(() -> next().run());
     };
   }
 
-  private synchronized void add(Room.Line line, Runnable task) {
+  private synchronized void add(ByteBudget.Line line, Runnable task) {
     tasks.add(line, task);
   }
 

@@ -9,15 +9,15 @@ import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.tool.Links;
-import dev.forkline.runbook.tool.Request;
 import dev.forkline.runbook.tool.RequestException;
 import dev.forkline.runbook.tool.ToolReply;
+import dev.forkline.runbook.tool.ToolRequest;
 import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.http.Codings;
-import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.ReplyRoom;
+import dev.forkline.worker.http.RequestEnding;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -36,12 +36,12 @@ final class HttpCall {
 
   /** Makes the call's request for other arguments. */
   interface Maker {
-    Request requestFor(Json args) throws RequestException;
+    ToolRequest requestFor(Json args) throws RequestException;
   }
 
   private final Http http;
   private final Order first;
-  private final Bars.Pass pass;
+  private final BarredReads.Pass pass;
   private final Signer signer;
   private final Maker maker;
   private final Verdicts.AnswerReader reader;
@@ -81,7 +81,7 @@ final class HttpCall {
     }
   }
 
-  private void send(Request request, long sendBy, Executor when) {
+  private void send(ToolRequest request, long sendBy, Executor when) {
     Order order = first.then(signer.sign(request), first.write(), sendBy, first.timeoutAt());
     when.execute(
         () -> {
@@ -94,12 +94,12 @@ final class HttpCall {
         });
   }
 
-  private void ended(Request request, Ending ending) {
+  private void ended(ToolRequest request, RequestEnding ending) {
     boolean late = timedOut || first.sending().isOverdue();
-    timedOut = ending instanceof Ending.TimedOut;
+    timedOut = ending instanceof RequestEnding.TimedOut;
     signer.heard(ending);
     // Only a reply leaves this thread, so a late one cannot overtake its time-out.
-    if (!(ending instanceof Ending.Replied reply)) {
+    if (!(ending instanceof RequestEnding.Replied reply)) {
       report.accept(paging.verdicts().of(ending));
       return;
     }
@@ -120,7 +120,7 @@ final class HttpCall {
   }
 
   /** Inflating, expressions and pages can make an output much larger than the reply that came. */
-  private void readWhenThereIsRoom(Ending.Replied reply, Runnable read) {
+  private void readWhenThereIsRoom(RequestEnding.Replied reply, Runnable read) {
     ReplyRoom room = first.room();
     Executor reader = CallThreads.forReply(reply, room.line(), thread);
     boolean mayGrow =
@@ -147,7 +147,7 @@ final class HttpCall {
   }
 
   /** The call's outcome, or null if another request has been sent. */
-  private @Nullable Outcome next(Request request, ToolReply reply) {
+  private @Nullable Outcome next(ToolRequest request, ToolReply reply) {
     String location = REDIRECTS.contains(reply.status()) ? reply.headers().apply("Location") : null;
     if (location != null && !first.write() && !paging.verdicts().isJudged(reply)) {
       return redirect(request, reply.status(), location);
@@ -177,15 +177,15 @@ final class HttpCall {
     return outcome;
   }
 
-  private @Nullable Outcome redirect(Request request, int status, String location) {
+  private @Nullable Outcome redirect(ToolRequest request, int status, String location) {
     if (++redirects > MAX_REDIRECTS) {
       return failure("the tool redirects more than " + MAX_REDIRECTS + " times");
     }
     try {
-      Request there = Links.follow(request, Links.inHeader(location), home());
+      ToolRequest there = Links.follow(request, Links.inHeader(location), home());
       // Only a 303 says that the answer is ready. A GET in any other case would drop the arguments.
       if (status == 303 && there.method().equals("POST")) {
-        there = new Request("GET", there.target(), there.headers(), new byte[0]);
+        there = new ToolRequest("GET", there.target(), there.headers(), new byte[0]);
       }
       send(there, Long.MAX_VALUE, INLINE);
       return null;
@@ -194,7 +194,7 @@ final class HttpCall {
     }
   }
 
-  private @Nullable Outcome turnPage(Request request, Paging.Next next) {
+  private @Nullable Outcome turnPage(ToolRequest request, Paging.Next next) {
     first.room().hold(paging.bytes());
     try {
       switch (next) {

@@ -16,7 +16,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.ExpressionException;
-import dev.forkline.runbook.tool.Requests;
+import dev.forkline.runbook.tool.RequestBuilder;
 import dev.forkline.runbook.tool.ToolReply;
 import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.Sending;
@@ -51,7 +51,7 @@ final class JobCall implements JobMachine.Shell {
   private final Json args;
   private final Job job;
   private final ReplyRoom room;
-  private final Bars.Pass pass;
+  private final BarredReads.Pass pass;
   private final Means means;
   private final Keyring keyring;
   private final LongConsumer askedToWait;
@@ -69,7 +69,7 @@ final class JobCall implements JobMachine.Shell {
       ToolCall call,
       Tool tool,
       ReplyRoom room,
-      Bars.Pass pass,
+      BarredReads.Pass pass,
       Means means,
       LongConsumer askedToWait,
       Consumer<Outcome> report) {
@@ -164,7 +164,7 @@ final class JobCall implements JobMachine.Shell {
                   new Sending(null),
                   pass,
                   new Verdicts(asked, dialect, args, false, used),
-                  ofPage -> Requests.build(asked, dialect, ofPage, key, id, used::get),
+                  ofPage -> RequestBuilder.build(asked, dialect, ofPage, key, id, used::get),
                   request == JobRequest.FETCH ? Verdicts::fetched : this::read,
                   askedToWait,
                   sendBy,

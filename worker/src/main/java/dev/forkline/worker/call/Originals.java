@@ -8,8 +8,8 @@ import com.google.common.hash.Hashing;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.worker.Uplink;
-import dev.forkline.runbook.tool.Request;
 import dev.forkline.runbook.tool.RequestException;
+import dev.forkline.runbook.tool.ToolRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -59,7 +59,7 @@ public final class Originals {
   }
 
   /** Remembers an original, and refuses a resend that is not known to equal its own. */
-  void check(ToolCall call, Request request) throws RequestException, IOException {
+  void check(ToolCall call, ToolRequest request) throws RequestException, IOException {
     CallId original = call.original();
     if (original == null) {
       return;
@@ -86,7 +86,7 @@ public final class Originals {
     announce.accept(new Uplink.Fingerprint(original, digest));
   }
 
-  private static String digest(String key, ToolCall call, Request request) {
+  private static String digest(String key, ToolCall call, ToolRequest request) {
     return Hashing.hmacSha256(key.getBytes(UTF_8))
         .newHasher()
         .putString(String.valueOf(call.idempotencyKey()), UTF_8)

@@ -1,7 +1,7 @@
 package dev.forkline.worker.http;
 
 import dev.forkline.runbook.tool.Payload;
-import dev.forkline.runbook.tool.Replies;
+import dev.forkline.runbook.tool.ReplyReader;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -51,7 +51,7 @@ public final class Codings {
   /**
    * @throws IOException with a message for the user, if it is damaged or too large
    */
-  public static byte[] decoded(Ending.Replied reply, int maxBytes) throws IOException {
+  public static byte[] decoded(RequestEnding.Replied reply, int maxBytes) throws IOException {
     byte[] body = reply.body();
     List<String> codings = body.length == 0 ? List.of() : of(reply.headers());
     if (codings.size() > MAX_LAYERS) {
@@ -61,7 +61,7 @@ public final class Codings {
       body = body.length > maxBytes ? body : decoded(coding, body, maxBytes + 1);
     }
     if (reply.tooLarge() || body.length > maxBytes) {
-      throw new IOException(Replies.tooLarge(maxBytes));
+      throw new IOException(ReplyReader.tooLarge(maxBytes));
     }
     return body;
   }

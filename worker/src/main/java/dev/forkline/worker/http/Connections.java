@@ -39,7 +39,7 @@ final class Connections {
 
   private final Bootstrap bootstrap;
   private final Resolutions resolutions;
-  private final Backlogs backlogs;
+  private final UnacceptedWrites backlogs;
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Map<Origin, Deque<Parked>> idle = new HashMap<>();
@@ -50,7 +50,7 @@ final class Connections {
   Connections(
       Bootstrap bootstrap,
       Resolutions resolutions,
-      Backlogs backlogs,
+      UnacceptedWrites backlogs,
       EventLoop loop,
       LongSupplier clock) {
     this.bootstrap =
@@ -69,10 +69,10 @@ final class Connections {
     return parked != null && !parked.isEmpty();
   }
 
-  Connection forRead(Origin origin, List<InetSocketAddress> addresses) {
+  ToolConnection forRead(Origin origin, List<InetSocketAddress> addresses) {
     Deque<Parked> parked = idle.get(origin);
     while (parked != null && !parked.isEmpty()) {
-      Connection connection = usable(parked.pollLast(), addresses);
+      ToolConnection connection = usable(parked.pollLast(), addresses);
       if (connection != null) {
         return connection;
       }
@@ -80,12 +80,12 @@ final class Connections {
     return open(origin, addresses);
   }
 
-  Connection forWrite(Origin origin, List<InetSocketAddress> addresses) {
-    Connection spare = usable(spares.remove(origin), addresses);
+  ToolConnection forWrite(Origin origin, List<InetSocketAddress> addresses) {
+    ToolConnection spare = usable(spares.remove(origin), addresses);
     return spare != null ? spare : open(origin, addresses);
   }
 
-  void giveBack(Origin origin, Connection connection) {
+  void giveBack(Origin origin, ToolConnection connection) {
     idle.computeIfAbsent(origin, _ -> new ArrayDeque<>())
         .addLast(new Parked(connection, clock.getAsLong() + MAX_IDLE_MILLIS));
     makeWayIfStuck(origin);
@@ -113,7 +113,7 @@ final class Connections {
     }
   }
 
-  private Connection open(Origin origin, List<InetSocketAddress> addresses) {
+  private ToolConnection open(Origin origin, List<InetSocketAddress> addresses) {
     Future<Channel> connecting =
         AddressRace.run(loop, addresses, address -> connect(origin, address));
     if (addresses.size() > 1) {
@@ -124,7 +124,7 @@ final class Connections {
             }
           });
     }
-    return new Connection(origin, addresses, connecting);
+    return new ToolConnection(origin, addresses, connecting);
   }
 
   /** TLS goes through a proxy in a tunnel. Plain HTTP is addressed to the proxy itself. */
@@ -151,7 +151,8 @@ final class Connections {
     }
   }
 
-  private @Nullable Connection usable(@Nullable Parked parked, List<InetSocketAddress> addresses) {
+  private @Nullable ToolConnection usable(
+      @Nullable Parked parked, List<InetSocketAddress> addresses) {
     if (parked != null && !parked.connection().leadsTo(addresses)) {
       parked.connection().close();
     }
@@ -196,5 +197,5 @@ final class Connections {
   @ChannelHandler.Sharable
   private static final class Unattended extends ChannelHandlerAdapter {}
 
-  private record Parked(Connection connection, long until) {}
+  private record Parked(ToolConnection connection, long until) {}
 }

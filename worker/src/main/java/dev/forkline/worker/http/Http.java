@@ -15,27 +15,27 @@ public final class Http {
   private final Proxies proxies;
   private final EventLoop loop;
   private final LongSupplier clock;
-  private final Backlogs backlogs = new Backlogs();
+  private final UnacceptedWrites backlogs = new UnacceptedWrites();
   private final Resolutions resolutions;
   private final Connections connections;
-  private final Trickle dialling;
+  private final PacedTasks dialling;
 
   public Http(Bootstrap bootstrap, Proxies proxies, EventLoop loop, LongSupplier clock) {
     this.proxies = proxies;
     this.loop = loop;
     this.clock = clock;
-    this.dialling = new Trickle(loop);
+    this.dialling = new PacedTasks(loop);
     this.resolutions = new Resolutions(bootstrap.config().resolver(), loop, clock);
     this.connections = new Connections(bootstrap, resolutions, backlogs, loop, clock);
   }
 
   /** The listener hears once, or twice if a write's reply comes after its time-out. */
-  public void send(Order order, Consumer<Ending> listener) {
+  public void send(Order order, Consumer<RequestEnding> listener) {
     send(order, null, listener);
   }
 
   /** The same, but the tap may take a 2xx's body as it comes. The ending's is then empty. */
-  public void send(Order order, @Nullable Tap tap, Consumer<Ending> listener) {
+  public void send(Order order, @Nullable BodySink tap, Consumer<RequestEnding> listener) {
     CompletableFuture<Boolean> goAhead = order.sending().goAhead();
     if (goAhead == null) {
       route(order, tap, listener);
@@ -51,20 +51,20 @@ public final class Http {
                       if (given) {
                         route(order, tap, listener);
                       } else {
-                        listener.accept(new Ending.TooLate());
+                        listener.accept(new RequestEnding.TooLate());
                       }
                     }));
   }
 
-  private void route(Order order, @Nullable Tap tap, Consumer<Ending> listener) {
+  private void route(Order order, @Nullable BodySink tap, Consumer<RequestEnding> listener) {
     try {
       sendRouted(order.to(proxies.route(order.origin())), tap, listener);
     } catch (IOException e) {
-      listener.accept(new Ending.NoConnection(String.valueOf(e.getMessage())));
+      listener.accept(new RequestEnding.NoConnection(String.valueOf(e.getMessage())));
     }
   }
 
-  private void sendRouted(Order order, @Nullable Tap tap, Consumer<Ending> listener) {
+  private void sendRouted(Order order, @Nullable BodySink tap, Consumer<RequestEnding> listener) {
     long halfTime = (now() + order.dueAt()) / 2;
     onLoop(
         () -> {
@@ -74,7 +74,7 @@ public final class Http {
               _ -> {
                 if (!found.isSuccess()) {
                   listener.accept(
-                      new Ending.NoConnection(String.valueOf(found.cause().getMessage())));
+                      new RequestEnding.NoConnection(String.valueOf(found.cause().getMessage())));
                 } else if (order.write() || connections.hasIdle(order.origin())) {
                   start.run();
                 } else {
@@ -89,13 +89,13 @@ public final class Http {
       Order order,
       List<InetSocketAddress> addresses,
       long halfTime,
-      @Nullable Tap tap,
-      Consumer<Ending> listener) {
-    Connection connection =
+      @Nullable BodySink tap,
+      Consumer<RequestEnding> listener) {
+    ToolConnection connection =
         order.write()
             ? connections.forWrite(order.origin(), addresses)
             : connections.forRead(order.origin(), addresses);
-    new Exchange(order, halfTime, connection, tap, listener, connections, backlogs, loop, clock)
+    new HttpExchange(order, halfTime, connection, tap, listener, connections, backlogs, loop, clock)
         .start();
   }
 

@@ -1,7 +1,7 @@
 package dev.forkline.worker.http;
 
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.tool.Request;
+import dev.forkline.runbook.tool.ToolRequest;
 
 /**
  * A request to send. Times are on the worker's clock.
@@ -13,7 +13,7 @@ import dev.forkline.runbook.tool.Request;
  */
 public record Order(
     Origin origin,
-    Request request,
+    ToolRequest request,
     boolean write,
     long sendBy,
     long timeoutAt,
@@ -21,7 +21,7 @@ public record Order(
     ReplyRoom room,
     Sending sending) {
   /** For a request that is no part of a call. */
-  public Order(Origin origin, Request request, boolean write, long sendBy, long timeoutAt) {
+  public Order(Origin origin, ToolRequest request, boolean write, long sendBy, long timeoutAt) {
     this(
         origin,
         request,
@@ -34,7 +34,7 @@ public record Order(
   }
 
   /** Another request of the same call. */
-  public Order then(Request next, boolean isWrite, long nextSendBy, long nextTimeoutAt) {
+  public Order then(ToolRequest next, boolean isWrite, long nextSendBy, long nextTimeoutAt) {
     return new Order(origin, next, isWrite, nextSendBy, nextTimeoutAt, maxBytes, room, sending);
   }
 

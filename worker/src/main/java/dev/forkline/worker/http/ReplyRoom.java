@@ -1,6 +1,6 @@
 package dev.forkline.worker.http;
 
-import dev.forkline.core.room.Room;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.worker.Waits;
 import dev.forkline.runbook.Limits;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ public final class ReplyRoom implements AutoCloseable {
   /** The values that an expression may read of such a reply. Each takes up to 300 bytes. */
   public static final long MOST_VALUES = LARGEST_BYTES / 32;
 
-  private final Room.Portion portion;
+  private final ByteBudget.Reservation portion;
   private final LongSupplier clock;
   private final LongSupplier stalledMillis;
   private final Consumer<Boolean> onWait;
@@ -41,7 +41,7 @@ public final class ReplyRoom implements AutoCloseable {
    * @param onWait hears true when a wait begins, and false when it ends
    */
   public ReplyRoom(
-      Room.Portion portion,
+      ByteBudget.Reservation portion,
       LongSupplier clock,
       LongSupplier stalledMillis,
       Consumer<Boolean> onWait) {
@@ -55,10 +55,10 @@ public final class ReplyRoom implements AutoCloseable {
   /** For a request that is no part of a call. */
   public static ReplyRoom unlimited() {
     return new ReplyRoom(
-        Room.unlimited().portion(new Room.Line("", "")), () -> 0, () -> 0, _ -> {});
+        ByteBudget.unlimited().portion(new ByteBudget.Line("", "")), () -> 0, () -> 0, _ -> {});
   }
 
-  public Room.Line line() {
+  public ByteBudget.Line line() {
     return portion.line();
   }
 
@@ -105,7 +105,7 @@ public final class ReplyRoom implements AutoCloseable {
 
   /** Says what the call really holds. */
   public void hold(long realBytes) {
-    long counted = realBytes > Room.SMALL_BYTES ? realBytes : 0;
+    long counted = realBytes > ByteBudget.SMALL_BYTES ? realBytes : 0;
     synchronized (this) {
       if (counted == bytes) {
         return;

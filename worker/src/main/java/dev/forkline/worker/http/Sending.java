@@ -2,7 +2,7 @@ package dev.forkline.worker.http;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.worker.Desk;
+import dev.forkline.core.worker.WorkerState;
 import dev.forkline.runbook.Tool;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ public final class Sending {
   private volatile @Nullable CompletableFuture<Boolean> goAhead;
   private boolean hurried;
   private boolean cut;
-  private @Nullable Exchange exchange;
+  private @Nullable HttpExchange exchange;
 
   /** With no watcher, a time-out is an ending, and a late reply a second one. */
   public Sending(@Nullable Watcher watcher) {
@@ -38,7 +38,7 @@ public final class Sending {
   /** From any thread, before it is sent. */
   public void takeLimitsOf(Tool tool) {
     timeoutMillis = tool.timeoutMillis();
-    lingerMillis = Desk.lingerMillis(tool);
+    lingerMillis = WorkerState.lingerMillis(tool);
   }
 
   /** Before it is sent. No request of it leaves unless this completes with true. */
@@ -86,7 +86,7 @@ public final class Sending {
     return hurried ? 0 : lingerMillis;
   }
 
-  void leftBy(Exchange sender) {
+  void leftBy(HttpExchange sender) {
     if (watcher != null) {
       exchange = sender;
       watcher.left();

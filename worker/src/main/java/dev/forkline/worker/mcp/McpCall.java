@@ -7,13 +7,13 @@ import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.tool.Payload;
-import dev.forkline.runbook.tool.Replies;
+import dev.forkline.runbook.tool.ReplyReader;
 import dev.forkline.runbook.tool.ToolReply;
 import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.call.Verdicts;
-import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
+import dev.forkline.worker.http.RequestEnding;
 import dev.forkline.worker.http.RetryAfter;
 import dev.forkline.worker.http.Sending;
 import io.modelcontextprotocol.client.McpSyncClient;
@@ -62,7 +62,7 @@ final class McpCall {
     this.elapsedMillis = () -> http.now() - began;
     this.sending = order.sending();
     this.session =
-        new Session(http, order, signer, () -> report(verdicts.of(new Ending.TimedOut())));
+        new Session(http, order, signer, () -> report(verdicts.of(new RequestEnding.TimedOut())));
   }
 
   void make() {
@@ -102,7 +102,8 @@ final class McpCall {
   private synchronized void report(Outcome outcome) {
     if (reported == null) {
       reported = outcome;
-      boolean late = sending.isOverdue() && !outcome.equals(verdicts.of(new Ending.TimedOut()));
+      boolean late =
+          sending.isOverdue() && !outcome.equals(verdicts.of(new RequestEnding.TimedOut()));
       report.accept(late ? Verdicts.afterTimeOut(outcome) : outcome);
     } else if (!outcome.equals(reported)) {
       report.accept(Verdicts.afterTimeOut(outcome));
@@ -160,16 +161,17 @@ final class McpCall {
     return switch (session.failure()) {
       case null -> ofError(cause);
       // Unlike a plain tool's reply, this one may carry an error, whatever its status.
-      case Ending.Replied reply when reply.tooLarge() && (verdicts.write() || reply.isSuccess()) ->
+      case RequestEnding.Replied reply
+          when reply.tooLarge() && (verdicts.write() || reply.isSuccess()) ->
           verdicts.write()
               ? new Outcome.Unknown("the reply is too large to read", 0)
-              : new Outcome.Rejected(Replies.tooLarge(Limits.MAX_OUTPUT_BYTES), false);
-      case Ending.Replied reply when isLost(reply) ->
+              : new Outcome.Rejected(ReplyReader.tooLarge(Limits.MAX_OUTPUT_BYTES), false);
+      case RequestEnding.Replied reply when isLost(reply) ->
           new Outcome.NotApplied("the MCP server lost the session before the call", 0, false);
-      case Ending.Replied reply -> verdicts.ofCarrier(reply);
-      case Ending.TooLate _ when elapsedMillis.getAsLong() > LONGEST_HANDSHAKE_MILLIS ->
+      case RequestEnding.Replied reply -> verdicts.ofCarrier(reply);
+      case RequestEnding.TooLate _ when elapsedMillis.getAsLong() > LONGEST_HANDSHAKE_MILLIS ->
           new Outcome.NotApplied("the MCP handshake took over a minute", 0, false);
-      case Ending ending -> verdicts.of(ending);
+      case RequestEnding ending -> verdicts.of(ending);
     };
   }
 
@@ -178,7 +180,7 @@ final class McpCall {
    * that a write did nothing.
    */
   private Outcome ofError(Exception cause) {
-    Ending.Replied under = session.answeredUnder();
+    RequestEnding.Replied under = session.answeredUnder();
     if (!verdicts.write() && under != null && FOR_THE_CALLER.contains(under.status())) {
       return verdicts.ofCarrier(under);
     }
@@ -195,12 +197,12 @@ final class McpCall {
    * MCP gives a 404 this meaning, but only for a request that names a session. Many servers say it
    * in words, with a 400.
    */
-  private boolean isLost(Ending.Replied reply) {
+  private boolean isLost(RequestEnding.Replied reply) {
     return session.hasId()
         && (reply.status() == 404 || (reply.status() == 400 && LOST.matcher(said(reply)).find()));
   }
 
-  private String said(Ending.Replied reply) {
+  private String said(RequestEnding.Replied reply) {
     return verdicts.said(verdicts.read(reply));
   }
 
@@ -208,7 +210,7 @@ final class McpCall {
   private Outcome ofFailedHandshake(Exception cause) {
     return switch (session.failure()) {
       case null -> new Outcome.NotApplied(describe(cause), 0, false);
-      case Ending.Replied reply -> {
+      case RequestEnding.Replied reply -> {
         int status = reply.status();
         String location = reply.header("Location");
         String said = said(reply);
@@ -221,7 +223,7 @@ final class McpCall {
             ? new Outcome.NotApplied(why, RetryAfter.millis(reply::header), status == 429)
             : new Outcome.Rejected(why, false);
       }
-      case Ending ending -> {
+      case RequestEnding ending -> {
         Outcome outcome = verdicts.of(ending);
         yield outcome instanceof Outcome.Unknown unknown
             ? new Outcome.NotApplied("no MCP handshake: " + unknown.reason(), 0, false)

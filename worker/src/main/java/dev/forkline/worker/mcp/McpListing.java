@@ -2,13 +2,13 @@ package dev.forkline.worker.mcp;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Destination;
-import dev.forkline.runbook.tool.Request;
+import dev.forkline.runbook.tool.ToolRequest;
 import dev.forkline.worker.auth.Signer;
-import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.Origin;
 import dev.forkline.worker.http.Proxies;
+import dev.forkline.worker.http.RequestEnding;
 import io.modelcontextprotocol.spec.McpError;
 import io.modelcontextprotocol.spec.McpSchema;
 import io.netty.bootstrap.Bootstrap;
@@ -62,7 +62,7 @@ public final class McpListing {
             new Proxies(System.getenv()),
             threads.next(),
             () -> System.nanoTime() / 1_000_000);
-    var request = new Request("POST", Request.targetOf(url), headers, new byte[0]);
+    var request = new ToolRequest("POST", ToolRequest.targetOf(url), headers, new byte[0]);
     var order = new Order(origin, request, false, Long.MAX_VALUE, http.now() + TIMEOUT_MILLIS);
     var session = new Session(http, order, Signer.NONE, () -> {});
     try (var client = session.client()) {
@@ -92,7 +92,7 @@ public final class McpListing {
   }
 
   private static String why(Session session, RuntimeException cause) {
-    Ending failure = session.failure();
+    RequestEnding failure = session.failure();
     return failure != null
         ? failure.summary()
         : String.valueOf(McpError.findRootCause(cause).getMessage());

@@ -2,13 +2,13 @@ package dev.forkline.worker.mcp;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.forkline.core.worker.Desk;
+import dev.forkline.core.worker.WorkerState;
 import dev.forkline.runbook.tool.Links;
-import dev.forkline.runbook.tool.Request;
+import dev.forkline.runbook.tool.ToolRequest;
 import dev.forkline.worker.auth.Signer;
-import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
+import dev.forkline.worker.http.RequestEnding;
 import io.modelcontextprotocol.client.McpClient;
 import io.modelcontextprotocol.client.McpSyncClient;
 import io.modelcontextprotocol.json.TypeRef;
@@ -55,14 +55,14 @@ final class Session implements McpClientTransport {
   private final Map<String, String> sessionHeaders = new ConcurrentHashMap<>();
   private volatile Function<Mono<JSONRPCMessage>, Mono<JSONRPCMessage>> client =
       Function.identity();
-  private volatile Request base;
+  private volatile ToolRequest base;
   private int redirects;
   private volatile boolean greeted;
   private volatile boolean called;
   private volatile boolean abandoned;
-  private volatile @Nullable Leg listening;
-  private volatile @Nullable Ending failure;
-  private volatile Ending.@Nullable Replied answeredUnder;
+  private volatile @Nullable SessionRequest listening;
+  private volatile @Nullable RequestEnding failure;
+  private volatile RequestEnding.@Nullable Replied answeredUnder;
   private volatile @Nullable Map<?, ?> result;
 
   /** {@code order} gives the target, headers and times. Only {@code tools/call} is its write. */
@@ -77,7 +77,8 @@ final class Session implements McpClientTransport {
   /** A client that is not initialised yet. Closing it ends the session. */
   McpSyncClient client() {
     // The HTTP client keeps the real time-outs.
-    var patience = Duration.ofMillis(order.timeoutAt() - http.now() + Desk.LATE_REPLY_MILLIS);
+    var patience =
+        Duration.ofMillis(order.timeoutAt() - http.now() + WorkerState.LATE_REPLY_MILLIS);
     return McpClient.sync(this)
         .clientInfo(McpSchema.Implementation.builder("forkline", "1").build())
         .requestTimeout(patience)
@@ -108,12 +109,12 @@ final class Session implements McpClientTransport {
   }
 
   /** The reply that brought the answer to {@code tools/call}, if it was no 2xx. */
-  Ending.@Nullable Replied answeredUnder() {
+  RequestEnding.@Nullable Replied answeredUnder() {
     return answeredUnder;
   }
 
   /** How the request ended that brought no answer, if one did. */
-  @Nullable Ending failure() {
+  @Nullable RequestEnding failure() {
     return failure;
   }
 
@@ -143,7 +144,7 @@ final class Session implements McpClientTransport {
 
   @Override
   public Mono<Void> closeGracefully() {
-    Leg open = listening;
+    SessionRequest open = listening;
     if (open != null) {
       open.close();
     }
@@ -188,11 +189,11 @@ final class Session implements McpClientTransport {
   }
 
   private void tell(JSONRPCMessage notification) throws IOException, InterruptedException {
-    try (Leg leg = post(notification, false, new EventStream())) {
+    try (SessionRequest leg = post(notification, false, new SseReader())) {
       leg.awaitStart(order.dueAt() - http.now());
       if (!leg.isStream()) {
         awaitAnswer(leg, null);
-        if (!(leg.ending() instanceof Ending.Replied reply && reply.isSuccess())) {
+        if (!(leg.ending() instanceof RequestEnding.Replied reply && reply.isSuccess())) {
           throw failed(leg.ending());
         }
       }
@@ -204,14 +205,14 @@ final class Session implements McpClientTransport {
     if (isCall && called) {
       throw new IllegalStateException("a tool call is never reissued");
     }
-    Leg open = listening;
+    SessionRequest open = listening;
     if (isCall && open != null) {
       open.awaitStart(LISTEN_START_MILLIS); // A server drops what it has no stream for.
     }
-    var events = new EventStream();
-    try (Leg leg = post(request, isCall, events)) {
+    var events = new SseReader();
+    try (SessionRequest leg = post(request, isCall, events)) {
       JSONRPCResponse answer = awaitAnswer(leg, request);
-      Ending.Replied refusal = leg.refusal();
+      RequestEnding.Replied refusal = leg.refusal();
       if (refusal != null && (answer == null || !isCall)) {
         if (request.method().equals(McpSchema.METHOD_INITIALIZE) && follows(refusal)) {
           return ask(request);
@@ -222,7 +223,9 @@ final class Session implements McpClientTransport {
         answeredUnder = refusal;
         signer.heard(refusal);
       }
-      if (answer == null && leg.ending() instanceof Ending.Replied reply && reply.tooLarge()) {
+      if (answer == null
+          && leg.ending() instanceof RequestEnding.Replied reply
+          && reply.tooLarge()) {
         throw failed(reply);
       }
       if (answer == null && events.lastId() != null) {
@@ -231,8 +234,9 @@ final class Session implements McpClientTransport {
       if (answer == null) {
         // Always by how the request itself ended: a refused resume does not undo it.
         throw failed(
-            leg.ending() instanceof Ending.Replied
-                ? new Ending.Broken("the server's reply holds no answer to " + request.method())
+            leg.ending() instanceof RequestEnding.Replied
+                ? new RequestEnding.Broken(
+                    "the server's reply holds no answer to " + request.method())
                 : leg.ending());
       }
       if (request.method().equals(McpSchema.METHOD_INITIALIZE)) {
@@ -256,7 +260,7 @@ final class Session implements McpClientTransport {
    * Moves the session to where a redirect points, as one does to mend a trailing slash. No tool has
    * been called yet, so this is safe for a write too.
    */
-  private boolean follows(Ending.Replied reply) {
+  private boolean follows(RequestEnding.Replied reply) {
     String location = reply.header("Location");
     if ((reply.status() != 307 && reply.status() != 308)
         || location == null
@@ -272,9 +276,9 @@ final class Session implements McpClientTransport {
   }
 
   /** A server may close a stream while the tool runs, and send the rest to a GET. */
-  private @Nullable JSONRPCResponse resume(
-      JSONRPCRequest request, EventStream events, boolean write) throws InterruptedException {
-    long until = order.dueAt() + (write ? Desk.LATE_REPLY_MILLIS : 0);
+  private @Nullable JSONRPCResponse resume(JSONRPCRequest request, SseReader events, boolean write)
+      throws InterruptedException {
+    long until = order.dueAt() + (write ? WorkerState.LATE_REPLY_MILLIS : 0);
     var timeout = new CompletableFuture<Boolean>();
     if (write) {
       timeout
@@ -288,7 +292,7 @@ final class Session implements McpClientTransport {
           break;
         }
         Thread.sleep(pause);
-        try (Leg leg = get(events, until)) {
+        try (SessionRequest leg = get(events, until)) {
           JSONRPCResponse answer = awaitAnswer(leg, request);
           if (answer != null) {
             return answer;
@@ -303,8 +307,8 @@ final class Session implements McpClientTransport {
   }
 
   /** Passes the server's own requests to the SDK on the way. Null if the reply ends first. */
-  private @Nullable JSONRPCResponse awaitAnswer(Leg leg, @Nullable JSONRPCRequest request)
-      throws InterruptedException {
+  private @Nullable JSONRPCResponse awaitAnswer(
+      SessionRequest leg, @Nullable JSONRPCRequest request) throws InterruptedException {
     for (byte[] text = leg.next(); ; text = leg.next()) {
       if (leg.headers().contains(SESSION_ID) && !called) {
         sessionHeaders.putIfAbsent(SESSION_ID, leg.headers().get(SESSION_ID));
@@ -333,7 +337,7 @@ final class Session implements McpClientTransport {
     sessionHeaders.put("MCP-Protocol-Version", version);
     if (hasId()) {
       // For a ping that the server ties to no request. A server without such a stream refuses it.
-      Leg leg = get(new EventStream(), order.timeoutAt() + Desk.LATE_REPLY_MILLIS);
+      SessionRequest leg = get(new SseReader(), order.timeoutAt() + WorkerState.LATE_REPLY_MILLIS);
       listening = leg;
       Thread.startVirtualThread(
           new FutureTask<@Nullable JSONRPCResponse>(() -> awaitAnswer(leg, null)));
@@ -346,15 +350,15 @@ final class Session implements McpClientTransport {
     return new JSONRPCResponse(hello.jsonrpc(), hello.id(), needed, null);
   }
 
-  private IOException failed(Ending ending) {
+  private IOException failed(RequestEnding ending) {
     failure = ending;
     signer.heard(ending);
     // The SDK may log this, so it says nothing of the reply.
     return new IOException("the MCP server gave no answer");
   }
 
-  private Leg post(JSONRPCMessage message, boolean isCall, EventStream events) {
-    Request request = request("POST", McpJson.encode(message), isCall);
+  private SessionRequest post(JSONRPCMessage message, boolean isCall, SseReader events) {
+    ToolRequest request = request("POST", McpJson.encode(message), isCall);
     if (isCall) {
       called = true;
     }
@@ -363,26 +367,26 @@ final class Session implements McpClientTransport {
     long sendBy = write || !greeted ? order.sendBy() : Long.MAX_VALUE;
     greeted = true;
     var post = order.then(request, write, sendBy, order.timeoutAt());
-    return Leg.send(http, post, events, onWriteTimedOut);
+    return SessionRequest.send(http, post, events, onWriteTimedOut);
   }
 
-  private Leg get(EventStream events, long timeoutAt) {
-    Request request = request("GET", new byte[0], false);
+  private SessionRequest get(SseReader events, long timeoutAt) {
+    ToolRequest request = request("GET", new byte[0], false);
     if (events.lastId() != null) {
       request.headers().put("Last-Event-ID", events.lastId());
     }
     var get = order.then(request, false, Long.MAX_VALUE, timeoutAt);
-    return Leg.send(http, get, events, () -> {});
+    return SessionRequest.send(http, get, events, () -> {});
   }
 
   /** Sends a request whose reply does not matter. */
-  private void aside(Request request) {
+  private void aside(ToolRequest request) {
     http.send(
         new Order(order.origin(), request, false, Long.MAX_VALUE, http.now() + ASIDE_MILLIS),
         _ -> {});
   }
 
-  private Request request(String method, byte[] body, boolean isCall) {
+  private ToolRequest request(String method, byte[] body, boolean isCall) {
     var headers = new LinkedHashMap<>(order.request().headers());
     headers.put("Accept", "application/json, text/event-stream");
     headers.put("Content-Type", "application/json");
@@ -391,6 +395,6 @@ final class Session implements McpClientTransport {
       // A server that deduplicates would replay this request's reply in place of the call's.
       headers.remove("Idempotency-Key");
     }
-    return signer.sign(new Request(method, base.target(), headers, body));
+    return signer.sign(new ToolRequest(method, base.target(), headers, body));
   }
 }

@@ -8,7 +8,7 @@ import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Masks;
-import dev.forkline.runbook.tool.Request;
+import dev.forkline.runbook.tool.ToolRequest;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -119,7 +119,7 @@ public final class Keyring {
    * A short secret cannot be looked for inside a text, but what carried it can: a header such as
    * {@code Bearer 1234}, a parameter such as {@code pin=1234}, or the path.
    */
-  public void rememberCarriers(Endpoint endpoint, Request sent) {
+  public void rememberCarriers(Endpoint endpoint, ToolRequest sent) {
     if (shortOnes.isEmpty()) {
       return;
     }

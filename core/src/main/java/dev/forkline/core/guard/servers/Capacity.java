@@ -26,7 +26,7 @@ public record Capacity(double size, double firmSize, boolean bent, int brim, lon
   /** In roots of the brim, which is how far the number of open calls swings by chance. */
   private static final double RESERVE = 1;
 
-  static Capacity of(Bend bend, Brim brim, long now) {
+  static Capacity of(LatencyKnee bend, FailureLoad brim, long now) {
     return new Capacity(bend.size(), bend.firmSize(), bend.isSeen(), brim.load(now), brim.until());
   }
 
@@ -63,7 +63,7 @@ public record Capacity(double size, double firmSize, boolean bent, int brim, lon
     return new Capacity(size, firmSize, bent, 0, 0);
   }
 
-  Capacity withBend(Bend bend) {
+  Capacity withBend(LatencyKnee bend) {
     return new Capacity(bend.size(), bend.firmSize(), bend.isSeen(), brim, brimUntil);
   }
 }

@@ -4,8 +4,8 @@ import java.util.Arrays;
 
 /**
  * The running means of one path's latency and load. Each call is compared only with its own path's,
- * so quick and slow paths can share a {@link Bend}, and the latency of an idle server need not be
- * known.
+ * so quick and slow paths can share a {@link LatencyKnee}, and the latency of an idle server need
+ * not be known.
  */
 final class Latencies {
   /**
@@ -33,17 +33,17 @@ final class Latencies {
 
   /** {@code kept} is the share of its weight that the past keeps. */
   Deviation add(int load, long millis, double kept) {
-    excess = Arrays.copyOf(excess, Math.max(excess.length, Scale.rung(load) + 1));
+    excess = Arrays.copyOf(excess, Math.max(excess.length, LogScale.rung(load) + 1));
     count = count * kept + 1;
     double weight = Math.sqrt((count - 1) / count);
     double height = StrictMath.log(load);
     double[] deviations = new double[excess.length];
     for (int rung = 0; rung < excess.length; rung++) {
-      double off = Math.max(0, height - rung * Scale.RUNG) - excess[rung];
+      double off = Math.max(0, height - rung * LogScale.RUNG) - excess[rung];
       excess[rung] += off / count;
       deviations[rung] = weight * off;
     }
-    double off = Scale.level((double) millis) - level;
+    double off = LogScale.level((double) millis) - level;
     level += off / count;
     // A path's first call has nothing to be compared with.
     return new Deviation(weight * off, count == 1 ? new double[0] : deviations);

@@ -29,12 +29,12 @@ final class PathCalls {
   int answeredLate;
 
   /** Sent since the last view, which will say how many calls the other nodes had open then. */
-  private final List<Visit> unplaced = new ArrayList<>(0);
+  private final List<ServerCall> unplaced = new ArrayList<>(0);
 
-  private final Deque<Visit> inOrder = new ArrayDeque<>(1);
+  private final Deque<ServerCall> inOrder = new ArrayDeque<>(1);
 
   /** Answered or overdue, and waiting for the older calls of other paths. */
-  private final Deque<Visit> settled = new ArrayDeque<>(1);
+  private final Deque<ServerCall> settled = new ArrayDeque<>(1);
 
   private final List<Load> sent = new ArrayList<>(0);
   private final List<Load> failed = new ArrayList<>(0);
@@ -47,14 +47,14 @@ final class PathCalls {
     this.name = name;
   }
 
-  void add(Visit visit) {
+  void add(ServerCall visit) {
     open++;
     unplaced.add(visit);
   }
 
   /** Completes the loads of the calls that were sent since the last time. */
   void place(int elsewhereOnServer) {
-    for (Visit visit : unplaced) {
+    for (ServerCall visit : unplaced) {
       visit.load =
           new Load(visit.load.path() + elsewhere(), visit.load.server() + elsewhereOnServer);
       inOrder.add(visit);
@@ -73,7 +73,7 @@ final class PathCalls {
     unplaced.removeIf(visit -> visit.sentAt < sentBefore && !visit.counted);
   }
 
-  void failed(Visit visit) {
+  void failed(ServerCall visit) {
     visit.failed = true;
     if (visit.sampled && !unplaced.contains(visit)) {
       failed.add(visit.load);
@@ -98,9 +98,9 @@ final class PathCalls {
    *
    * @param repliedAt when the server last answered, on any path
    */
-  long settle(Consumer<Visit> onOverdue, long repliedAt, long now) {
+  long settle(Consumer<ServerCall> onOverdue, long repliedAt, long now) {
     while (!inOrder.isEmpty()) {
-      Visit visit = inOrder.getFirst();
+      ServerCall visit = inOrder.getFirst();
       if (visit.counted && now - visit.sentAt <= overdueMillis()) {
         return visit.sentAt;
       }
@@ -128,9 +128,9 @@ final class PathCalls {
     var timed = new ArrayList<Timed>();
     long sentBy = Math.max(awaitedSince, now - overdueMillis());
     while (!settled.isEmpty() && settled.getFirst().sentAt <= sentBy) {
-      Visit visit = settled.removeFirst();
-      boolean answered = visit.tookMillis != Visit.OPEN;
-      if (visit.tookMillis != Visit.UNTIMED && visit.sentAt > silentAt) {
+      ServerCall visit = settled.removeFirst();
+      boolean answered = visit.tookMillis != ServerCall.OPEN;
+      if (visit.tookMillis != ServerCall.UNTIMED && visit.sentAt > silentAt) {
         timed.add(
             new Timed(visit.load, answered ? visit.tookMillis : now - visit.sentAt, answered));
       }

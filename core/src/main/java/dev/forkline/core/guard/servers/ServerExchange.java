@@ -24,7 +24,7 @@ public final class ServerExchange {
   private final Servers servers;
   private final Keepers keepers;
   private final SequencedMap<String, ServerLedger> ledgers = new LinkedHashMap<>(16, 0.75f, true);
-  private final Schedule<String> schedule = new Schedule<>();
+  private final DueQueue<String> schedule = new DueQueue<>();
   private Map<String, ServerMail> mail = new TreeMap<>();
 
   public ServerExchange(Servers servers, Keepers keepers) {

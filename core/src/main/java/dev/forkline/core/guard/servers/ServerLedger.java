@@ -35,10 +35,10 @@ final class ServerLedger {
   private record Heard(Report report, int open, long at) {}
 
   private static final class Path {
-    final Gauge own = new Gauge();
+    final LoadMeasurements own = new LoadMeasurements();
 
     /** This path's calls, against the load on the whole server. */
-    final Gauge amongAll = new Gauge();
+    final LoadMeasurements amongAll = new LoadMeasurements();
 
     boolean recalled;
     int failuresInARow;
@@ -54,7 +54,7 @@ final class ServerLedger {
 
   final long term;
   private final long openedAt;
-  private final Gauge whole = new Gauge();
+  private final LoadMeasurements whole = new LoadMeasurements();
   private final SequencedMap<String, Path> paths = new LinkedHashMap<>(2, 0.75f, true);
   private final Map<String, Heard> nodes = new TreeMap<>();
   private final RoundClock clock = new RoundClock();
@@ -88,7 +88,7 @@ final class ServerLedger {
     }
     rounds += clock.rounds(roundMillis, now);
     nodes.remove(node);
-    nodes.values().removeIf(heard -> now - heard.at > Rhythm.SILENT_MILLIS);
+    nodes.values().removeIf(heard -> now - heard.at > ReportInterval.SILENT_MILLIS);
     View view = view(report, now);
     nodes.put(
         node, new Heard(report, report.paths().values().stream().mapToInt(Calls::open).sum(), now));
@@ -151,7 +151,7 @@ final class ServerLedger {
   private void learnFailures(Path path, Calls calls, double round, long now) {
     calls.failed().forEach(load -> failed(path, load, false, round, now));
     calls.overdue().forEach(load -> failed(path, load, true, round, now));
-    for (Gauge gauge : List.of(path.own, path.amongAll, whole)) {
+    for (LoadMeasurements gauge : List.of(path.own, path.amongAll, whole)) {
       gauge.brim.retract(calls.answeredLate(), round);
     }
   }
@@ -200,7 +200,7 @@ final class ServerLedger {
 
   private Capacity concerning(Path path, Capacity server) {
     boolean blamed = onlyFailing == null || path.equals(onlyFailing);
-    Bend own = path.amongAll.bend;
+    LatencyKnee own = path.amongAll.bend;
     Capacity shown = own.firmSize() > server.size() ? server.withBend(own) : server;
     return blamed && !path.refutes(server.brim()) ? shown : shown.withoutBrim();
   }
@@ -225,9 +225,9 @@ final class ServerLedger {
   }
 
   /** Goes by one gauge's usual latency, and another's spread. */
-  private static long overdueMillis(Gauge usual, Gauge spread) {
+  private static long overdueMillis(LoadMeasurements usual, LoadMeasurements spread) {
     // The mean of a few calls is itself unsure.
     double variance = spread.bend.variance() * (1 + 1 / Math.max(1, spread.latencies().count()));
-    return (long) Scale.millis(usual.latencies().level() + OVERDUE * Math.sqrt(variance));
+    return (long) LogScale.millis(usual.latencies().level() + OVERDUE * Math.sqrt(variance));
   }
 }

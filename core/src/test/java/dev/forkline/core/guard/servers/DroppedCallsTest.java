@@ -27,7 +27,7 @@ class DroppedCallsTest {
 
   private void anOverdueCallEnds(Outcome outcome) {
     assertThat(windowAt(0)).isGreaterThan(100);
-    Visit call = gate.enter(PATH, true, true, 0);
+    ServerCall call = gate.enter(PATH, true, true, 0);
     var _ = gate.report("keeper", 2_000);
     call.end(outcome, 30_000);
   }

@@ -20,14 +20,14 @@ class WaitingWritesTest {
       assertThat(gate.releaseWrites(NOON - 3_599_700)).hasSize(1);
     }
     gate.releaseWrites(NOON - 1_000);
-    Visit write = waitingWrite(NOON);
+    ServerCall write = waitingWrite(NOON);
 
     assertThat(gate.releaseWrites(NOON + 600)).hasSize(1);
     assertThat(write.isWaiting()).isFalse();
   }
 
-  private Visit waitingWrite(long now) {
-    Visit write = gate.enterWrite("/page", Care.DOUBT, Long.MAX_VALUE, () -> {}, now);
+  private ServerCall waitingWrite(long now) {
+    ServerCall write = gate.enterWrite("/page", LossAtStake.DOUBT, Long.MAX_VALUE, () -> {}, now);
     assertThat(write.isWaiting()).isTrue();
     return write;
   }

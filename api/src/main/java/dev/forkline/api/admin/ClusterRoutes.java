@@ -1,0 +1,85 @@
+package dev.forkline.api.admin;
+
+import dev.forkline.api.http.ApiAnswer;
+import dev.forkline.api.http.ApiRequest;
+import dev.forkline.api.http.ProblemException;
+import dev.forkline.api.http.RequestFields;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Shows the cluster, changes its members, backs it up, and gets it out of a recovery. */
+public final class ClusterRoutes {
+  private static final ApiAnswer OK = ApiAnswer.ok(Map.of("status", "ok"));
+
+  private ClusterRoutes() {}
+
+  public static CompletableFuture<ApiAnswer> health(ApiRequest apiRequest) {
+    return CompletableFuture.completedFuture(OK);
+  }
+
+  public static ApiAnswer readiness(ApiRequest apiRequest) {
+    String waitingFor = apiRequest.coordinator().whyNotReady();
+    if (waitingFor != null) {
+      throw new ProblemException(503, waitingFor);
+    }
+    return OK;
+  }
+
+  public static ApiAnswer status(ApiRequest apiRequest) {
+    return ApiAnswer.ok(view(apiRequest));
+  }
+
+  public static ApiAnswer remove(ApiRequest apiRequest) {
+    String id = apiRequest.path("node");
+    apiRequest
+        .changes()
+        .makeAndNote(
+            command -> apiRequest.coordinator().removeCoordinator(id, command),
+            "removed coordinator " + id);
+    return new ApiAnswer.Document(202, view(apiRequest));
+  }
+
+  public static ApiAnswer readmit(ApiRequest apiRequest) {
+    String id = apiRequest.path("node");
+    apiRequest
+        .changes()
+        .makeAndNote(
+            command -> apiRequest.coordinator().readmitCoordinator(id, command),
+            "readmitted coordinator " + id);
+    return status(apiRequest);
+  }
+
+  public static ApiAnswer goOn(ApiRequest apiRequest) {
+    RequestFields body = apiRequest.body().only("accept_loss");
+    if (!body.flag("accept_loss", false)) {
+      throw body.wrong(
+          "accept_loss", "must be true: whatever only the missing replicas held will be lost");
+    }
+    Map<Integer, String> groups = apiRequest.coordinator().resumeRecovery().join();
+    int resumed = Collections.frequency(groups.values(), "resumed");
+    apiRequest
+        .changes()
+        .note("let " + resumed + " recovering groups go on without their missing replicas");
+    return ApiAnswer.ok(Map.of("groups", new TreeMap<>(groups)));
+  }
+
+  public static ApiAnswer backUp(ApiRequest apiRequest) {
+    OutputStream zip = apiRequest.download("application/zip");
+    apiRequest.changes().note("asked for a backup");
+    try {
+      apiRequest.coordinator().backup(zip);
+      zip.flush();
+    } catch (IOException e) {
+      throw new ProblemException(503, "The backup failed: " + e.getMessage());
+    }
+    return ApiAnswer.NO_CONTENT;
+  }
+
+  private static ClusterView view(ApiRequest apiRequest) {
+    return ClusterView.of(apiRequest.coordinator().status().join(), apiRequest.coordinator());
+  }
+}

@@ -1,0 +1,60 @@
+package dev.forkline.api.admin;
+
+import dev.forkline.api.http.ApiAnswer;
+import dev.forkline.api.http.ApiLimits;
+import dev.forkline.api.http.ApiRequest;
+import dev.forkline.api.http.CatalogAccess;
+import dev.forkline.api.http.ProblemException;
+import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Namespace;
+
+/** Makes, lists and deletes namespaces. */
+public final class NamespaceRoutes {
+  private NamespaceRoutes() {}
+
+  /** {@code format} is the cluster's, which a namespace's token has no other way to learn. */
+  private record View(String name, int tools, int runbooks, int format) {
+    static View of(String name, CatalogState catalog, ApiRequest apiRequest) {
+      if (!catalog.namespaces().containsKey(name)) {
+        throw ProblemException.missing("namespace " + name);
+      }
+      Namespace.Size size = catalog.volumes().sizeOf(name);
+      int format = apiRequest.coordinator().catalog().format();
+      return new View(name, size.tools(), size.runbooks(), format);
+    }
+  }
+
+  public static ApiAnswer list(ApiRequest apiRequest) {
+    String own = apiRequest.token().namespace();
+    CatalogState catalog = apiRequest.catalog();
+    return NamePages.answer(
+        apiRequest.query(),
+        "namespaces",
+        ApiLimits.MAX_PAGE_ITEMS,
+        after ->
+            catalog.volumes().keySet().tailSet(after, false).stream()
+                .filter(name -> own == null || own.equals(name))
+                .map(name -> View.of(name, catalog, apiRequest)),
+        View::name);
+  }
+
+  public static ApiAnswer get(ApiRequest apiRequest) {
+    return ApiAnswer.ok(View.of(apiRequest.namespace(), apiRequest.catalog(), apiRequest));
+  }
+
+  public static ApiAnswer put(ApiRequest apiRequest) {
+    apiRequest.body().only();
+    boolean created = apiRequest.change(new Change.PutNamespace(apiRequest.namespace()));
+    return ApiAnswer.put(
+        created, View.of(apiRequest.namespace(), apiRequest.catalog(), apiRequest));
+  }
+
+  public static ApiAnswer delete(ApiRequest apiRequest) {
+    String by = apiRequest.token().name();
+    String command = apiRequest.changes().id();
+    CatalogAccess.accepted(
+        apiRequest.coordinator().deleteNamespace(apiRequest.namespace(), by, command).join());
+    return ApiAnswer.NO_CONTENT;
+  }
+}

@@ -1,0 +1,200 @@
+package dev.forkline.api.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.api.alerts.AlertRoutes;
+import dev.forkline.api.http.ProblemException;
+import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.LostParameters;
+import dev.forkline.runbook.Mistake;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.UnusedArgs;
+import dev.forkline.runbook.file.Document;
+import dev.forkline.runbook.file.Documents;
+import dev.forkline.runbook.file.Problem;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Valid documents, judged with the rest of their namespace as they will all be together. */
+final class ProposedDefinitions {
+  private final String namespace;
+  private final Namespace in;
+  private final Map<String, Tool> tools = new TreeMap<>();
+  private final Map<String, Json> runbooks = new TreeMap<>();
+  private final Map<String, ToolEffect> effects;
+
+  /** The tools that are stored otherwise now. */
+  private final Set<String> replaced = new HashSet<>();
+
+  /** The runbooks that call one of those, and stay as they are. */
+  private final Map<String, Namespace.RunbookEntry> callers = new TreeMap<>();
+
+  private ProposedDefinitions(String namespace, Namespace in, List<Document> documents) {
+    this.namespace = namespace;
+    this.in = in;
+    effects = in.effects();
+    for (Document document : documents) {
+      switch (document.kind()) {
+        case TOOL -> add(Tool.of(document.source()));
+        case RUNBOOK -> runbooks.put(document.name(), document.source());
+      }
+    }
+    in.runbooks()
+        .forEach(
+            (name, runbook) -> {
+              Json stored = runbook.current().source();
+              if (runbook.tools().stream().anyMatch(replaced::contains)
+                  && runbooks.getOrDefault(name, stored).equals(stored)) {
+                callers.put(name, runbook);
+              }
+            });
+  }
+
+  private void add(Tool tool) {
+    tools.put(tool.name(), tool);
+    effects.put(tool.name(), tool.effect());
+    Json stored = in.sourceOfTool(tool.name());
+    if (stored != null && !stored.equals(tool.source())) {
+      replaced.add(tool.name());
+    }
+  }
+
+  /** The change that defines them all, or a {@link ProblemException}. */
+  static Change.Define judge(String namespace, Namespace in, List<Document> documents) {
+    var proposal = new ProposedDefinitions(namespace, in, documents);
+    proposal.checkHosts();
+    proposal.checkCallersArgs();
+    proposal.checkSizes();
+    proposal.runbooks.forEach((name, source) -> AlertRoutes.requireFit(name, source, in));
+    proposal.callers.forEach(proposal::checkEffects);
+    return proposal.change();
+  }
+
+  private @Nullable Tool tool(String name) {
+    return tools.containsKey(name) ? tools.get(name) : in.tool(name);
+  }
+
+  private void checkHosts() {
+    for (Tool tool : tools.values()) {
+      String barred = in.hosts() == null ? null : in.hosts().objection(tool);
+      if (barred != null) {
+        throw new ProblemException(403, "The " + barred + ".");
+      }
+    }
+  }
+
+  /** Only a new mistake counts, so that a stored runbook never blocks a mended url. */
+  private void checkCallersArgs() {
+    var lines = new StringBuilder();
+    var names = new TreeSet<String>();
+    callers.forEach(
+        (name, runbook) -> {
+          Json source = runbook.current().source();
+          var before = UnusedArgs.in(source, in::tool).stream().map(Mistake::at).toList();
+          var mistakes = new ArrayList<>(UnusedArgs.in(source, this::tool));
+          mistakes.removeIf(mistake -> before.contains(mistake.at()));
+          mistakes.addAll(LostParameters.in(source, in::tool, this::tool));
+          for (Mistake mistake : mistakes) {
+            names.add(name);
+            lines.append(
+                "\nrunbook %s, at %s: %s %s"
+                    .formatted(name, mistake.at(), mistake.cause(), mistake.fix()));
+          }
+        });
+    if (!names.isEmpty()) {
+      throw new ProblemException(
+          409,
+          "This tool would drop arguments. Change these runbooks first, or apply them with it."
+              + lines,
+          Map.of("runbooks", names));
+    }
+  }
+
+  /** A tool that does not grow is never refused, so that a runbook can be brought back within. */
+  private void checkSizes() {
+    runbooks.forEach(
+        (name, source) -> {
+          if (bytes(source, Runbook.of(source).tools(), tools) > Limits.MAX_PROGRAM_BYTES) {
+            throw ProblemException.invalid(
+                "Runbook %s and its tools hold more than 16 MiB together.".formatted(name));
+          }
+        });
+    callers.forEach(
+        (name, runbook) -> {
+          Json source = runbook.current().source();
+          long before = bytes(source, runbook.tools(), Map.of());
+          if (bytes(source, runbook.tools(), tools) > Math.max(before, Limits.MAX_PROGRAM_BYTES)) {
+            throw new ProblemException(
+                409,
+                "Runbook %s and its tools would hold more than 16 MiB together.".formatted(name));
+          }
+        });
+  }
+
+  private long bytes(Json runbook, Collection<String> called, Map<String, Tool> changed) {
+    long bytes = runbook.size();
+    for (String name : called) {
+      Tool tool = changed.get(name);
+      bytes += (tool != null ? tool.source() : requireNonNull(in.sourceOfTool(name))).size();
+    }
+    return bytes;
+  }
+
+  private void checkEffects(String name, Namespace.RunbookEntry runbook) {
+    if (runbook.tools().stream().noneMatch(this::changesEffect)) {
+      return;
+    }
+    byte[] source = runbook.current().source().bytes();
+    List<Problem> problems =
+        Documents.readBody(Document.Kind.RUNBOOK, name, source, effects).problems();
+    if (!problems.isEmpty()) {
+      throw DefinitionBodies.refusal(
+          409,
+          "With this effect, runbook " + name + " would be invalid. Change it first.\n",
+          problems);
+    }
+  }
+
+  private boolean changesEffect(String tool) {
+    Namespace.ToolEntry stored = in.tools().get(tool);
+    return stored != null && stored.effect() != effects.get(tool);
+  }
+
+  private Change.Define change() {
+    var putTools = new ArrayList<Change.PutTool>();
+    tools.forEach(
+        (name, tool) ->
+            putTools.add(
+                new Change.PutTool(namespace, name, tool.source(), tool.effect(), checked(name))));
+    var putRunbooks = new ArrayList<Change.PutRunbook>();
+    runbooks.forEach(
+        (name, source) -> {
+          var called = new TreeMap<String, ToolEffect>();
+          Runbook.of(source).tools().forEach(tool -> called.put(tool, effects.get(tool)));
+          putRunbooks.add(new Change.PutRunbook(namespace, name, source, called));
+        });
+    return new Change.Define(namespace, putTools, putRunbooks, in.basisOf(putTools, putRunbooks));
+  }
+
+  /** The digests of the runbooks that stay valid under this tool's new effect. */
+  private List<String> checked(String tool) {
+    return !changesEffect(tool)
+        ? List.of()
+        : callers.values().stream()
+            .filter(runbook -> runbook.tools().contains(tool))
+            .map(runbook -> runbook.current().source().digest())
+            .toList();
+  }
+}

@@ -1,0 +1,35 @@
+package dev.forkline.api.http;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Bounds the memory of one kind of open request on a node. A namespace gets at most four times what
+ * is free, so the one that asks most is refused while others still find room.
+ */
+final class OpenRequestBudget {
+  private static final int MOST_FOR_EACH_FREE = 4;
+
+  private final String refusal;
+  private final Map<String, Long> taken = new HashMap<>();
+  private long free;
+
+  OpenRequestBudget(long maxBytes, String refusal) {
+    this.free = maxBytes;
+    this.refusal = refusal;
+  }
+
+  /** Returns what gives the seat back, which must run once at most; or throws a 503. */
+  synchronized Runnable take(String holder, long bytes) {
+    if (taken.getOrDefault(holder, 0L) + bytes > MOST_FOR_EACH_FREE * (free - bytes)) {
+      throw new ProblemException(503, refusal);
+    }
+    add(holder, bytes);
+    return () -> add(holder, -bytes);
+  }
+
+  private synchronized void add(String holder, long bytes) {
+    taken.merge(holder, bytes, (before, more) -> before + more == 0 ? null : before + more);
+    free -= bytes;
+  }
+}

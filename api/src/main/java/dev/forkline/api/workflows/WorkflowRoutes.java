@@ -1,0 +1,180 @@
+package dev.forkline.api.workflows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.forkline.api.http.ApiAnswer;
+import dev.forkline.api.http.ApiLimits;
+import dev.forkline.api.http.ApiRequest;
+import dev.forkline.api.http.PieceSource;
+import dev.forkline.api.http.ProblemException;
+import dev.forkline.api.http.RequestFields;
+import dev.forkline.api.observe.Tracing;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Priority;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.Names;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The routes of one workflow. They are the hot path, so only a timeline takes a thread. */
+public final class WorkflowRoutes {
+  private static final Json NO_INPUT = Json.parse("{}");
+
+  private final Tracing tracing;
+
+  public WorkflowRoutes(Tracing tracing) {
+    this.tracing = tracing;
+  }
+
+  public CompletableFuture<ApiAnswer> submit(ApiRequest apiRequest) {
+    WorkflowKey key = key(apiRequest);
+    return ask(
+        apiRequest, submission(apiRequest, tracing.begin(key, apiRequest.header("traceparent"))));
+  }
+
+  public static CompletableFuture<ApiAnswer> prepare(ApiRequest apiRequest) {
+    Request.Submit submit = submission(apiRequest, null);
+
+    var prepare =
+        new Request.Prepare(
+            submit.key(), submit.runbook(), submit.input(), submit.mode(), Map.of(), 0);
+    return apiRequest
+        .coordinator()
+        .ask(prepare)
+        .thenApply(
+            reply -> {
+              if (reply instanceof Reply.Refused refused) {
+                throw RefusalProblems.problem(refused);
+              }
+              return new ApiAnswer.Document(202, Map.of());
+            });
+  }
+
+  private static Request.Submit submission(ApiRequest apiRequest, @Nullable String traceParent) {
+    WorkflowKey key = key(apiRequest);
+    RequestFields body =
+        apiRequest
+            .bodyWithNamed("input", Limits.MAX_INPUT_BYTES)
+            .only("runbook", "input", "mode", "dry_run", "priority");
+    Priority priority = body.choice("priority", Priority.NORMAL);
+
+    return new Request.Submit(
+            key,
+            body.text("runbook", Names.NAME),
+            body.json("input", NO_INPUT, Limits.MAX_INPUT_BYTES),
+            body.choice("mode", Mode.SPECULATIVE),
+            body.flag("dry_run", false),
+            apiRequest.token().name(),
+            traceParent)
+        .withPriority(priority);
+  }
+
+  public static CompletableFuture<ApiAnswer> get(ApiRequest apiRequest) {
+    RequestFields query = apiRequest.query();
+    var get =
+        new Request.Get(
+            key(apiRequest),
+            query.has("from") ? query.integer("from", 0, Integer.MAX_VALUE) : 0,
+            query.has("wait")
+                ? Math.min(query.durationMillis("wait"), ApiLimits.MAX_WAIT_MILLIS)
+                : 0,
+            query.choice("while", Status.RUNNING),
+            query.has("after") ? query.integer("after", 0, Integer.MAX_VALUE) : Integer.MAX_VALUE);
+    if (get.waitMillis() == 0) {
+      return ask(apiRequest, get);
+    }
+    return apiRequest
+        .park(() -> apiRequest.coordinator().ask(get))
+        .thenCompose(
+            reply -> {
+              apiRequest.readmit(); // Even a refusal tells something of the workflow.
+              return show(apiRequest, reply);
+            });
+  }
+
+  public static CompletableFuture<ApiAnswer> timeline(ApiRequest apiRequest) {
+    return apiRequest
+        .coordinator()
+        .ask(Request.Get.now(key(apiRequest)))
+        .thenApply(RefusalProblems::found)
+        .thenApplyAsync(
+            found -> {
+              var source = new PieceSource(apiRequest.coordinator(), found.submission());
+              return ApiAnswer.ok(Timeline.of(found, source::load));
+            },
+            Thread::startVirtualThread);
+  }
+
+  public static CompletableFuture<ApiAnswer> cancel(ApiRequest apiRequest) {
+    // An emergency stop takes any body, but must not pass for a rehearsal.
+    if (new String(apiRequest.bodyBytes(), UTF_8).contains("\"dry_run\"")) {
+      throw ProblemException.invalid(
+          "A cancel has no \"dry_run\". POST /bulk/cancel gives a preview.");
+    }
+    return ask(apiRequest, new Request.Cancel(key(apiRequest), apiRequest.token().name()));
+  }
+
+  public static CompletableFuture<ApiAnswer> resolve(ApiRequest apiRequest) {
+    RequestFields body =
+        apiRequest
+            .body("output", Limits.MAX_OUTPUT_BYTES)
+            .only("step", "attempt", "outcome", "output", "force", "send_rest");
+    Settlement settlement = Settlement.read(body);
+    Request.Resolve word = settlement.of(key(apiRequest), body, apiRequest);
+    OutputTrial trial = OutputTrial.of(settlement, apiRequest);
+    if (trial == null) {
+      return ask(apiRequest, word);
+    }
+    return apiRequest
+        .coordinator()
+        .ask(BulkRoutes.withoutSteps(word.key()))
+        .thenComposeAsync(
+            state -> {
+              String refusal = trial.refusal(word, state);
+              if (refusal != null) {
+                throw ProblemException.invalid(refusal);
+              }
+              apiRequest.readmit();
+              return ask(apiRequest, word);
+            },
+            Thread::startVirtualThread);
+  }
+
+  public static CompletableFuture<ApiAnswer> decide(ApiRequest apiRequest, boolean approved) {
+    RequestFields body = apiRequest.body().only("step", "comment");
+    return ask(
+        apiRequest,
+        new Request.Decide(
+            key(apiRequest),
+            body.text("step", Names.STEP_ID),
+            approved,
+            body.comment("comment"),
+            apiRequest.token().name()));
+  }
+
+  public static CompletableFuture<ApiAnswer> resume(ApiRequest apiRequest) {
+    apiRequest.body().only();
+    return ask(apiRequest, new Request.Resume(key(apiRequest), apiRequest.token().name()));
+  }
+
+  static WorkflowKey key(ApiRequest apiRequest) {
+    return new WorkflowKey(apiRequest.namespace(), apiRequest.path("id"));
+  }
+
+  private static CompletableFuture<ApiAnswer> ask(ApiRequest apiRequest, Request request) {
+    return apiRequest.coordinator().ask(request).thenCompose(reply -> show(apiRequest, reply));
+  }
+
+  private static CompletableFuture<ApiAnswer> show(ApiRequest apiRequest, Reply reply) {
+    Reply.Found found = RefusalProblems.found(reply);
+    var source = new PieceSource(apiRequest.coordinator(), found.submission());
+    return WorkflowView.of(found, apiRequest)
+        .thenCompose(view -> apiRequest.show(found.created() ? 201 : 200, view, source));
+  }
+}

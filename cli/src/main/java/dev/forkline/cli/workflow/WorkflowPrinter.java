@@ -1,0 +1,270 @@
+package dev.forkline.cli.workflow;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.cli.terminal.Exit;
+import dev.forkline.cli.terminal.Terminal;
+import dev.forkline.client.Workflows;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.runbook.OutputCheck;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Shows a workflow to a person. Given later states of it, it adds only what is new. */
+final class WorkflowPrinter {
+  private static final int DETAIL_CHARS = 100;
+
+  private final Terminal terminal;
+  private final Set<String> postscriptsShown = new HashSet<>();
+  private int stepsShown = -1;
+  private String statusShown = "";
+
+  WorkflowPrinter(Terminal terminal) {
+    this.terminal = terminal;
+  }
+
+  static boolean needsPerson(JsonNode state) {
+    return state.has("in_doubt")
+        || !state.path("waiting").path("for").asText("timer").equals("timer");
+  }
+
+  /** A dry run that stopped at a write has done what was asked. */
+  static int exitCode(JsonNode state) {
+    if (!Workflows.hasEnded(state)) {
+      return needsPerson(state) ? Exit.NEEDS_PERSON : Exit.OK;
+    }
+    boolean good = state.path("status").asText().equals("completed") || state.has("would_write");
+    return good ? Exit.OK : Exit.WORKFLOW_FAILED;
+  }
+
+  /** What a workflow waits for, in a few words; empty if for nothing. */
+  static String waitsFor(JsonNode state) {
+    JsonNode doubt = state.path("in_doubt");
+    if (doubt.isObject()) {
+      return "attempt %s of %s is in doubt: %s"
+          .formatted(text(doubt, "attempt"), text(doubt, "step"), text(doubt, "reason"));
+    }
+    JsonNode next = state.path("next_step");
+    if (next.has("blocked_by")) {
+      return text(next, "id")
+          + (text(next, "blocked_by").equals("no_worker")
+              ? " cannot be sent, because no worker is connected. Start one."
+              : " waits for its shared key, which another workflow may hold");
+    }
+    JsonNode retrying = state.path("retrying");
+    if (retrying.isObject()) {
+      return "attempt %s of %s failed, and it is tried again: %s"
+          .formatted(text(retrying, "attempts"), text(retrying, "step"), text(retrying, "reason"));
+    }
+    JsonNode waiting = state.path("waiting");
+    String step = text(waiting, "step");
+    return switch (text(waiting, "for")) {
+      case "approval" -> step + " needs approval: " + text(waiting, "message");
+      case "timer" -> step + " waits until " + text(waiting, "until");
+      case "hold" ->
+          step + " is held, before a write to " + text(waiting, "tool") + sentSoFar(next);
+      default -> "";
+    };
+  }
+
+  private static String sentSoFar(JsonNode next) {
+    return (next.path("items_done").asInt() == 0
+            ? ""
+            : "; %s of its %s items have been sent or have failed"
+                .formatted(text(next, "items_done"), text(next, "items")))
+        + (next.has("sent_at") ? "; an earlier attempt may have taken effect" : "");
+  }
+
+  /** What is read later of the output of the write in doubt, here or by those who may share it. */
+  static List<String> neededOutput(JsonNode state) {
+    return Stream.of(
+            "/next_step/needed_output",
+            "/next_step/needed_by_sharers",
+            "/in_doubt/needed_by_sharers")
+        .flatMap(field -> state.at(field).valueStream())
+        .map(JsonNode::asText)
+        .toList();
+  }
+
+  static String shorten(String text) {
+    return text.codePointCount(0, text.length()) <= DETAIL_CHARS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, DETAIL_CHARS)) + "...";
+  }
+
+  void show(JsonNode state) {
+    if (stepsShown < 0) {
+      terminal.line(
+          "%s (%s), started %s by %s"
+              .formatted(
+                  text(state, "id"),
+                  text(state, "runbook"),
+                  text(state, "started_at"),
+                  text(state, "started_by")));
+      stepsShown = 0;
+    }
+    for (JsonNode steps = state.path("steps"); stepsShown < steps.size(); stepsShown++) {
+      showStep(steps.path(stepsShown));
+    }
+    String status = status(state);
+    if (!status.equals(statusShown)) {
+      statusShown = status;
+      terminal.line(status);
+      advise(state);
+    }
+    Stream.concat(
+            state.path("resolved_later").valueStream().map(WorkflowPrinter::lateResolution),
+            state.path("undelivered_notices").valueStream().map(WorkflowPrinter::undelivered))
+        .filter(postscriptsShown::add)
+        .forEach(terminal::line);
+  }
+
+  private static String lateResolution(JsonNode late) {
+    JsonNode word = late.path("resolved");
+    return "%s resolved a write of %s as %s at %s."
+        .formatted(
+            text(word, "by"),
+            text(late, "step"),
+            text(word, "outcome").replace('_', ' '),
+            text(word, "at"));
+  }
+
+  private static String undelivered(JsonNode notice) {
+    String fate =
+        switch (text(notice, "status")) {
+          case "sending" -> "is not delivered yet";
+          case "in_doubt" -> "may have reached nobody";
+          default -> "was not delivered";
+        };
+    return "Its notice%s %s%s"
+        .formatted(
+            notice.has("tool") ? " to " + text(notice, "tool") : "",
+            fate,
+            notice.has("error") ? ": " + text(notice, "error") : ".");
+  }
+
+  private void showStep(JsonNode step) {
+    String detail =
+        step.has("error")
+            ? text(step, "error")
+            : step.has("output") ? shorten(step.path("output").toString()) : "";
+    String sharedRead = step.path("shared").asBoolean() ? " (shared)" : "";
+    String sharing =
+        step.has("shared_from") ? " (sent by " + text(step, "shared_from") + ")" : sharedRead;
+    String resolvers =
+        step.path("resolved").findValuesAsText("by").stream()
+            .distinct()
+            .collect(Collectors.joining(", "));
+    String resolving = resolvers.isEmpty() ? "" : " (resolved by " + resolvers + ")";
+    terminal.line(
+        "  %-9s  %-16s  %s%s%s"
+            .formatted(text(step, "status"), text(step, "id"), detail, sharing, resolving)
+            .stripTrailing());
+  }
+
+  private static String status(JsonNode state) {
+    String status = text(state, "status");
+    if (state.has("would_write")) {
+      return "The dry run stopped before this write: " + state.path("would_write");
+    }
+    if (!Workflows.hasEnded(state)) {
+      String reason = waitsFor(state);
+      return status
+          + (state.has("cancelled") ? ", and being cancelled" : "")
+          + (reason.isEmpty() ? "" : ": " + reason);
+    }
+    long millis =
+        Duration.between(
+                Instant.parse(text(state, "started_at")), Instant.parse(text(state, "ended_at")))
+            .toMillis();
+    String result =
+        state.hasNonNull("output") ? state.path("output").toString() : text(state, "error");
+    return String.format(
+        Locale.ROOT,
+        "%s after %.2f s%s",
+        status,
+        millis / 1e3,
+        result.isEmpty() ? "" : ": " + result);
+  }
+
+  private void advise(JsonNode state) {
+    String namespace = text(state, "namespace");
+    String id = text(state, "id") + (namespace.equals("default") ? "" : " -n " + namespace);
+    JsonNode doubt = state.path("in_doubt");
+    if (doubt.isObject()) {
+      String needed = OutputCheck.describe(neededOutput(state));
+      String resolve =
+          "forkline resolve %s --step %s --attempt %s"
+              .formatted(id, text(doubt, "step"), text(doubt, "attempt"));
+      terminal.line(
+          doubt.has("shared_from")
+              ? "For what was sent, see: forkline get " + text(doubt, "shared_from")
+              : (doubt.has("restored") || text(doubt, "reason").startsWith(Doubt.MAY_REPEAT)
+                      ? "This cluster would send: "
+                      : "It was sent with: ")
+                  + doubt.path("args"));
+      showWrite(state.has("next_step") ? state.path("next_step") : doubt);
+      terminal.line("Look at the tool to see whether the write took effect. Then one of:");
+      terminal.line(
+          "  "
+              + resolve
+              + (needed.isEmpty() ? " --applied [--output JSON]" : " --applied --output JSON"));
+      terminal.line(
+          "  "
+              + resolve
+              + " --not-applied"
+              + (doubt.has("halted") ? "    # this workflow will not send it again" : ""));
+      if (!needed.isEmpty()) {
+        terminal.line(
+            (state.path("next_step").has("needed_by_sharers") || doubt.has("needed_by_sharers")
+                    ? "Runbooks that may share its key go on"
+                    : "The runbook goes on")
+                + " to read this of the output: "
+                + needed);
+      }
+      if (doubt.has("restored")) {
+        terminal.line("  forkline cancel " + id + "    # if the old cluster has dealt with it");
+        terminal.line(
+            "The old cluster may have sent other arguments. If it got no further, add --send-rest.");
+      }
+      if (!doubt.path("sender_stopped").asBoolean()) {
+        terminal.line("Its worker might still send it.");
+      }
+    }
+    JsonNode waiting = state.path("waiting");
+    switch (text(waiting, "for")) {
+      case "approval" ->
+          terminal.line(
+              "  forkline approve %s --step %s [--refuse]".formatted(id, text(waiting, "step")));
+      case "hold" ->
+          terminal.line("  `forkline hold` lists the holds, and `forkline release` lifts one.");
+      default -> {}
+    }
+  }
+
+  private void showWrite(JsonNode next) {
+    showFact("Tool", next.path("tool"));
+    showFact("Sent at", next.path("sent_at"));
+    showFact("Idempotency-Key", next.path("idempotency_key"));
+    showFact("Shared key", next.path("shared_key"));
+    if (next.has("items")) {
+      terminal.line(
+          "  Item: %d of %s".formatted(next.path("items_done").asInt() + 1, text(next, "items")));
+    }
+  }
+
+  private void showFact(String label, JsonNode value) {
+    if (!value.isMissingNode()) {
+      terminal.line("  " + label + ": " + value.asText());
+    }
+  }
+
+  private static String text(JsonNode object, String field) {
+    return object.path(field).asText("");
+  }
+}

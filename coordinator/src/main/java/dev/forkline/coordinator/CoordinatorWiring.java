@@ -1,0 +1,529 @@
+package dev.forkline.coordinator;
+
+import dev.forkline.coordinator.admission.AdmissionController;
+import dev.forkline.coordinator.admission.Gauges;
+import dev.forkline.coordinator.admission.Load;
+import dev.forkline.coordinator.admission.QuotaKeeper;
+import dev.forkline.coordinator.backup.Checkpoints;
+import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.IdleVolumes;
+import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.coordinator.catalog.NamespaceQuota;
+import dev.forkline.coordinator.catalog.TokenTable;
+import dev.forkline.coordinator.catalog.VolumeStore;
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.coordinator.clock.TimeFile;
+import dev.forkline.coordinator.clock.WorkerClocks;
+import dev.forkline.coordinator.deletion.Erasure;
+import dev.forkline.coordinator.deletion.NamespaceDeletion;
+import dev.forkline.coordinator.format.ClusterFormat;
+import dev.forkline.coordinator.format.OlderSeeds;
+import dev.forkline.coordinator.format.Upgrade;
+import dev.forkline.coordinator.health.HealthMonitor;
+import dev.forkline.coordinator.learning.LessonHomes;
+import dev.forkline.coordinator.learning.Lessons;
+import dev.forkline.coordinator.learning.UsersPredictor;
+import dev.forkline.coordinator.limits.CapacityFile;
+import dev.forkline.coordinator.limits.Limiter;
+import dev.forkline.coordinator.membership.ClusterBinding;
+import dev.forkline.coordinator.membership.EarlyElections;
+import dev.forkline.coordinator.membership.ForcedRecovery;
+import dev.forkline.coordinator.membership.LeadRequests;
+import dev.forkline.coordinator.membership.Mover;
+import dev.forkline.coordinator.membership.OldDiskWitnesses;
+import dev.forkline.coordinator.membership.Readiness;
+import dev.forkline.coordinator.membership.RemovedSeeds;
+import dev.forkline.coordinator.membership.UsedTerms;
+import dev.forkline.coordinator.metadata.Metadata;
+import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.metadata.MetadataReplica;
+import dev.forkline.coordinator.peers.ClockCheck;
+import dev.forkline.coordinator.peers.Mesh;
+import dev.forkline.coordinator.peers.PeerQuestion;
+import dev.forkline.coordinator.peers.Seeds;
+import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.preload.Preloader;
+import dev.forkline.coordinator.process.Halt;
+import dev.forkline.coordinator.process.Threads;
+import dev.forkline.coordinator.routing.PieceFinder;
+import dev.forkline.coordinator.routing.Router;
+import dev.forkline.coordinator.routing.ShardListing;
+import dev.forkline.coordinator.shard.NodeServices;
+import dev.forkline.coordinator.shard.Observer;
+import dev.forkline.coordinator.shard.Shards;
+import dev.forkline.coordinator.sharing.SharingMail;
+import dev.forkline.coordinator.status.DataSize;
+import dev.forkline.coordinator.status.NodeStatus;
+import dev.forkline.coordinator.workers.ReplyIntake;
+import dev.forkline.coordinator.workers.WorkerPool;
+import dev.forkline.coordinator.workers.WorkerRelay;
+import dev.forkline.coordinator.workers.WorkerSilence;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.port.Catalog;
+import dev.forkline.core.speculation.Speculator;
+import dev.forkline.core.speculation.Tactics;
+import dev.forkline.replication.GroupStatus;
+import dev.forkline.replication.Host;
+import dev.forkline.replication.HostConfig;
+import dev.forkline.replication.Log;
+import dev.forkline.replication.Witnesses;
+import dev.forkline.replication.host.Hosts;
+import dev.forkline.store.Archive;
+import dev.forkline.store.Retention;
+import dev.forkline.store.Stores;
+import dev.forkline.transport.ClusterTokens;
+import dev.forkline.transport.Incarnations;
+import dev.forkline.transport.Network;
+import dev.forkline.transport.NodeRole;
+import dev.forkline.transport.Peer;
+import dev.forkline.transport.TlsFiles;
+import dev.forkline.transport.config.NodeConfig;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires a coordinator's parts together, starts them, and stops them in the reverse order. */
+final class CoordinatorWiring {
+  record Report() {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorWiring.class);
+  private static final PeerQuestion<Report, NodeStatus> STATUS =
+      new PeerQuestion<>("status", Report.class, NodeStatus.class);
+  private static final long STATUS_MILLIS = 1_500;
+
+  final NodeConfig config;
+  private final Network network;
+  private final Deque<AutoCloseable> started;
+  private final long startedAt = ClusterClock.monotonicMillis();
+  final ClusterClock clock = ClusterClock.ofThisMachine();
+  private final DataDirectory data;
+  private final DataSize dataSize;
+  private final Preloader preloader;
+
+  final ClusterFormat format;
+  final Upgrade upgrade;
+  final Mesh mesh;
+  final MetadataCopy metadata;
+  final AdmissionController admission;
+  private final QuotaKeeper quotas;
+  final Speculator speculator;
+  final Limiter limiter;
+  private final WorkerSilence workerSilence;
+  final HealthMonitor health;
+  private final Shards shards;
+  final Router router;
+  final PieceFinder pieces;
+  final ShardListing listing;
+  final NamespaceDeletion deletion;
+  final Host host;
+  final ForcedRecovery recovery;
+  private final LeadRequests leadRequests;
+  private final Mover mover;
+  private final RemovedSeeds removedSeeds;
+  volatile LongSupplier requestWaitMillis = () -> 0;
+  private volatile boolean stopping;
+  private @Nullable TokenTable admittedBy;
+
+  static CoordinatorWiring start(NodeConfig config, Observer observer) throws IOException {
+    var started = new ArrayDeque<AutoCloseable>();
+    try {
+      return new CoordinatorWiring(
+          config, (NodeConfig.Coordinator) config.duties(), observer, started);
+    } catch (IOException | RuntimeException e) {
+      closeAll(started);
+      throw e;
+    }
+  }
+
+  private CoordinatorWiring(
+      NodeConfig config,
+      NodeConfig.Coordinator duties,
+      Observer observer,
+      Deque<AutoCloseable> started)
+      throws IOException {
+    this.config = config;
+    this.started = started;
+    data = own(new DataDirectory(duties.data()));
+    dataSize = new DataSize(data.root());
+    Metadata founding = data.founding();
+
+    network = own(network(config));
+    if (data.isOfAnOlderRelease()) {
+      OlderSeeds.requireNone(network, config.coordinators());
+    }
+    Stores stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
+    stores.tellAgesBy(clock::before);
+    var shelf = new VolumeStore(own(Archive.keepingAll(data.shelf())));
+
+    format = new ClusterFormat(data.format(), network);
+    own(new TimeFile(clock, data.time()));
+    preloader = own(new Preloader());
+    mesh = new Mesh(Contact.of(config), network, clock);
+    var seeds = new Seeds(mesh, config.coordinators());
+    removedSeeds = new RemovedSeeds(data.removedSeeds(), seeds);
+    var clusterBinding =
+        new ClusterBinding(
+            data.clusterBinding(),
+            seeds,
+            founding == null ? null : founding.topology().clusterId());
+    quotas = QuotaKeeper.among(mesh, this::shardsThatCount, this::quotaOf);
+    admission = new AdmissionController(ClusterClock::monotonicMillis, quotas);
+    metadata = own(new MetadataCopy(mesh, shelf, founding, format::get, this::take));
+    stores.waiveBudgetWhile(this::isSpreading);
+    upgrade = new Upgrade(mesh, metadata, network::peers);
+    Catalog catalog =
+        metadata
+            .catalog()
+            .pausingWhile(() -> admission.closedFor() != null || !metadata.isCurrent());
+    var homes = own(new LessonHomes(data.idleLessons(), mesh, metadata));
+    speculator = new Speculator(catalog, UsersPredictor.orBuiltIn(), Tactics.ALL, homes);
+    limiter = own(new Limiter(catalog, mesh, metadata, clock));
+    SharingMail sharingMail = own(new SharingMail(mesh, clock));
+    shards =
+        own(
+            new Shards(
+                stores,
+                mesh,
+                new ClusterTokens(config.token()),
+                workers ->
+                    new NodeServices(
+                        mesh,
+                        metadata,
+                        format,
+                        clock,
+                        workers,
+                        catalog,
+                        admission,
+                        limiter.guard(),
+                        speculator,
+                        sharingMail.sharedReads(),
+                        observer)));
+    admission.watchBulkWork(shards.workers().intake()::queuedMillis);
+    workerSilence = new WorkerSilence(mesh, shards.workers(), this::members);
+    health = own(new HealthMonitor(mesh, metadata, admission));
+    router = new Router(mesh, metadata, admission);
+    pieces = new PieceFinder(mesh, metadata, shards);
+    listing = own(new ShardListing(mesh, metadata, shards));
+    deletion = new NamespaceDeletion(mesh, metadata, shards, clock);
+    own(new Checkpoints(mesh, shards, stores, data.checkpoints()));
+    var metadataReplica =
+        own(new MetadataReplica(mesh, shelf, seeds, clock, duties.replaceAfterMillis()));
+    own(new IdleVolumes(shelf, List.of(metadata.catalog()::state, metadataReplica::catalog)));
+    own(new Lessons(speculator, homes, mesh, clock, data.lessons())).start();
+    own(new CapacityFile(limiter.guard().servers(), data.capacity()));
+    limiter.start();
+    sharingMail.start();
+
+    follow(founding);
+    network.listen(duties.listen(), new ByRole(mesh, shards.workers()));
+    var witnesses = new OldDiskWitnesses(mesh, metadata, seeds, removedSeeds, origin(founding));
+    host =
+        own(
+            Hosts.start(
+                hostConfig(duties, clusterBinding, witnesses),
+                log ->
+                    log.group() == Topology.METADATA
+                        ? metadataReplica.machine(log)
+                        : shards.machine(log)));
+    OldDiskWitnesses.answer(mesh, host);
+    UsedTerms.watch(mesh, host, limiter.guard()::newestTerm);
+    recovery = new ForcedRecovery(mesh, host, clusterBinding);
+    leadRequests = new LeadRequests(mesh, metadata, shards);
+    mover =
+        own(
+            new Mover(
+                host,
+                mesh,
+                metadata,
+                shards::liveWorkflows,
+                leadRequests,
+                health,
+                clock::isAgreed));
+    ExecutorService reports = own(Threads.pool("status", 1));
+    mesh.answer(STATUS, _ -> CompletableFuture.supplyAsync(this::status, reports));
+
+    var pulse = own(new Pulse());
+    schedule(pulse);
+    pulse.every(Erasure.EVERY_MILLIS, new Erasure(mesh, host, stores, shards)::check);
+    metadataReplica.schedule(pulse);
+    pulse.start(network.bootstrap().config().group());
+    metadata.start();
+    health.start(host::syncMillis, workerSilence::isDeaf);
+    mover.start();
+  }
+
+  /** A founder whose record is damaged may have begun alone, with the replicas in its config. */
+  private OldDiskWitnesses.Origin origin(@Nullable Metadata founding) {
+    return founding == null
+        ? new OldDiskWitnesses.Origin(data.isFounder(), Founding.replicasOf(config) > 1)
+        : new OldDiskWitnesses.Origin(
+            founding.topology().coordinators().size() == 1, founding.topology().isToSpread());
+  }
+
+  private static Network network(NodeConfig config) {
+    var self = new Peer(config.id(), NodeRole.COORDINATOR, config.zone(), Incarnations.current());
+    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    return new Network(self, config.token(), config.tls(), threads);
+  }
+
+  private static Retention retention(NodeConfig.Coordinator duties) {
+    long history = duties.historyMillis();
+    long budget = duties.diskBudgetBytes();
+    return new Retention(
+        history > 0 ? Duration.ofMillis(history) : Retention.DEFAULT.history(),
+        budget > 0 ? budget : Retention.DEFAULT.diskBudgetBytes());
+  }
+
+  private HostConfig hostConfig(
+      NodeConfig.Coordinator duties, ClusterBinding clusterBinding, Witnesses witnesses) {
+    TlsFiles tls = config.tls();
+    return new HostConfig(
+        config.id(),
+        duties.replication().resolve(),
+        data.replication(),
+        config.token(),
+        clusterBinding::clusterId,
+        tls == null ? null : new HostConfig.Tls(tls.cert(), tls.key(), tls.ca()),
+        witnesses,
+        format::get,
+        HostConfig.Tuning.DEFAULT);
+  }
+
+  private void schedule(Pulse pulse) {
+    var gauges = new Gauges(data.root());
+    pulse.every(Pulse.MILLIS, mesh::findSilent);
+    pulse.every(Pulse.MILLIS, new EarlyElections(host, mesh)::check);
+    pulse.every(Pulse.MILLIS, shards.workers()::check);
+
+    pulse.every(WorkerSilence.EVERY_MILLIS, workerSilence::check);
+    pulse.every(Pulse.MILLIS, this::alignClock);
+    pulse.every(ClockCheck.EVERY_MILLIS, new ClockCheck(mesh, clock)::check);
+    pulse.every(NamespaceDeletion.EVERY_MILLIS, deletion::reopenAbandoned);
+    pulse.every(Upgrade.EVERY_MILLIS, upgrade::check);
+    pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));
+    pulse.every(LeadRequests.EVERY_MILLIS, () -> leadRequests.check(hasCaughtUpToLead()));
+    pulse.every(Gauges.EVERY_MILLIS, shards::survey);
+    pulse.every(Gauges.EVERY_MILLIS, () -> judge(gauges));
+    pulse.every(Pulse.MILLIS, this::paceBulkWork);
+    pulse.every(Mesh.BEAT_MILLIS, mesh::findDetours);
+    pulse.every(WorkerRelay.EVERY_MILLIS, shards.workers().workerRelay()::search);
+    pulse.every(HealthMonitor.TELL_EVERY_MILLIS, health::tell);
+  }
+
+  /** Giving shards away comes first, and refusing work only where that does not help. */
+  private void judge(Gauges gauges) {
+    var load =
+        new Load(
+            gauges.heap(),
+            gauges.diskFreeBytes(),
+            shards.lagMillis(),
+            requestWaitMillis.getAsLong(),
+            shards.commitDelayMillis(),
+            shards.workers().lateMillis(),
+            shards.liveWorkflows(),
+            health.finding().vitals().busyShare() * Runtime.getRuntime().availableProcessors());
+    health.take(load);
+    admission.read(load, health.excusesDelay());
+  }
+
+  ReplyIntake intake() {
+    return shards.workers().intake();
+  }
+
+  private void paceBulkWork() {
+    WorkerPool workers = shards.workers();
+    long delayMillis = shards.tailDelayMillis() + workers.lateMillis();
+    workers.intake().advance(Pulse.MILLIS, delayMillis);
+  }
+
+  private int shardsThatCount() {
+    Topology topology = metadata.topology();
+    return topology == null ? 0 : topology.shards();
+  }
+
+  private @Nullable NamespaceQuota quotaOf(String namespace) {
+    return quotaIn(metadata.catalog().state(), namespace);
+  }
+
+  private static @Nullable NamespaceQuota quotaIn(CatalogState catalog, String namespace) {
+    Namespace in = catalog.namespaces().get(namespace);
+    return in == null ? null : in.quota();
+  }
+
+  private boolean isFitToLead() {
+    return preloader.isWarm() && health.finding().fit() && hasCaughtUpToLead();
+  }
+
+  private boolean hasCaughtUpToLead() {
+    return whyClosed() == null
+        && Readiness.allowsLeading(
+            config.id(), replicas(), metadata.topology(), metadata.isCurrent(), clock);
+  }
+
+  private Set<String> members() {
+    Topology topology = metadata.topology();
+    return topology == null ? Set.of() : topology.coordinators().keySet();
+  }
+
+  private void alignClock() {
+    Topology topology = metadata.topology();
+    if (topology != null) {
+      if (!clock.isAgreed()) {
+        var workers =
+            WorkerClocks.of(shards.workers().wallClocks(), network.self(), network.peers());
+        clock.witness(System.currentTimeMillis(), workers);
+      }
+      if (metadata.catalog().format() >= Formats.FOURTH) {
+        clock.voteWith(System::currentTimeMillis);
+      }
+      clock.align(Mesh.holdersIn(topology).size());
+    }
+  }
+
+  /** Until the time is agreed, it is 1970 and nothing is old enough to expire. */
+  private long expiryClock() {
+    return clock.isAgreed() ? clock.now() : 0;
+  }
+
+  private boolean isSpreading() {
+    Metadata copy = metadata.get();
+    long freeBytes = data.root().toFile().getUsableSpace();
+    return copy == null
+        || RestoreSpread.excusesBudget(copy, mesh.live(), config.coordinators().size(), freeBytes);
+  }
+
+  private void take(Metadata copy) {
+    Halt.onFailure("joining the cluster", () -> OlderSeeds.requireUpgraded(copy)).run();
+    format.reached(copy.format());
+    if (copy.format() >= Formats.FOURTH) {
+      shards.workers().useKeys();
+    }
+    quotas.expect(namespace -> quotaIn(copy.catalog(), namespace) != null);
+    admission.closeFor(
+        copy.catalog().awaitsRestoreDate()
+            ? "The restored cluster is still forming: its coordinators have yet to agree on the time."
+            : Readiness.lackOfCopies(copy.topology(), config.coordinators().size()));
+    removedSeeds.note(copy.topology());
+    follow(copy);
+    // Never the founding's list: workers would drop every coordinator that has joined since.
+    shards.workers().advertise(copy.version(), linkAddresses(copy));
+    admitWorkers(copy.catalog().tokenTable());
+    preloader.take(copy.catalog());
+  }
+
+  @SuppressWarnings(
+      "ReferenceEquality") // A change makes another table, and there may be many tokens.
+  private void admitWorkers(TokenTable tokens) {
+    if (tokens != admittedBy) {
+      admittedBy = tokens;
+      network.admitWorkers(tokens::standingOf);
+    }
+  }
+
+  /** Dials the coordinators that the config and the metadata name. */
+  private void follow(@Nullable Metadata copy) {
+    var addresses = new TreeSet<String>();
+    if (copy != null) {
+      addresses.addAll(linkAddresses(copy));
+      mesh.belongTo(copy.topology().clusterId());
+      mesh.countOn(copy.topology());
+    }
+    config.coordinators().forEach(seed -> addresses.add(seed.toString()));
+    mesh.dial(addresses);
+  }
+
+  private static List<String> linkAddresses(Metadata copy) {
+    return copy.topology().coordinators().values().stream()
+        .map(Contact::linkAddress)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @Nullable String whyNotReady() {
+    String behind = whyNotCaughtUp();
+    return behind != null ? behind : leadRequests.waitingFor();
+  }
+
+  private @Nullable String whyNotCaughtUp() {
+    String closed = whyClosed();
+    return closed != null ? closed : Readiness.check(config.id(), replicas(), metadata, clock);
+  }
+
+  private @Nullable String whyClosed() {
+    return stopping ? "This coordinator is stopping." : admission.closedFor();
+  }
+
+  private List<GroupStatus> replicas() {
+    return host.logs().stream().map(Log::status).toList();
+  }
+
+  NodeStatus status() {
+    Log metadataLog = host.log(Topology.METADATA);
+    Metadata copy = metadata.get();
+    return new NodeStatus(
+        config.id(),
+        whyNotReady(),
+        admission.refusing(),
+        ClusterClock.monotonicMillis() - startedAt,
+        System.currentTimeMillis() - clock.now(),
+        shards.lagMillis(),
+        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed(),
+        Runtime.getRuntime().maxMemory(),
+        data.root().toFile().getUsableSpace(),
+        data.root().toFile().getTotalSpace(),
+        copy == null ? 0 : copy.version(),
+        metadataLog == null ? null : metadataLog.status(),
+        shards.status(),
+        shards.workers().status(),
+        health.finding(),
+        dataSize.bytes());
+  }
+
+  CompletableFuture<Map<String, NodeStatus>> askAllForStatus() {
+    return mesh.askAll(STATUS, new Report(), STATUS_MILLIS);
+  }
+
+  synchronized void handOff() {
+    if (!stopping) {
+      stopping = true;
+      mesh.beat(false); // Or the others would hand the leaderships straight back.
+      mover.close();
+      host.handOff();
+    }
+  }
+
+  synchronized void close() {
+    handOff();
+    closeAll(started);
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    started.push(part);
+    return part;
+  }
+
+  private static void closeAll(Deque<AutoCloseable> started) {
+    while (!started.isEmpty()) {
+      try {
+        started.pop().close();
+      } catch (Exception e) {
+        LOG.warn("A part of the coordinator did not stop cleanly", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.forkline.coordinator;
+
+import dev.forkline.coordinator.metadata.Metadata;
+import dev.forkline.coordinator.placement.Assignment;
+import dev.forkline.coordinator.placement.Placement;
+import dev.forkline.coordinator.placement.Topology;
+import java.util.List;
+
+/** A restored cluster starts with every shard on its founder, whose budget is for only a share. */
+final class RestoreSpread {
+  private static final long MIN_FREE_BYTES = 1L << 30;
+
+  private RestoreSpread() {}
+
+  /**
+   * Whether history that is over a node's budget may fit once the replicas have spread.
+   *
+   * @param named how many coordinators the node's config names
+   */
+  static boolean excusesBudget(Metadata copy, List<String> live, int named, long freeBytes) {
+    if (copy.catalog().restore() == null) {
+      return false;
+    }
+    Topology topology = copy.topology();
+    int needed = topology.copiesNeeded(named);
+    if (topology.groups().values().stream().anyMatch(group -> group.copies() < needed)) {
+      return true; // It takes no work, so nothing grows.
+    }
+    boolean unsettled =
+        topology.coordinators().size() + topology.removed().size() < named
+            || topology.groups().values().stream().anyMatch(Assignment::moving)
+            || !Placement.next(topology, live).equals(topology);
+    return unsettled && freeBytes > MIN_FREE_BYTES;
+  }
+}

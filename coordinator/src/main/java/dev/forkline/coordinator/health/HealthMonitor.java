@@ -1,0 +1,208 @@
+package dev.forkline.coordinator.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.coordinator.admission.AdmissionController;
+import dev.forkline.coordinator.admission.Load;
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.peers.PeerTopic;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.process.Halt;
+import dev.forkline.coordinator.process.Headroom;
+import dev.forkline.coordinator.process.Threads;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads this node's vitals, swaps them with its peers, and keeps the verdict. */
+public final class HealthMonitor implements AutoCloseable {
+  public static final long TELL_EVERY_MILLIS = 400;
+
+  private static final long CHECK_EVERY_MILLIS = 200;
+
+  /**
+   * A new leader loads its workflows and adopts their calls, perhaps with code not yet compiled.
+   */
+  private static final long WARMING_MILLIS = 3_000;
+
+  /** A node's first lease dates from before the election that it waited for, and may lapse. */
+  private static final long FIRST_LEASE_MILLIS = 5_000;
+
+  /**
+   * The last verdict.
+   *
+   * @param ailment null unless the node is sick
+   * @param fit whether it may be given more to lead
+   */
+  @Since(Formats.SECOND)
+  public record Finding(Vitals vitals, @Nullable Ailment ailment, boolean fit) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
+  private static final PeerTopic<Vitals> VITALS = new PeerTopic<>("vitals", Vitals.class);
+
+  private final Peers peers;
+  private final MetadataCopy metadata;
+  private final AdmissionController admission;
+  private final ScheduledExecutorService thread = Threads.pool("health", 1);
+  private final CpuTimer cpu = new CpuTimer();
+  private final Headroom headroom = new Headroom();
+  private final HealthVerdict illness = new HealthVerdict(ClusterClock.monotonicMillis());
+  private final Map<String, Vitals> others = new ConcurrentHashMap<>();
+  private volatile Shedding shedding = Shedding.NONE;
+  private volatile Load load = Load.NONE;
+  private volatile boolean excusesDelay;
+  private long shardsLed;
+  private long warmAt = Long.MIN_VALUE;
+  private long leaseExpectedAt = Long.MAX_VALUE;
+  private @Nullable Ailment logged;
+  private volatile Finding finding =
+      new Finding(new Vitals(0, 0, 0, true, 0, 0, false, false, false, false, false), null, true);
+
+  public HealthMonitor(Peers peers, MetadataCopy metadata, AdmissionController admission) {
+    this.peers = peers;
+    this.metadata = metadata;
+    this.admission = admission;
+    peers.listen(VITALS, others::put);
+  }
+
+  /**
+   * Begins to take readings, on a thread of its own: a starved node's pulses all but stop.
+   *
+   * @param deaf whether only other coordinators hear workers
+   */
+  public void start(LongSupplier syncMillis, BooleanSupplier deaf) {
+    cpu.schedule();
+    Runnable check = () -> check(syncMillis.getAsLong(), deaf.getAsBoolean());
+    thread.scheduleWithFixedDelay(
+        Halt.onFailure("the health check", check), 0, CHECK_EVERY_MILLIS, MILLISECONDS);
+  }
+
+  /** Takes the node's load. */
+  public void take(Load next) {
+    load = next;
+  }
+
+  /**
+   * Whether a delay is about to pass, or be cured by giving shards away, so that nobody need be
+   * refused.
+   */
+  public boolean excusesDelay() {
+    return excusesDelay;
+  }
+
+  private void check(long syncMillis, boolean deaf) {
+    Load last = load;
+    List<String> live = peers.live();
+    others.keySet().retainAll(live);
+    Collection<Vitals> known = List.copyOf(others.values());
+    var own =
+        new Vitals(
+            syncMillis,
+            cpu.waitMillis(),
+            last.delayMillis(),
+            last.isLight(),
+            (3 * finding.vitals().busyShare() + headroom.busyShare()) / 4,
+            cpu.machineShare(),
+            last.lacksDisk(),
+            last.lacksRoomForTheBiggest(),
+            admission.isStrained(),
+            admission.refusing() != null,
+            metadata.isCurrent());
+    var diagnosis = new Diagnosis(own, known);
+    Ailment found = diagnosis.ailment(illness.isUnproven());
+    long now = ClusterClock.monotonicMillis();
+    illness.read(found, now);
+    if (own.leased()) {
+      leaseExpectedAt = Math.min(leaseExpectedAt, now + FIRST_LEASE_MILLIS);
+    }
+    Ailment ailment = illness.ailment();
+    if (now >= leaseExpectedAt && !own.leased() && isAloneWithoutLease(live, known)) {
+      ailment = Ailment.NO_LEASE;
+    } else if (deaf) {
+      ailment = Ailment.NO_WORKERS;
+    }
+    // One shard may be enough, and the verdict takes a second to follow the readings.
+    Shedding wanted = ailment == null ? Shedding.NONE : ailment.shedding();
+    shedding = wanted == Shedding.SOME && found == null ? Shedding.NONE : wanted;
+    // A trial is a luxury that a cluster which refuses work cannot afford.
+    boolean excused = known.stream().anyMatch(Vitals::refusing);
+    conclude(new Finding(own, ailment, ailment == null && (excused || !illness.isUnproven())));
+    boolean warming = hasJustGainedAShard(now);
+    excusesDelay = illness.isSettingIn() || (warming && diagnosis.anyHasRoom());
+  }
+
+  public void tell() {
+    peers.broadcast(VITALS, finding.vitals());
+  }
+
+  public Finding finding() {
+    return finding;
+  }
+
+  public Shedding shedding() {
+    return shedding;
+  }
+
+  /** Whether a peer last said that it could take more work. */
+  public boolean hasRoom(String peer) {
+    Vitals vitals = others.get(peer);
+    return vitals != null && vitals.hasRoom();
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+    cpu.close();
+  }
+
+  private boolean hasJustGainedAShard(long now) {
+    Topology topology = metadata.topology();
+    long before = shardsLed;
+    shardsLed =
+        topology == null
+            ? 0
+            : IntStream.range(0, topology.shards())
+                .filter(shard -> peers.self().equals(peers.leader(shard)))
+                .count();
+    warmAt = shardsLed > before ? now + WARMING_MILLIS : warmAt;
+    return now < warmAt;
+  }
+
+  /** Without a metadata leader no node has a lease, and none would lead any better. */
+  private boolean isAloneWithoutLease(List<String> live, Collection<Vitals> known) {
+    Topology topology = metadata.requireTopology();
+    return topology.coordinators().size() > 1
+        && topology.coordinators().containsKey(peers.self())
+        && (live.size() == 1 || known.stream().anyMatch(Vitals::leased));
+  }
+
+  private void conclude(Finding next) {
+    finding = next;
+    Ailment ailment = next.ailment();
+    if (ailment != null && ailment != logged) {
+      logged = ailment;
+      LOG.warn(
+          "Coordinator {} is sick, and gives shards away. {} A sync takes {} ms, a core comes after {} ms, and work waits {} ms.",
+          peers.self(),
+          ailment.words(),
+          next.vitals().syncMillis(),
+          next.vitals().cpuWaitMillis(),
+          next.vitals().delayMillis());
+    } else if (next.fit() && logged != null) {
+      logged = null;
+      LOG.info("Coordinator {} is well again, and takes its shards back", peers.self());
+    }
+  }
+}

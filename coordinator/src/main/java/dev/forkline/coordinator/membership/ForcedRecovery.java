@@ -1,0 +1,107 @@
+package dev.forkline.coordinator.membership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.peers.LinkedFutures;
+import dev.forkline.coordinator.peers.PeerQuestion;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.replication.GroupStatus;
+import dev.forkline.replication.Host;
+import dev.forkline.replication.Log;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Carries an operator's word to the groups that wait for a replica which is not coming back. */
+public final class ForcedRecovery {
+  record GoOn(Set<Integer> except) {}
+
+  record Outcomes(Map<Integer, String> byGroup) {}
+
+  private static final PeerQuestion<GoOn, Outcomes> GO_ON =
+      new PeerQuestion<>("go-on", GoOn.class, Outcomes.class);
+  private static final long TIMEOUT_MILLIS = 15_000;
+  private static final long JOIN_MILLIS = 8_000;
+  private static final long PAUSE_MILLIS = 1_000;
+  private static final String RESUMED = "resumed";
+
+  private final Peers peers;
+  private final Host host;
+  private final ClusterBinding clusterBinding;
+
+  public ForcedRecovery(Peers peers, Host host, ClusterBinding clusterBinding) {
+    this.clusterBinding = clusterBinding;
+    this.peers = peers;
+    this.host = host;
+    peers.answer(GO_ON, this::resumeHere);
+  }
+
+  /**
+   * Asks the nodes directly, since the metadata group may be among those that wait, and one after
+   * another, so that each group is forced only once.
+   */
+  public CompletableFuture<Map<Integer, String>> resume() {
+    return resume(new TreeMap<>(), ClusterClock.monotonicMillis() + JOIN_MILLIS);
+  }
+
+  /** An empty node makes its replicas only once it has this word, so one round may be too few. */
+  private CompletableFuture<Map<Integer, String>> resume(Map<Integer, String> soFar, long until) {
+    return askAll(soFar)
+        .thenCompose(
+            all ->
+                (all.values().stream().allMatch(RESUMED::equals)
+                        || ClusterClock.monotonicMillis() > until)
+                    ? completedFuture(all)
+                    : completedFuture(all)
+                        .thenComposeAsync(
+                            _ -> resume(all, until), delayedExecutor(PAUSE_MILLIS, MILLISECONDS)));
+  }
+
+  private CompletableFuture<Map<Integer, String>> askAll(Map<Integer, String> soFar) {
+    CompletableFuture<Map<Integer, String>> all = completedFuture(soFar);
+    for (String node : peers.live()) {
+      all = all.thenCompose(outcomes -> resumeAt(node, outcomes));
+    }
+    return all;
+  }
+
+  private CompletableFuture<Map<Integer, String>> resumeAt(String node, Map<Integer, String> all) {
+    var resumed = new TreeSet<>(all.keySet());
+    resumed.removeIf(group -> !RESUMED.equals(all.get(group)));
+    return peers
+        .ask(node, GO_ON, new GoOn(resumed), TIMEOUT_MILLIS)
+        .thenApply(
+            outcomes -> {
+              all.putAll(outcomes.byGroup());
+              return all;
+            });
+  }
+
+  private CompletableFuture<Outcomes> resumeHere(GoOn order) {
+    clusterBinding.goOn();
+    var outcomes = new ConcurrentHashMap<Integer, String>();
+    var asked = new ArrayList<CompletableFuture<Void>>();
+    for (Log log : host.logs()) {
+      int group = log.group();
+      boolean waits =
+          log.status().role() == GroupStatus.Role.RECOVERING && peers.leader(group) == null;
+      if (!order.except().contains(group) && waits) {
+        asked.add(force(log).thenAccept(outcome -> outcomes.put(group, outcome)));
+      }
+    }
+    return LinkedFutures.all(asked).thenApply(_ -> new Outcomes(outcomes));
+  }
+
+  private static CompletableFuture<String> force(Log log) {
+    return log.forceResume()
+        .handle((_, failure) -> failure == null ? RESUMED : UnavailableException.reason(failure));
+  }
+}

@@ -1,4 +1,0 @@
-package dev.forkline.coordinator.peers;
-
-/** A kind of message. {@code type} is a record or a sealed interface. */
-public record Topic<T>(String name, Class<T> type) {}

@@ -1,0 +1,92 @@
+package dev.forkline.coordinator.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.peers.LinkedFutures;
+import dev.forkline.coordinator.peers.PeerQuestion;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.process.Threads;
+import dev.forkline.coordinator.shard.Shards;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+import dev.forkline.store.Query;
+import dev.forkline.store.Span;
+import dev.forkline.store.Summary;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists workflows across all shards. Each leader first proves that it leads, so a row is never
+ * older than an answer given before.
+ */
+public final class ShardListing implements AutoCloseable {
+  /** {@code span} is set for a listing of every namespace. */
+  record Ask(int shard, Query query, @Since(Formats.SECOND) @Nullable Span span) {
+    static Ask of(int shard, Span span) {
+      return new Ask(shard, span.query(), span.isEverywhere() ? span : null);
+    }
+
+    Span whole() {
+      return span == null ? Span.of(query) : span;
+    }
+  }
+
+  record Page(List<Summary> rows) {}
+
+  private static final PeerQuestion<Ask, Page> LIST =
+      new PeerQuestion<>("list", Ask.class, Page.class);
+
+  private final Peers peers;
+  private final MetadataCopy metadata;
+
+  /** Scans read the disk, so they stay off the leaders' threads. */
+  private final ExecutorService scans = Threads.pool("listing", 2);
+
+  public ShardListing(Peers peers, MetadataCopy metadata, Shards shards) {
+    this.peers = peers;
+    this.metadata = metadata;
+    peers.answer(
+        LIST,
+        ask ->
+            shards
+                .proveLead(ask.shard())
+                .thenApplyAsync(
+                    store ->
+                        page(store.list(ask.whole(), this::exists, metadata.catalog().restore())),
+                    scans));
+  }
+
+  private Page page(List<Summary> rows) {
+    return new Page(Abridging.of(rows, metadata.requireTopology().shards()));
+  }
+
+  /** A deleted namespace's history stays in the stores until it expires. */
+  private boolean exists(String namespace) {
+    return !metadata.catalog().state().removalsSoFar().deleted().contains(namespace);
+  }
+
+  public CompletableFuture<List<Summary>> list(Span span, long patienceMillis) {
+    return completedFuture(metadata)
+        .thenCompose(copy -> pages(span, copy.requireTopology().shards(), patienceMillis))
+        .thenApplyAsync(pages -> span.merge(pages.stream().map(Page::rows).toList()), scans);
+  }
+
+  private CompletableFuture<List<Page>> pages(Span span, int shards, long patienceMillis) {
+
+    var pages = new ArrayList<CompletableFuture<Page>>();
+    for (int shard = 0; shard < shards; shard++) {
+      var ask = Ask.of(shard, span);
+      pages.add(peers.askLeader(shard, LIST, () -> ask, 0, patienceMillis));
+    }
+    return LinkedFutures.all(pages);
+  }
+
+  @Override
+  public void close() {
+    scans.close();
+  }
+}

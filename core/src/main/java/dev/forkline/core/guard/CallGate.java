@@ -1,0 +1,156 @@
+package dev.forkline.core.guard;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.Priority;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Admits calls to tools. One serves all the shards of a node, from their several threads. */
+public interface CallGate {
+  /**
+   * Asks for a confirmed call, which is never refused. If the permit is not granted at once, it
+   * queues, by priority and then by age, and {@code onGrant} runs later, on any thread.
+   */
+  Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now);
+
+  /** Asks for a guessed or hedged call. It is granted now, or not at all. */
+  @Nullable Permit speculative(Target target, Bid bid, long now);
+
+  /** Whether the last guess was refused only because idle nodes hold the room, for a moment. */
+  default boolean expectsRoom(Target target) {
+    return false;
+  }
+
+  /**
+   * Whether a read that has timed out may be sent again now. If not, it asks again later.
+   *
+   * @param rested whether it has paused for long enough to try a tool that may still be swamped
+   */
+  default boolean takesRetry(Target target, boolean rested, long now) {
+    return true;
+  }
+
+  /** Whether a declared limit counts this tool's open calls: its own, or its server's. */
+  default boolean countsExactly(Tool tool) {
+    return tool.maxConcurrency() > 0;
+  }
+
+  /** Counts a call that an earlier leader started, and that is still open. */
+  default Permit adopted(Target target, long now) {
+    return adopted(
+        new ToolId(target.namespace(), target.tool().name()), Quota.of(target.tool()), now);
+  }
+
+  /** The same, by the tool's name. {@code quota} counts only if the tool has been deleted. */
+  Permit adopted(ToolId tool, Quota quota, long now);
+
+  /** This node has begun to lead a shard. */
+  default void seated(int shard, long term, SeatLog log, long now) {}
+
+  /**
+   * Every call that the shard's earlier leaders can have open is now {@link #adopted}. What those
+   * leaders held of any limit can be given to others.
+   */
+  default void tookOver(int shard, long now) {}
+
+  /** Some node has led a shard in this term. This one may be deposed there, and not know it yet. */
+  default void heardOf(int shard, long term) {}
+
+  /** This node no longer leads a shard, and has ended all the permits of that shard. */
+  default void resigned(int shard, long now) {}
+
+  /** Why a new workflow that calls these tools must be refused for now, or null. */
+  default @Nullable String refusal(
+      String namespace, Set<String> tools, Priority priority, long now) {
+    return null;
+  }
+
+  /**
+   * The call that is asked for.
+   *
+   * @param patientUntil for a write, until when it may wait for guesses to leave its server
+   */
+  record Target(
+      String namespace,
+      String runbook,
+      Tool tool,
+      Json args,
+      Priority priority,
+      long patientUntil) {
+    public Target(String namespace, String runbook, Tool tool, Json args, Priority priority) {
+      this(namespace, runbook, tool, args, priority, Long.MAX_VALUE);
+    }
+
+    public Target(String namespace, String runbook, Tool tool, Json args) {
+      this(namespace, runbook, tool, args, Priority.NORMAL);
+    }
+  }
+
+  /**
+   * What a speculative call is worth.
+   *
+   * @param odds that its result will be committed
+   * @param savedMillis the wait that it is expected to save, with the odds counted in
+   * @param prepared whether its workflow has yet to be submitted, so that any other bid outranks it
+   */
+  record Bid(double odds, double savedMillis, boolean hedge, boolean prepared) {
+    public static Bid ofPreparation(double odds) {
+      return new Bid(odds, 0, false, true);
+    }
+
+    public Bid(double odds, double savedMillis, boolean hedge) {
+      this(odds, savedMillis, hedge, false);
+    }
+
+    /** For a needed call that {@linkplain Permit#lostAt seems lost}. It outranks all others. */
+    public static Bid rescue() {
+      return new Bid(1, Double.POSITIVE_INFINITY, true);
+    }
+
+    public boolean isRescue() {
+      return savedMillis == Double.POSITIVE_INFINITY;
+    }
+
+    /**
+     * Ranks the bids for one tool. A guess that is needed only moves a call earlier, so it is the
+     * rest that cost anything. Savings are rough: each supposes that all the other bids win.
+     */
+    public double worth() {
+      return Math.cbrt(savedMillis) / (hedge ? 1 : 1.01 - odds);
+    }
+  }
+
+  /** One attempt's share of a tool. */
+  interface Permit {
+    boolean isGranted();
+
+    /** Its call has been handed to a worker. Until then its token takes up room in the bucket. */
+    default void dispatched() {}
+
+    /** From when to suppose that a server which guesses have crowded has dropped the call. */
+    default long lostAt() {
+      return Long.MAX_VALUE;
+    }
+
+    /** How long a granted write was kept waiting for guesses, once its limits had let it go. */
+    default long guessWaitMillis() {
+      return 0;
+    }
+
+    /** Whether it has failed at a server that would have had room for it, but for guesses. */
+    default boolean wasCrowdedOut() {
+      return false;
+    }
+
+    /** A speculative call turned out to be needed, or not. Called once, before or after the end. */
+    void settle(boolean needed, long now);
+
+    /**
+     * The call has left the tool, or the queue. Called once. {@link Outcome.NotSent} says that it
+     * never reached the tool; null, that this leader has stopped and the call may still be open.
+     */
+    void end(@Nullable Outcome outcome, long tookMillis, long now);
+  }
+}

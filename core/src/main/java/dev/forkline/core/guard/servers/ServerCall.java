@@ -1,0 +1,86 @@
+package dev.forkline.core.guard.servers;
+
+import dev.forkline.core.guard.servers.ServerMail.Load;
+import dev.forkline.core.guard.servers.ServerMail.PathView;
+import dev.forkline.core.protocol.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** One call at a server. Its gate's lock guards every field that changes. */
+public final class ServerCall {
+  static final long OPEN = -1;
+
+  /** It ended in a way that says nothing of latency. */
+  static final long UNTIMED = -2;
+
+  /** A pause of some process can make a call this late. */
+  private static final long LEAST_LOST_MILLIS = 1_000;
+
+  private final ServerGate gate;
+  final PathCalls path;
+  final boolean guess;
+
+  /** For a write that waits, when it began to. */
+  long sentAt;
+
+  /** Whether the ledger hears what becomes of it. */
+  boolean sampled;
+
+  /** This node's calls alone, until a view has said what the others had open. */
+  Load load = new Load(1, 1);
+
+  /** Whether guesses may have filled the server for it. It is set before the call leaves. */
+  boolean crowded;
+
+  /**
+   * Whether it is a needed call that found the server near full, and would not have but for
+   * guesses.
+   */
+  boolean filledByGuesses;
+
+  volatile boolean crowdedOut;
+
+  LossAtStake care = LossAtStake.NONE;
+  long patientUntil;
+  long tookMillis = OPEN;
+  boolean failed;
+  boolean late;
+  boolean counted;
+
+  /** Set while it is a write that waits for guesses to leave. */
+  volatile @Nullable Runnable onRoom;
+
+  ServerCall(ServerGate gate, PathCalls path, boolean guess, long now) {
+    this.gate = gate;
+    this.path = path;
+    this.guess = guess;
+    sentAt = now;
+  }
+
+  /** When it will be overdue, if guesses may have crowded it out. Otherwise the end of time. */
+  public long lostAt() {
+    PathView view = path.view;
+    if (!crowded || (view != null && view.overdueMillis() == 0)) {
+      return Long.MAX_VALUE;
+    }
+    // A path's first view comes long before that.
+    return sentAt + Math.max(LEAST_LOST_MILLIS, view == null ? 0 : view.overdueMillis());
+  }
+
+  /** Ask only once it has stopped waiting. */
+  public long enteredAt() {
+    return sentAt;
+  }
+
+  public boolean wasCrowdedOut() {
+    return crowdedOut;
+  }
+
+  public boolean isWaiting() {
+    return onRoom != null;
+  }
+
+  /** The call has left the server. A null outcome says that nobody here follows it any longer. */
+  public void end(@Nullable Outcome outcome, long took) {
+    gate.end(this, outcome, took);
+  }
+}

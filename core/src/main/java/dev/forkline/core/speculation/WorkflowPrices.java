@@ -1,0 +1,94 @@
+package dev.forkline.core.speculation;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.averagingDouble;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.forkline.core.port.Catalog;
+import dev.forkline.core.port.Catalog.Guessing;
+import dev.forkline.runbook.Step;
+import java.util.List;
+import java.util.TreeMap;
+
+/** What a wasted call costs one workflow: the {@link WastePrice}, under the operator's settings. */
+final class WorkflowPrices {
+  /** However quick a call is, it takes a request and a place. This is that, in typical reads. */
+  private static final double PER_CALL = 1 / 3.0;
+
+  private final Catalog catalog;
+  private final TrackRecord record;
+  private final Tactics tactics;
+  private final double typicalMillis;
+  private final boolean unlimited;
+
+  WorkflowPrices(List<Step> earlyReads, Catalog catalog, TrackRecord record, Tactics tactics) {
+    this.catalog = catalog;
+    this.record = record;
+    this.tactics = tactics;
+    // Each tool counts once, so that runbooks which share their tools pay about the same.
+    typicalMillis =
+        earlyReads.stream()
+            .collect(
+                groupingBy(WorkflowPrices::tool, TreeMap::new, averagingDouble(this::meanMillis)))
+            .values()
+            .stream()
+            .collect(averagingDouble(millis -> millis));
+    unlimited =
+        !earlyReads.isEmpty() && earlyReads.stream().allMatch(step -> guessing(step).unlimited());
+  }
+
+  double meanMillis(Step step) {
+    return record.timing(step.id()).latency().meanMillis();
+  }
+
+  Tactics tactics() {
+    return tactics;
+  }
+
+  /** The mean time of a read. Prices scale with it, so that fast tools fare like slow ones. */
+  double typicalMillis() {
+    return typicalMillis;
+  }
+
+  /** Whether to start every first guess, whatever its odds. */
+  boolean unlimited() {
+    return unlimited;
+  }
+
+  /** Whether the operator lets this step's tool have any speculative call. */
+  boolean allows(Step step) {
+    Guessing guessing = guessing(step);
+    return guessing.enabled() && (unlimited || budget(guessing) > 0);
+  }
+
+  boolean hedges() {
+    return tactics.hedges() && !unlimited;
+  }
+
+  /** The wait that must be saved to be worth wasting so much of a step's tool's time. */
+  double priceOf(Step step, double toolMillis) {
+    return record.shared.price.get() * thrift(step) * (toolMillis + PER_CALL * typicalMillis);
+  }
+
+  /** How much of this step's waste counts against the price. A large budget pays for the rest. */
+  double weight(Step step) {
+    return Math.min(1, thrift(step));
+  }
+
+  private double thrift(Step step) {
+    return Guessing.DEFAULT_BUDGET / budget(guessing(step));
+  }
+
+  private static double budget(Guessing guessing) {
+    return requireNonNullElse(guessing.budget(), Guessing.DEFAULT_BUDGET);
+  }
+
+  private Guessing guessing(Step step) {
+    return catalog.guessing(record.namespace, record.runbook, tool(step));
+  }
+
+  private static String tool(Step step) {
+    return requireNonNull(step.tool());
+  }
+}

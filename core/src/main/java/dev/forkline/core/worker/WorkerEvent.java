@@ -1,0 +1,50 @@
+package dev.forkline.core.worker;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.CallId;
+
+/** What happens to a worker. */
+public sealed interface WorkerEvent {
+  /** A leader's message has come from the coordinator with this id. */
+  record Ordered(String coordinator, ToWorker message) implements WorkerEvent {}
+
+  /**
+   * A large order has come. It has waited for room, so later ones may have overtaken it, but it can
+   * never come twice.
+   */
+  record OrderedLate(String coordinator, ToWorker.Read read) implements WorkerEvent {}
+
+  /** A call waits for room, so the time until {@link WaitEnded} is not its tool's. */
+  record WaitBegan(CallId call) implements WorkerEvent {}
+
+  /** Also due for each large {@code ReadEnded} that was told, once it has left or been dropped. */
+  record WaitEnded(CallId call) implements WorkerEvent {}
+
+  /** A job's request or a later page has got a {@code Retry-After}, and its read stays open. */
+  record AskedToWait(CallId call, long millis) implements WorkerEvent {}
+
+  /** The worker itself has just stood still for so long, which is no open call's time. */
+  record Stalled(long millis) implements WorkerEvent {}
+
+  /**
+   * A call has ended. A write that timed out, and was not asked for {@code wantsTimes}, may end
+   * again, with a success, up to {@link WorkerState#LATE_REPLY_MILLIS} later.
+   */
+  record CallEnded(CallId call, Outcome outcome) implements WorkerEvent {}
+
+  /** A write's first bytes have left, so its tool's time runs. */
+  record WriteLeft(CallId call) implements WorkerEvent {}
+
+  /** A write has used up its time-out, but bytes of it may leave until it ends. */
+  record WriteOverdue(CallId call, long timeoutMillis) implements WorkerEvent {}
+
+  /** The coordinators are those of another cluster, whose terms and calls are counted afresh. */
+  record ClusterChanged() implements WorkerEvent {}
+
+  /** Due at {@link WorkerState#nextWakeAt}, and harmless at any other time. */
+  record TimePassed() implements WorkerEvent {}
+
+  /** The worker is to start no more calls. */
+  record DrainBegan() implements WorkerEvent {}
+}

@@ -1,0 +1,165 @@
+package dev.forkline.core.worker;
+
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.room.ByteBudget;
+import dev.forkline.core.state.CallId;
+import dev.forkline.runbook.Tool;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All that one incarnation of a worker decides and remembers. It has no clock, thread or socket:
+ * {@code now} is the worker's own monotonic time, in milliseconds.
+ */
+public final class WorkerState {
+  /** How long after its time-out a write's connection is kept open for a reply. */
+  public static final long LATE_REPLY_MILLIS = 60_000;
+
+  /** A drain that waited for every job could be ended by a kill, which would leave them running. */
+  static final long DRAIN_JOBS_MILLIS = 15_000;
+
+  private static final long SWEEP_MILLIS = 500;
+
+  private final List<WorkerEffect> effects = new ArrayList<>();
+  private final Leaders leaders = new Leaders();
+  private final RunningClock clock = new RunningClock();
+  private final HeldReads reads;
+  private final WriteAttempts attempts;
+  private boolean draining;
+  private long stopJobsAt = Long.MAX_VALUE;
+  private long sweepAt = Long.MAX_VALUE;
+
+  /** A write must not arrive once its tool may have forgotten an attempt that was sent after it. */
+  public static long lingerMillis(Tool tool) {
+    return tool.deduplicatesMillis() == 0
+        ? LATE_REPLY_MILLIS
+        : Math.clamp(tool.deduplicatesMillis() - tool.timeoutMillis(), 0, LATE_REPLY_MILLIS);
+  }
+
+  public WorkerState() {
+    this(ByteBudget.SMALL_BYTES);
+  }
+
+  /** An output of more than {@code smallBytes} is large. */
+  public WorkerState(int smallBytes) {
+    reads = new HeldReads(effects::add, clock, smallBytes);
+    attempts = new WriteAttempts(effects::add, clock, smallBytes);
+  }
+
+  public List<WorkerEffect> on(WorkerEvent event, long now) {
+    switch (event) {
+      case WorkerEvent.Ordered(var coordinator, var message) -> obey(coordinator, message, now);
+      case WorkerEvent.OrderedLate(var coordinator, var read) ->
+          reads.asked(coordinator, read, isRefused(read, now), now);
+      case WorkerEvent.WaitBegan(var call) -> {
+        reads.waitBegan(call, now);
+        attempts.timerOf(call).ifPresent(timer -> timer.waitBegan(now));
+      }
+      case WorkerEvent.WaitEnded(var call) -> {
+        reads.waitEnded(call, now);
+        attempts.timerOf(call).ifPresent(timer -> timer.waitEnded(now));
+      }
+      case WorkerEvent.AskedToWait(var call, long millis) -> reads.askedToWait(call, millis, now);
+      case WorkerEvent.Stalled(long millis) -> clock.stalled(millis);
+      case WorkerEvent.CallEnded(var call, var outcome) -> {
+        reads.ended(call, outcome, now);
+        attempts.ended(call, outcome, now);
+      }
+      case WorkerEvent.WriteLeft(var call) -> attempts.left(call, now);
+      case WorkerEvent.WriteOverdue(var call, long timeoutMillis) ->
+          attempts.overdue(call, timeoutMillis, now);
+      case WorkerEvent.ClusterChanged() -> {
+        leaders.forget();
+        reads.forgetAll();
+        attempts.clusterChanged();
+      }
+      case WorkerEvent.TimePassed() -> sweep(now);
+      case WorkerEvent.DrainBegan() -> {
+        draining = true;
+        stopJobsAt = now + DRAIN_JOBS_MILLIS;
+      }
+    }
+    if (sweepAt == Long.MAX_VALUE && (remembered() > 0 || reads.hasDelayed())) {
+      sweepAt = now + SWEEP_MILLIS;
+    }
+    var result = List.copyOf(effects);
+    effects.clear();
+    return result;
+  }
+
+  /** When a {@code TimePassed} is due, or {@code Long.MAX_VALUE} while nothing is remembered. */
+  public long nextWakeAt() {
+    return Math.min(sweepAt, reads.nextOverdueAt());
+  }
+
+  public boolean isDraining() {
+    return draining;
+  }
+
+  /** Reads and writes that are open at their tools. */
+  public int openCalls() {
+    return reads.open() + attempts.open();
+  }
+
+  /** Reads and attempts that are remembered, open or not. */
+  public int remembered() {
+    return reads.size() + attempts.size();
+  }
+
+  /** Whether no call is open, and the outcome of every write is committed. */
+  public boolean isSettled() {
+    return reads.open() == 0 && attempts.allAcknowledged();
+  }
+
+  private void obey(String from, ToWorker message, long now) {
+    switch (message) {
+      case ToWorker.Read read ->
+          reads.asked(
+              from, read, isRefused(read, now) || reads.mayBeForgotten(read.call().id()), now);
+      case ToWorker.Forget(var calls) -> calls.forEach(reads::cancel);
+      case ToWorker.Renew(var jobs) -> jobs.forEach(job -> reads.renewed(from, job, now));
+      case ToWorker.Adopt(var shard, var term) -> adopt(from, shard, term, now);
+      case ToWorker.Release release -> {
+        leaders.heard(release.call().id().shard(), release.call().id().term());
+        attempts.released(from, release, draining, now);
+      }
+      case ToWorker.Inquire inquiry -> attempts.inquired(from, inquiry, now);
+      case ToWorker.Acknowledge(var call, var succeeded) -> attempts.acknowledged(call, succeeded);
+      case ToWorker.Warm(var tool) -> {
+        if (!draining) {
+          effects.add(new WorkerEffect.Connect(tool));
+        }
+      }
+    }
+  }
+
+  /** A deposed leader's read would count against no tool's limit. */
+  private boolean isRefused(ToWorker.Read read, long now) {
+    CallId call = read.call().id();
+    if (leaders.goesBackTo(call.shard(), call.term(), now)) {
+      reads.forgetLaterTerms(call);
+    }
+    return !leaders.heard(call.shard(), call.term()) || draining;
+  }
+
+  private void adopt(String from, int shard, long term, long now) {
+    if (leaders.heard(shard, term)) {
+      reads.handOver(shard, term, from, leaders.terms(), now);
+    }
+  }
+
+  private void sweep(long now) {
+    boolean onlyATimeOut = now >= reads.nextOverdueAt() && now < sweepAt;
+    reads.reportOverdue(now);
+    if (onlyATimeOut) {
+      return; // Each step's time-out wakes the worker, and the rest walks all that it remembers.
+    }
+    if (now >= stopJobsAt) {
+      stopJobsAt = Long.MAX_VALUE;
+      reads.stopJobs();
+    }
+    reads.sweep(now);
+    attempts.sweep(now);
+    sweepAt = Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,196 @@
+package dev.forkline.replication.host;
+
+import dev.forkline.replication.Member;
+import dev.forkline.replication.Witnesses;
+import dev.forkline.replication.ratis.Engine;
+import dev.forkline.replication.recovery.Farewell;
+import dev.forkline.replication.recovery.KeptFarewells;
+import dev.forkline.replication.recovery.Past;
+import dev.forkline.replication.recovery.Position;
+import dev.forkline.replication.recovery.RecoveryPoll;
+import dev.forkline.replication.recovery.Standing;
+import dev.forkline.replication.recovery.Trust;
+import dev.forkline.replication.wire.Message;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+
+/**
+ * One incarnation's way back to being trusted: it asks the questions that {@link RecoveryPoll}
+ * judges.
+ */
+final class ReplicaRecovery {
+  private final long incarnation = ThreadLocalRandom.current().nextLong();
+  private final AtomicReference<Trust> trust = new AtomicReference<>(Trust.atStart());
+  private final Map<String, Member> heardOf = new ConcurrentHashMap<>();
+  private final KeptFarewells farewells = new KeptFarewells();
+  private final GroupCalls peers;
+  private final Witnesses witnesses;
+
+  private volatile RecoveryPoll lastPoll = new RecoveryPoll(List.of());
+  private volatile Past past = Past.NONE;
+
+  ReplicaRecovery(GroupCalls peers, Witnesses witnesses) {
+    this.peers = peers;
+    this.witnesses = witnesses;
+  }
+
+  /** Takes what the disk shows, each time that it is opened. */
+  void recall(Past shown) {
+    past = shown;
+  }
+
+  Past past() {
+    return past;
+  }
+
+  long incarnation() {
+    return incarnation;
+  }
+
+  Trust trust(Engine engine) {
+    Trust now = trust.get();
+    if (now instanceof Trust.Bound
+        && now.holding(engine.term(), engine.last()) instanceof Trust.Whole) {
+      try {
+        long synced = engine.syncVote();
+        return trust.updateAndGet(t -> t.holding(synced, engine.last()));
+      } catch (IOException e) {
+        return now; // The next look tries again.
+      }
+    }
+    return now;
+  }
+
+  long floor() {
+    return trust.get().floor();
+  }
+
+  /** Those of other replicas. Like everything else in memory, they go when this one fails. */
+  KeptFarewells farewells() {
+    return farewells;
+  }
+
+  boolean suspect() {
+    return trust.get() instanceof Trust.Suspect;
+  }
+
+  /** The replica is its group's only member, so its own log is all that it owes. */
+  void alone(Position last) {
+    trust.updateAndGet(now -> now.polled(new Trust.Bound(last.term(), last)));
+  }
+
+  void votedIn(long term) {
+    trust.updateAndGet(now -> now.votedIn(term));
+  }
+
+  void owe(Position last) {
+    trust.updateAndGet(now -> now.owing(last));
+  }
+
+  /** These nodes are worth asking. Which of them count is for the most complete log to say. */
+  void hearOf(Collection<Member> members) {
+    members.forEach(member -> heardOf.put(member.id(), member));
+  }
+
+  void poll(Supplier<Standing> own) throws InterruptedException {
+    RecoveryPoll earlier = lastPoll.answers().isEmpty() ? ask(own.get()) : lastPoll;
+    lastPoll = ask(own.get());
+    RecoveryPoll steady = lastPoll.steadySince(earlier);
+    steady
+        .bound()
+        .filter(bound -> past.allows(bound.owed()))
+        .ifPresent(bound -> trust.updateAndGet(now -> now.polled(bound)));
+  }
+
+  /** Gives this replica, and each other that is recovering, the same forced bound. */
+  void force(Supplier<Standing> own) throws IOException, InterruptedException {
+    if (witnesses.hasLeft(peers.group(), own.get().id())) {
+      throw new IOException("this replica has been replaced");
+    }
+    ask(own.get()); // Finds the members, if this replica's own list is out of date.
+    RecoveryPoll poll = ask(own.get());
+    Trust.Bound bound =
+        poll.forcedBound()
+            .orElseThrow(() -> new IOException("a majority must answer; silent: " + poll.silent()));
+    if (poll.answers().stream().anyMatch(Standing::leads) && poll.bound().isPresent()) {
+      return; // The group is not waiting, so nothing needs to be written off.
+    }
+    checkMayForce(bound);
+    for (Standing answer : poll.answers().subList(1, poll.answers().size())) {
+      Member member = heardOf.get(answer.id());
+      if (member != null && !answer.whole()) {
+        peers.call(member, new Message.Resume(answer.incarnation(), bound));
+      }
+    }
+    resume(new Message.Resume(incarnation, bound));
+  }
+
+  /** Ignores an order for an earlier incarnation, and one that writes off nothing more. */
+  void resume(Message.Resume order) throws IOException {
+    if (order.incarnation() == incarnation) {
+      checkMayForce(order.bound());
+      trust.updateAndGet(now -> now.polled(order.bound()));
+    }
+  }
+
+  private void checkMayForce(Trust.Bound bound) throws IOException {
+    if (!past.allowsByForce(bound.owed())) {
+      throw new IOException("no replica that answers holds any of the group's data");
+    }
+  }
+
+  String waitingFor() {
+    RecoveryPoll poll = lastPoll;
+    if (trust.get() instanceof Trust.Bound bound) {
+      return "entries through " + bound.owed().index() + ", from a leader";
+    }
+    if (!poll.answers().isEmpty()
+        && (!poll.roster().known()
+            || poll.bound().filter(b -> !past.allows(b.owed())).isPresent())) {
+      return "a member that holds the group's data";
+    }
+    return poll.answers().isEmpty() || poll.silent().isEmpty()
+        ? "the other replicas' answers"
+        : "an answer from " + String.join(" and ", poll.silent());
+  }
+
+  private RecoveryPoll ask(Standing own) throws InterruptedException {
+    own.roster().all().forEach(member -> heardOf.putIfAbsent(member.id(), member));
+    var others = heardOf.values().stream().filter(m -> !m.id().equals(own.id())).toList();
+    var answers = new ArrayList<>(List.of(own));
+    var copies = new HashMap<String, Farewell>();
+    for (Message.Reply reply : peers.callAll(others, new Message.Probe(own, false))) {
+      switch (reply) {
+        case Message.Report(Standing standing) -> count(standing, answers);
+        case Message.ReportWithFarewell(Standing standing, Farewell farewell) -> {
+          count(standing, answers);
+          copies.put(standing.id(), farewell);
+        }
+        case Message.Absent(List<Member> members) -> hearOf(members);
+        default -> {}
+      }
+    }
+    // Once the replica has taken part again, its farewell is out of date.
+    Farewell.bound(copies, own)
+        .ifPresent(bound -> trust.updateAndGet(now -> now instanceof Trust.Suspect ? bound : now));
+    var poll = new RecoveryPoll(answers);
+    hearOf(poll.roster().all());
+    return poll;
+  }
+
+  private void count(Standing answer, List<Standing> answers) {
+    if (witnesses.hasLeft(peers.group(), answer.id())) {
+      hearOf(answer.roster().all());
+    } else {
+      answers.add(answer);
+    }
+  }
+}

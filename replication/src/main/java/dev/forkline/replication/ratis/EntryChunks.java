@@ -1,0 +1,68 @@
+package dev.forkline.replication.ratis;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts an entry into records of Ratis's log, and joins them again. Ratis keeps a direct buffer for
+ * each group that must fit its largest record, and sends no heartbeat while a record is on the
+ * wire.
+ *
+ * <p>A record is a format byte, the term it is meant for, its number, the number of parts, and
+ * data.
+ */
+final class EntryChunks {
+  static final int PART_BYTES = 512 << 10;
+  private static final byte FORMAT = 1;
+  private static final int HEADER_BYTES = 1 + Long.BYTES + 2;
+
+  private final List<ByteString> collected = new ArrayList<>();
+
+  static List<ByteString> split(long term, byte[] entry) {
+    int count = Math.max(1, Math.ceilDiv(entry.length, PART_BYTES));
+    var parts = new ArrayList<ByteString>(count);
+    for (int part = 0; part < count; part++) {
+      int length = Math.min(PART_BYTES, entry.length - part * PART_BYTES);
+      var record = ByteBuffer.allocate(HEADER_BYTES + length);
+      record.put(FORMAT).putLong(term).put((byte) part).put((byte) count);
+      record.put(entry, part * PART_BYTES, length);
+      parts.add(UnsafeByteOperations.unsafeWrap(record.array()));
+    }
+    return parts;
+  }
+
+  /** A record that every release skips, since no entry has a part with its number. */
+  static ByteString filler(long term) {
+    var record = ByteBuffer.allocate(HEADER_BYTES);
+    record.put(FORMAT).putLong(term).put((byte) -1).put((byte) 1);
+    return UnsafeByteOperations.unsafeWrap(record.array());
+  }
+
+  static long term(ByteString record) {
+    return record.substring(1, 1 + Long.BYTES).asReadOnlyByteBuffer().getLong();
+  }
+
+  /** Returns the entry that this record completes. One with a part missing is never applied. */
+  byte @Nullable [] add(ByteString record) {
+    if (record.byteAt(0) != FORMAT) {
+      throw new IllegalStateException("the log has a newer format: run a newer Forkline");
+    }
+    int part = Byte.toUnsignedInt(record.byteAt(HEADER_BYTES - 2));
+    if (part != collected.size()) {
+      collected.clear();
+    }
+    if (part == collected.size()) {
+      collected.add(record.substring(HEADER_BYTES));
+    }
+    if (collected.size() < Byte.toUnsignedInt(record.byteAt(HEADER_BYTES - 1))) {
+      return null;
+    }
+    byte[] entry = ByteString.copyFrom(collected).toByteArray();
+    collected.clear();
+    return entry;
+  }
+}

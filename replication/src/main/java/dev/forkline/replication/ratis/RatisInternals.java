@@ -1,0 +1,253 @@
+package dev.forkline.replication.ratis;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.metrics.Timekeeper;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.util.AwaitToRun;
+import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** All that we do to the private parts of Ratis 3.3.0. Each has a story test that needs it. */
+final class RatisInternals {
+  private RatisInternals() {}
+
+  static void useTimeouts(RaftServer.Division division, DivisionProperties timeouts) {
+    set(division, "divisionProperties", timeouts);
+  }
+
+  /** Until its first election is over, Ratis uses other time-outs, which are fixed. */
+  static void skipFirstTimeouts(RaftServer.Division division) {
+    try {
+      ((AtomicBoolean) field(division, "firstElectionSinceStartup").get(division)).set(false);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis has changed: see how it times a first election", e);
+    }
+  }
+
+  /**
+   * Ratis closes its log under the write lock, and there joins a thread that may be waiting for
+   * that lock. It also closes by itself, so that thread is put behind one that nobody waits for.
+   */
+  static void detachCacheEviction(RaftLog log) {
+    try {
+      Field field = field(log, "cacheEviction");
+      var eviction = (AwaitToRun) field.get(log);
+      field.set(
+          log,
+          new AwaitToRun(eviction, () -> {}) {
+            @Override
+            public void signal() {
+              eviction.signal();
+            }
+
+            @Override
+            public void close() {
+              Thread.startVirtualThread(eviction::close);
+            }
+          });
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis has changed: see whether its log still needs this", e);
+    }
+  }
+
+  /** Starts the election timer of a replica that Ratis has left waiting for a leader. */
+  static void startAsFollower(RaftServer.Division division) throws IOException {
+    call(division, "startAsPeer", RaftPeerRole.FOLLOWER);
+  }
+
+  /**
+   * Ends any lead or candidacy, and starts the election timer again. Nothing is saved. This and all
+   * below need the division's lock.
+   */
+  static void becomeFollower(RaftServer.Division division, long term) throws IOException {
+    call(division, "changeToFollower", term, true, false, "Forkline", new AtomicBoolean());
+  }
+
+  static @Nullable RaftPeerId votedFor(RaftServer.Division division) throws IOException {
+    return (RaftPeerId) call(get(division, "state"), "getVotedFor");
+  }
+
+  static void grantVote(RaftServer.Division division, RaftPeerId candidate) throws IOException {
+    call(get(division, "state"), "grantVote", candidate);
+  }
+
+  static void saveTermAndVote(RaftServer.Division division) throws IOException {
+    call(get(division, "state"), "persistMetadata");
+  }
+
+  /**
+   * Runs the task first on each election's own thread, where Ratis starts that election's timer.
+   */
+  static void beforeEachElection(RaftServer.Division division, Runnable task) {
+    Timekeeper timer =
+        () -> {
+          task.run();
+          return () -> 0;
+        };
+    set(get(division, "leaderElectionMetrics"), "electionTime", timer);
+  }
+
+  static @Nullable Object electionOfThisThread(RaftServer.Division division) {
+    Object election = ofRole(division, "leaderElection");
+    return election != null && get(election, "daemon").equals(Thread.currentThread())
+        ? election
+        : null;
+  }
+
+  /** What an election sees of its division. */
+  static Object adapterOf(Object election) {
+    return get(election, "server");
+  }
+
+  static void setAdapter(Object election, Object adapter) {
+    set(election, "server", adapter);
+  }
+
+  static boolean isRunning(Object election) throws IOException {
+    return (boolean) call(election, "shouldRun");
+  }
+
+  /** Whether a candidate's thread has ended, or never began. */
+  static boolean hasNoElection(RaftServer.Division division) {
+    Object election = ofRole(division, "leaderElection");
+    return election == null
+        || ((LifeCycle) get(election, "lifeCycle")).getCurrentState().isClosingOrClosed();
+  }
+
+  /** The term in which a candidate was told to stand; the largest long if it stood by itself. */
+  static long forcedTerm(RaftServer.Division division) {
+    Object election = ofRole(division, "leaderElection");
+    return election != null && (boolean) get(election, "skipPreVote")
+        ? (long) get(get(election, "round0"), "term")
+        : Long.MAX_VALUE;
+  }
+
+  /** Fails a change of members whose newcomer is still catching up, if there is one. */
+  static void giveUpNewcomer(RaftServer.Division division) throws IOException {
+    LeaderState leader = leaderState(division);
+    if (leader != null && (boolean) call(leader, "inStagingState")) {
+      Object staging = get(leader, "stagingState");
+      Object noProgress = method(staging, "fail", 1).getParameterTypes()[0].getEnumConstants()[0];
+      call(staging, "fail", noProgress);
+    }
+  }
+
+  /** Stops a leader's senders to those that are no members. No change may be open. */
+  static void dropOtherSenders(RaftServer.Division division) throws IOException {
+    LeaderState leader = leaderState(division);
+    if (leader != null && !(boolean) call(leader, "inStagingState")) {
+      call(leader, "updateSenders", division.getRaftConf());
+    }
+  }
+
+  /** Ratis keeps a hand-over that failed at once as pending, and refuses the next (RATIS-2834). */
+  static void dropFailedHandOver(RaftServer.Division division) {
+    Object transfers = get(division, "transferLeadership");
+    @SuppressWarnings("unchecked") // It is only given null.
+    var pending = (AtomicReference<@Nullable Object>) get(transfers, "pending");
+    Object last = pending.get();
+    if (last != null && ((Future<?>) get(last, "replyFuture")).isDone()) {
+      pending.compareAndSet(last, null);
+    }
+  }
+
+  static @Nullable LeaderState leaderState(RaftServer.Division division) {
+    return (LeaderState) ofRole(division, "leaderState");
+  }
+
+  /** Has a leader step down to a later term. It needs no lock. */
+  static void stepDown(LeaderState leader, long term) throws IOException {
+    call(leader, "submitStepDownEvent", term, LeaderState.StepDownReason.HIGHER_TERM);
+  }
+
+  /**
+   * Closes the open segment, as Ratis does when it installs a snapshot. Returns false, and does
+   * nothing, while an entry is on its way to the disk.
+   */
+  static boolean closeSegment(RaftLog log) throws IOException {
+    try (var _ = ((RaftLogBase) log).writeLock()) {
+      if (log.getFlushIndex() < log.getNextIndex() - 1) {
+        return false;
+      }
+      Object cache = field(log, "cache").get(log);
+      if (call(cache, "getOpenSegment") instanceof LogSegment open
+          && (int) call(open, "numOfEntries") > 0) {
+        call(field(log, "fileLogWorker").get(log), "closeLogSegment", open);
+        call(cache, "rollOpenSegment", false);
+      }
+      return true;
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis has changed: see how it closes a segment", e);
+    }
+  }
+
+  /** Tells the rest of Ratis that an entry is about to be cut from its log. */
+  static void forget(RaftServer.Division division, LogEntryProto entry) throws IOException {
+    call(division, "notifyTruncatedLogEntry", entry);
+  }
+
+  private static @Nullable Object ofRole(RaftServer.Division division, String name) {
+    return ((AtomicReference<?>) get(get(division, "role"), name)).get();
+  }
+
+  private static Object get(Object holder, String name) {
+    try {
+      return field(holder, name).get(holder);
+    } catch (ReflectiveOperationException e) {
+      throw changed(name, e);
+    }
+  }
+
+  private static void set(Object holder, String name, Object value) {
+    try {
+      field(holder, name).set(holder, value);
+    } catch (ReflectiveOperationException e) {
+      throw changed(name, e);
+    }
+  }
+
+  private static Object call(Object holder, String name, Object... arguments) throws IOException {
+    try {
+      return method(holder, name, arguments.length).invoke(holder, arguments);
+    } catch (InvocationTargetException e) {
+      throw IOUtils.asIOException(e.getCause());
+    } catch (IllegalAccessException e) {
+      throw changed(name, e);
+    }
+  }
+
+  private static Method method(Object holder, String name, int parameters) {
+    for (Method method : holder.getClass().getDeclaredMethods()) {
+      if (method.getName().equals(name) && method.getParameterCount() == parameters) {
+        method.setAccessible(true);
+        return method;
+      }
+    }
+    throw changed(name, new NoSuchMethodException(name));
+  }
+
+  private static LinkageError changed(String name, ReflectiveOperationException e) {
+    return new LinkageError("Ratis has changed: find what became of " + name, e);
+  }
+
+  private static Field field(Object holder, String name) throws NoSuchFieldException {
+    Field field = holder.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+}

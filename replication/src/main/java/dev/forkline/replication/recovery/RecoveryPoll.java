@@ -1,0 +1,93 @@
+package dev.forkline.replication.recovery;
+
+import dev.forkline.replication.Member;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * The answers that a recovering replica got, its own first. Every question was asked after that
+ * replica started.
+ */
+public record RecoveryPoll(List<Standing> answers) {
+
+  /** Skips more terms than the silent replicas can have used, so that none is led twice. */
+  private static final long FORCED_TERM_GAP = 1_000;
+
+  /**
+   * Keeps the answers of replicas that did not restart since the earlier poll. Answers arrive at
+   * different times, so an entry could be lost by one replica after it was regained by another that
+   * had answered already. Those that are kept all ran at one moment between the two polls.
+   */
+  public RecoveryPoll steadySince(RecoveryPoll earlier) {
+    return new RecoveryPoll(
+        answers.stream()
+            .filter(a -> earlier.answered(a.id(), e -> e.incarnation() == a.incarnation()))
+            .toList());
+  }
+
+  /** A bound on all that the asker may have promised, if these answers prove one. */
+  public Optional<Trust.Bound> bound() {
+    return everyoneAnswered() || witnessed()
+        ? Optional.of(new Trust.Bound(Math.max(term(), lostTerms()), best().last()))
+        : Optional.empty();
+  }
+
+  /** The bound if the silent replicas are written off. It takes a majority. */
+  public Optional<Trust.Bound> forcedBound() {
+    return roster().quorum(id -> answered(id, _ -> true))
+        ? Optional.of(new Trust.Bound(term() + FORCED_TERM_GAP, best().last()))
+        : Optional.empty();
+  }
+
+  /** The members according to the most complete log. An older disk may name members long gone. */
+  public Roster roster() {
+    return best().roster();
+  }
+
+  public List<String> silent() {
+    return roster().all().stream().map(Member::id).filter(id -> !answered(id, _ -> true)).toList();
+  }
+
+  /** Only a minority has lost data, so whatever a majority once held is among the answers. */
+  private boolean everyoneAnswered() {
+    return roster().known() && silent().isEmpty();
+  }
+
+  /**
+   * Every majority that the asker was part of includes a replica that forgot nothing. The leader
+   * must be among them, for it may yet count an acknowledgement that only it has seen. A deposed
+   * leader will not do: someone here knows a later term.
+   */
+  private boolean witnessed() {
+    return !roster().anyMajority(id -> !answered(id, Standing::whole))
+        && answers.stream().anyMatch(a -> a.whole() && a.leads() && a.term() == term());
+  }
+
+  /** A majority that was wiped may have had terms that nobody remembers, but its workers do. */
+  private long lostTerms() {
+    Position last = best().last();
+    boolean wiped =
+        roster()
+            .anyMajority(id -> answered(id, a -> !a.whole() && a.last().equals(Position.EMPTY)));
+    return wiped && !last.equals(Position.EMPTY) ? last.term() + FORCED_TERM_GAP : 0;
+  }
+
+  private long term() {
+    return answers.stream().mapToLong(Standing::term).max().orElseThrow();
+  }
+
+  private Standing best() {
+    // Of two equal logs, only one may know that its last change of members has committed.
+    var order =
+        Comparator.comparing(Standing::last)
+            .thenComparing(a -> a.roster().known())
+            .thenComparing(a -> a.roster().previous().isEmpty());
+    return answers.stream().max(order).orElseThrow();
+  }
+
+  private boolean answered(String id, Predicate<Standing> how) {
+    return answers.stream().anyMatch(answer -> answer.id().equals(id) && how.test(answer));
+  }
+}

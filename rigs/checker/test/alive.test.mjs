@@ -1,0 +1,99 @@
+// Shows in seconds, and with no cluster, that the checker still judges and still fits the product and its documents.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { gunzipSync } from "node:zlib";
+import { check } from "../check.mjs";
+import { doctor } from "../doctor.mjs";
+import { historyOf } from "../history.mjs";
+import { stallsBefore } from "../newer/check.mjs";
+import * as newer from "../newer/workload.mjs";
+import { definitions } from "../ops/workload.mjs";
+import * as records from "../records.mjs";
+import { RULES } from "../rules.mjs";
+import * as first from "../workload.mjs";
+
+const PORT = 14_000;
+const pathOf = (name) => fileURLToPath(new URL(name, import.meta.url));
+const directory = mkdtempSync(join(tmpdir(), "forkline-checker-"));
+after(() => rmSync(directory, { recursive: true }));
+const saved = join(directory, "record.json");
+writeFileSync(saved, gunzipSync(readFileSync(pathOf("record.json.gz"))));
+const load = () => records.load(saved);
+const promises = readFileSync(pathOf("../PROMISES.md"), "utf8")
+  .split("\n")
+  .filter((line) => /^\| R\d/.test(line))
+  .map((line) => line.slice(2, -2).split(" | "));
+
+test("a sound record passes, on cases of most rules", () => {
+  const rules = [...check(load()).rules.values()];
+  assert.deepEqual(
+    rules.flatMap(({ broken }) => broken),
+    [],
+  );
+  assert.ok(rules.filter(({ cases }) => cases).length > RULES.size / 2);
+});
+
+test("a record is read as it was saved", () => {
+  const copy = join(directory, "copy.json");
+  records.save(copy, load());
+  assert.deepEqual(records.load(copy), load());
+});
+
+test("a forgery is caught in each workload", () => {
+  assert.ok(doctor([load], ["V2", "V15", "V19", "V39", "V41", "V57", "V82", "V90", "V109"]));
+});
+
+test("a backoff is not charged to retry_for from where a stopped coordinator cut it short", () => {
+  const stallWith = (span, arrived) => {
+    const history = historyOf({ spans: [span], lags: [], toolLags: [], episodes: [], canaries: [] });
+    const attempts = [0, 200, 600, 1400, 3000, 6200, arrived].map((at) => ({ arrived: at, replied: at }));
+    return stallsBefore(attempts, history).at(-1);
+  };
+  const [cut, late] = [{ kind: "kill", node: "c0", from: 6400, to: 20_000 }, 26_200];
+  assert.equal(stallWith(cut, late), 19_800);
+  assert.equal(stallWith({ ...cut, node: "w0" }, late), 13_600);
+  assert.equal(stallWith({ ...cut, from: 15_000 }, late), 13_600);
+  assert.equal(stallWith(cut, 12_000), 0);
+});
+
+test("each promise names the rules that name it", () => {
+  const pairs = [...RULES.values()].flatMap(({ id, promises: own }) => own.split(" ").map((one) => `${one} ${id}`));
+  const listed = promises.flatMap(([id, , , rules]) => rules.split(", ").map((rule) => `${id} ${rule}`));
+  assert.deepEqual(listed.sort(), pairs.sort());
+});
+
+test("each promise names pages that exist", () => {
+  const pages = promises.flatMap(([, , where]) => where.split("; ")).map((name) => name.split(" ")[0]);
+  const missing = pages.filter(
+    (page) => !["README", "changelog", "openapi"].includes(page) && !existsSync(pathOf(`../../../docs/${page}.md`)),
+  );
+  assert.deepEqual(missing, []);
+});
+
+test("the product still takes each workload's definitions", () => {
+  const each = (kind, named, documentOf) => Object.keys(named).map((name) => ({ kind, name, ...documentOf(name) }));
+  const operators = definitions({ port: PORT, seed: 1 }).filter(
+    ([namespace, path]) => namespace === "ops" && /^\/(tools|runbooks)\//.test(path),
+  );
+  const namespaces = [
+    [
+      ...each("tool", first.TOOLS, (name) => ({ ...first.TOOLS[name], url: `http://127.0.0.1:${PORT}/${name}` })),
+      ...each("runbook", first.RUNBOOKS, first.documentOf),
+    ],
+    [
+      ...each("tool", newer.TOOLS, (name) => newer.toolDocument(name, PORT)),
+      ...each("runbook", newer.RUNBOOKS, newer.runbookDocument),
+    ],
+    operators.map(([, path, body]) => ({ kind: path.split("/")[1].slice(0, -1), name: path.split("/")[2], ...body })),
+  ];
+  for (const documents of namespaces) {
+    const file = join(directory, "definitions.json");
+    writeFileSync(file, JSON.stringify(documents));
+    execFileSync(pathOf("../../../bin/forkline"), ["validate", file]);
+  }
+});

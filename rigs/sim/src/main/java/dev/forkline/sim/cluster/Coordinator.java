@@ -1,0 +1,127 @@
+package dev.forkline.sim.cluster;
+
+import dev.forkline.core.guard.OpenGate;
+import dev.forkline.core.shard.Event;
+import dev.forkline.core.shard.ShardTerm;
+import dev.forkline.core.sharing.SharedReads;
+import dev.forkline.core.speculation.Planner;
+import dev.forkline.core.speculation.Speculator;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.sim.world.VirtualCourier;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a coordinator: what its leaders share. */
+final class Coordinator extends Host {
+  private static final long GOSSIP_MILLIS = 250;
+
+  final PlantedBugs bugs;
+  final CatalogCopy catalog;
+  final Links links;
+  final Limiter limiter;
+  final VirtualCourier courier;
+  final CountedGate gate;
+  final CountedPlanner planner;
+
+  /** How far its clock is ahead of true time. */
+  final long skew;
+
+  private final Cluster cluster;
+  private final Speculator speculator;
+  private final Map<Integer, Term> terms = new TreeMap<>();
+  private boolean gossipDue;
+
+  Coordinator(Cluster cluster, String name) {
+    super(cluster.world, name);
+    this.cluster = cluster;
+    int most = world.maxSkewMillis() / 2;
+    skew = world.dice().oneOf(-most, most, world.dice().between(-most, most));
+    bugs = new PlantedBugs(cluster);
+    catalog =
+        new CatalogCopy(bugs, cluster.definitions, cluster.restore, cluster.setting.serverLimit());
+    links = new Links(cluster, this);
+    limiter = new Limiter(cluster, this);
+    long keptBytes =
+        world.dice().oneOf(2_000L, SharedReads.MAX_KEPT_BYTES, SharedReads.MAX_KEPT_BYTES);
+    courier = new VirtualCourier(name, ++cluster.lives, keptBytes, new SharingLinks(cluster, this));
+    gate =
+        cluster.setting.guarded()
+            ? new CountedGate(world, limiter.guard, () -> cluster.oracle.guardAdmittedSpeculation())
+            : new CountedGate(world, new OpenGate(), () -> {});
+    speculator = new Speculator(catalog);
+    Planner chosen =
+        cluster.setting.hostilePlanner() ? new HostilePlanner(world.dice()) : speculator;
+    planner = new CountedPlanner(chosen, this::gossipSoon);
+  }
+
+  long clock() {
+    return world.now() + skew;
+  }
+
+  /** The hostile planner takes no orders. */
+  boolean mayGuess() {
+    return catalog.definitions.guessing().enabled() || cluster.setting.hostilePlanner();
+  }
+
+  Term lead(ShardLog log, ShardTerm seat) {
+    withTerm(seat.shard(), Term::resign);
+    var term = new Term(cluster, this, log, seat);
+    terms.put(seat.shard(), term);
+    return term;
+  }
+
+  void withTerm(int shard, Consumer<Term> action) {
+    Term term = terms.get(shard);
+    if (term != null && !term.isOver()) {
+      action.accept(term);
+    }
+  }
+
+  void joined(WorkerId worker) {
+    terms.values().forEach(term -> term.post(new Event.WorkerJoined(worker)));
+  }
+
+  void lost(WorkerId worker) {
+
+    terms.values().forEach(term -> term.post(new Event.WorkerLost(worker)));
+  }
+
+  private void gossipSoon() {
+    if (!gossipDue && cluster.coordinators.size() > 1) {
+      gossipDue = true;
+      after(GOSSIP_MILLIS, this::gossip);
+    }
+  }
+
+  private void gossip() {
+    gossipDue = false;
+    byte[] news = speculator.gossip();
+    for (Coordinator peer : cluster.coordinators) {
+      if (news != null && !peer.equals(this)) {
+        cluster.network.send(this, peer, () -> peer.speculator.absorb(news, peer.clock()));
+      }
+    }
+  }
+
+  @Nullable String leftovers() {
+    for (Term term : terms.values()) {
+      if (!term.isOver() && !term.isIdle()) {
+        return term + " still holds " + term.census();
+      }
+    }
+    if (!isDead() && (gate.outstanding() > 0 || planner.open() > 0)) {
+      return "%s has %d permits not given back and %d lookaheads not closed"
+          .formatted(name, gate.outstanding(), planner.open());
+    }
+    long held = links.readRoom().heldBytes() + links.argsRoom().heldBytes();
+    if (!isDead() && held != 0) {
+      return name + " has " + held + " bytes of room not given back";
+    }
+    if (!isDead() && (courier.sharedReads.queries() > 0 || courier.sharedReads.keptBytes() > 0)) {
+      return name + " still holds shared calls or replies";
+    }
+    return isDead() ? null : limiter.leftovers();
+  }
+}

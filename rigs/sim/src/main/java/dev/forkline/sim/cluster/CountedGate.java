@@ -1,0 +1,145 @@
+package dev.forkline.sim.cluster;
+
+import static dev.forkline.sim.world.Violation.require;
+
+import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.guard.Quota;
+import dev.forkline.core.guard.SeatLog;
+import dev.forkline.core.guard.ToolId;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.Priority;
+import dev.forkline.runbook.Tool;
+import dev.forkline.sim.world.Fault;
+import dev.forkline.sim.world.Race;
+import dev.forkline.sim.world.World;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that leaders end each permit once, and settle each speculative one once. */
+final class CountedGate implements CallGate {
+  private final World world;
+  private final CallGate gate;
+  private final Runnable onSpeculation;
+  private final Set<Target> shed = new HashSet<>();
+  private int outstanding;
+
+  CountedGate(World world, CallGate gate, Runnable onSpeculation) {
+    this.onSpeculation = onSpeculation;
+    this.world = world;
+    this.gate = gate;
+  }
+
+  int outstanding() {
+    return outstanding;
+  }
+
+  @Override
+  public boolean countsExactly(Tool tool) {
+    return gate.countsExactly(tool);
+  }
+
+  @Override
+  public Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now) {
+    world.reachedIf(shed.contains(target), Race.SHED_THEN_CONFIRMED);
+    return new Counted(
+        target.tool().name(), gate.confirmed(target, workflowStartedAt, onGrant, now), false);
+  }
+
+  @Override
+  public @Nullable Permit speculative(Target target, Bid bid, long now) {
+    Permit permit = world.strikes(Fault.GUESS_SHED) ? null : gate.speculative(target, bid, now);
+    if (permit == null) {
+      shed.add(target);
+      return null;
+    }
+    onSpeculation.run();
+    return new Counted(target.tool().name(), permit, true);
+  }
+
+  @Override
+  public boolean takesRetry(Target target, boolean rested, long now) {
+    return gate.takesRetry(target, rested, now);
+  }
+
+  @Override
+  public boolean expectsRoom(Target target) {
+    return gate.expectsRoom(target);
+  }
+
+  @Override
+  public Permit adopted(ToolId tool, Quota quota, long now) {
+    return new Counted(tool.name(), gate.adopted(tool, quota, now), false);
+  }
+
+  @Override
+  public void seated(int shard, long term, SeatLog log, long now) {
+    gate.seated(shard, term, log, now);
+  }
+
+  @Override
+  public void heardOf(int shard, long term) {
+    gate.heardOf(shard, term);
+  }
+
+  @Override
+  public void tookOver(int shard, long now) {
+    gate.tookOver(shard, now);
+  }
+
+  @Override
+  public void resigned(int shard, long now) {
+    gate.resigned(shard, now);
+  }
+
+  @Override
+  public @Nullable String refusal(
+      String namespace, Set<String> tools, Priority priority, long now) {
+    return gate.refusal(namespace, tools, priority, now);
+  }
+
+  private final class Counted implements Permit {
+    private final String tool;
+    private final Permit permit;
+    private boolean unsettled;
+    private boolean ended;
+
+    Counted(String tool, Permit permit, boolean speculative) {
+      this.tool = tool;
+      this.permit = permit;
+      unsettled = speculative;
+      outstanding += speculative ? 2 : 1;
+    }
+
+    @Override
+    public boolean isGranted() {
+      return permit.isGranted();
+    }
+
+    @Override
+    public void dispatched() {
+      permit.dispatched();
+    }
+
+    @Override
+    public boolean wasCrowdedOut() {
+      return permit.wasCrowdedOut();
+    }
+
+    @Override
+    public void settle(boolean needed, long now) {
+      require(unsettled, "a speculative permit is settled once", tool);
+      unsettled = false;
+      outstanding--;
+      permit.settle(needed, now);
+    }
+
+    @Override
+    public void end(@Nullable Outcome outcome, long tookMillis, long now) {
+      require(!ended, "a permit is ended once", tool);
+      ended = true;
+      outstanding--;
+      permit.end(outcome, tookMillis, now);
+    }
+  }
+}

@@ -1,0 +1,300 @@
+package dev.forkline.sim.cluster;
+
+import static dev.forkline.sim.world.Violation.require;
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.history.AnswerPlan;
+import dev.forkline.core.history.StoredValues;
+import dev.forkline.core.port.Admission;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.shard.Census;
+import dev.forkline.core.shard.Effect;
+import dev.forkline.core.shard.Event;
+import dev.forkline.core.shard.Leader;
+import dev.forkline.core.shard.NodePorts;
+import dev.forkline.core.shard.ShardTerm;
+import dev.forkline.core.shard.Urgency;
+import dev.forkline.core.shard.WorkflowBug;
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.MemoryStore;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Uplink;
+import dev.forkline.sim.world.Fault;
+import dev.forkline.sim.world.Race;
+import dev.forkline.sim.world.World;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The shell of one production {@link Leader}. */
+final class Term {
+  private static final Census NOTHING = new Census(0, 0, 0, 0, 0, 0);
+  private static final long NEVER = Long.MAX_VALUE;
+
+  final Coordinator node;
+  final ShardTerm seat;
+  private final Cluster cluster;
+  private final World world;
+  private final ShardLog log;
+  private final MemoryStore store = new MemoryStore();
+  private final Leader leader;
+  private final Map<Long, Consumer<Reply>> askers = new HashMap<>();
+  private final Set<Long> abandoned = new HashSet<>();
+  private final Set<CallId> cancelled = new HashSet<>();
+  private final Set<CallId> ended = new HashSet<>();
+  private int loads;
+  private int applied;
+  private long requests;
+  private long wakeAt = NEVER;
+  private long cutAt = NEVER;
+  private boolean over;
+
+  Term(Cluster cluster, Coordinator node, ShardLog log, ShardTerm seat) {
+    this.cluster = cluster;
+    this.node = node;
+    this.log = log;
+    this.seat = seat;
+    world = cluster.world;
+    world.tell(this, () -> "leads " + log);
+    catchUp();
+    leader = load();
+    if (world.dice().chance(0.3)) {
+      leader.aimForBatchesOf(world.dice().oneOf(1, 1_000, 10_000));
+    }
+    keepTime();
+  }
+
+  /** One that throws as it loads has told nobody of itself, so the next can have its seat. */
+  private Leader load() {
+    Admission admission = (_, _) -> world.strikes(Fault.SUBMISSION_REFUSED) ? "busy" : null;
+    var rereading = new Rereading(world, store, cluster.oracle);
+    while (true) {
+      int attempt = ++loads;
+      Consumer<Event> post = event -> node.after(0, () -> handleIf(attempt == loads, event));
+      var surroundings =
+          new NodePorts(
+              node.catalog,
+              node.links,
+              admission,
+              node.gate,
+              node.planner,
+              new ErraticTime(world, node),
+              node.courier.sharedReads,
+              post,
+              node.bugs.suspectsOf(seat.shard()));
+      try {
+        var loaded = new Leader(seat, rereading.store(), surroundings, node.clock());
+        rereading.loaded();
+        return loaded;
+      } catch (WorkflowBug bug) {
+        node.bugs.met(bug);
+      }
+    }
+  }
+
+  private void handleIf(boolean wanted, Event event) {
+    if (wanted) {
+      handle(event);
+    }
+  }
+
+  private List<Effect> decide(Event event) {
+    try {
+      return leader.on(event, node.clock());
+    } catch (WorkflowBug bug) {
+      world.tell(this, bug::toString);
+      node.bugs.met(bug);
+      resign();
+      return List.of();
+    }
+  }
+
+  private void catchUp() {
+    for (Batch batch : log.entriesFrom(applied)) {
+      store.apply(batch);
+      applied++;
+    }
+  }
+
+  void post(Event event) {
+    node.after(0, () -> handle(event));
+  }
+
+  void ask(Request request, Consumer<Reply> asker) {
+    world.reachedIf(!log.isLedBy(this), Race.DEPOSED_LEADER_ASKED);
+    long id = ++requests;
+    askers.put(id, asker);
+    handle(new Event.Asked(id, request));
+    if (request instanceof Request.Get && world.strikes(Fault.CLIENT_HANGS_UP)) {
+      node.after(world.dice().millis(1, 3_000), () -> abandon(id, request));
+    }
+  }
+
+  private void abandon(long id, Request request) {
+    if (askers.containsKey(id)) {
+      abandoned.add(id);
+      handle(new Event.Abandoned(id, request.key()));
+    }
+  }
+
+  void onReport(WorkerId worker, FromWorker report) {
+    if (report instanceof FromWorker.ReadEnded(CallId call, _, _)) {
+      world.reachedIf(cancelled.contains(call), Race.RESULT_CROSSES_CANCEL);
+      world.reachedIf(!ended.add(call), Race.RESULT_TWICE);
+      world.reachedIf(call.term() < seat.term(), Race.RESULT_OF_EARLIER_TERM);
+    }
+    handle(new Event.Reported(worker, report));
+  }
+
+  void onDigest(WorkerId worker, Uplink.Fingerprint fingerprint) {
+    handle(new Event.Digested(worker, fingerprint));
+  }
+
+  /** If it has been deposed meanwhile, its replica may hold its successor's entries too. */
+  void onCommitted() {
+    catchUp();
+    handle(new Event.Committed());
+  }
+
+  private void handle(Event event) {
+    if (over) {
+      return;
+    }
+    if (!(event instanceof Event.TimePassed || event instanceof Event.Committed)) {
+      world.tell(this, () -> "hears " + Narrator.of(event));
+    }
+    for (Effect effect : decide(event)) {
+      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _, _)) && call.speculative()) {
+        require(node.mayGuess(), "nothing is guessed once guessing is switched off", call);
+      }
+      if (effect instanceof Effect.Send(_, ToWorker.Release release)) {
+        cluster.oracle.released(release.call());
+      }
+      if (effect instanceof Effect.Send(_, ToWorker.Release _) || effect instanceof Effect.Tell) {
+        cluster.nemesis.atBoundary(node);
+      }
+      node.run(() -> perform(effect));
+    }
+    boolean paced = node.links.readRoom().pace().hasBills();
+    world.reachedIf(paced, Race.STEP_IS_PACED);
+    world.reachedIf(
+        !paced && !node.links.readRoom().namespacesWaiting().isEmpty(), Race.STEP_WAITS_FOR_ROOM);
+    node.links.payBillsSoon();
+    keepTime();
+  }
+
+  private void perform(Effect effect) {
+    if (!(effect instanceof Effect.Observe)) {
+      world.tell(this, () -> Narrator.of(effect));
+    }
+    switch (effect) {
+      case Effect.Answer(long id, var reply) -> {
+        Consumer<Reply> asker = requireNonNull(askers.remove(id), "a request is answered once");
+        asker.accept(reply);
+      }
+      case Effect.Show(long id, var plan) ->
+          node.after(world.dice().between(0, 3), () -> show(id, plan));
+      case Effect.Send(var worker, var order) -> send(cluster.worker(worker), order);
+      case Effect.Advise(var id, var advice) -> {
+        Worker worker = cluster.worker(id);
+        cluster.network.send(node, worker, () -> worker.secretWrites.heed(advice));
+      }
+      case Effect.Tell(int shard, var message) ->
+          cluster.toLeader(node, shard, term -> term.handle(new Event.Told(message)));
+      case Effect.Observe(var workflow, Effect.Observation.StepCommitted(var step, _, _)) ->
+          cluster.oracle.observed(workflow.key(), step);
+      case Effect.Observe(var workflow, Effect.Observation.Entered(var phase)) ->
+          cluster.oracle.observed(workflow.key(), phase);
+      case Effect.Observe(_, Effect.Observation.Prepared _), Effect.NoticeLost _ -> {}
+    }
+  }
+
+  /** As a node does it: later, and with stand-ins, whose texts are fetched afterwards. */
+  private void show(long id, AnswerPlan plan) {
+    if (over) {
+      return;
+    }
+    Reply reply = plan.read(store, world.dice().oneOf(0, 100, AnswerPlan.INLINE_BYTES));
+    if (reply instanceof Reply.Found found) {
+      reply = new StoredValues(store, found.submission()).load(found);
+    }
+    perform(new Effect.Answer(id, reply));
+  }
+
+  private void send(Worker worker, ToWorker order) {
+    if (order instanceof ToWorker.Release release) {
+      cluster.oracle.dispatched(release.call(), worker.id);
+      world.reachedIf(!log.isLedBy(this), Race.DEPOSED_LEADER_RELEASES);
+    } else if (order instanceof ToWorker.Read(var call, var version, _)) {
+      cluster.oracle.ordered(call, version.after());
+    } else if (order instanceof ToWorker.Forget(var calls)) {
+      cancelled.addAll(calls);
+    }
+    cluster.network.send(node, worker, () -> worker.obey(node.name, order));
+  }
+
+  private void keepTime() {
+    long due = leader.nextWakeAt();
+    if (due < wakeAt) {
+      wakeAt = due;
+      node.after(due - node.clock(), () -> wake(due));
+    }
+    Urgency urgency = leader.urgency();
+    if (urgency != Urgency.NONE) {
+      long at = world.now() + world.dice().between(0, urgency == Urgency.URGENT ? 5 : 100);
+      if (at < cutAt) {
+        cutAt = at;
+        node.after(at - world.now(), () -> cut(at));
+      }
+    }
+  }
+
+  private void wake(long due) {
+    if (wakeAt == due) {
+      wakeAt = NEVER;
+      handle(new Event.TimePassed());
+    }
+  }
+
+  private void cut(long at) {
+    if (cutAt == at && !over) {
+      cutAt = NEVER;
+      Batch batch = leader.cut();
+      cluster.oracle.proposed(batch);
+      log.append(this, batch);
+    }
+  }
+
+  void resign() {
+    if (!over) {
+      world.tell(this, () -> "resigns");
+      over = true;
+      leader.resign(node.clock());
+      log.checkLeader();
+    }
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  boolean isIdle() {
+    return census().equals(NOTHING) && abandoned.containsAll(askers.keySet());
+  }
+
+  Census census() {
+    return leader.census();
+  }
+
+  @Override
+  public String toString() {
+    return node + "/s" + seat.shard() + "t" + seat.term();
+  }
+}

@@ -1,0 +1,254 @@
+package dev.forkline.runbook;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.forkline.runbook.expression.AccessPath;
+import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.Budget;
+import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.expression.Expression;
+import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.expression.Questions;
+import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.expression.Variable;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates what follows a step ahead of time, to find what one output of that step would make
+ * fail. Later outputs are unknown, so of an expression that needs one it tries only the parts that
+ * do not. It passes over what fails without reading that output.
+ */
+final class DryEvaluation {
+  private final Step tried;
+  private final @Nullable Integer row;
+  private final boolean knowsInput;
+  private final OutputCheck.Callee callee;
+  private final Runbook runbook;
+  private Scope scope;
+  private @Nullable String failure;
+
+  /**
+   * @param row the one place in the step's list that is on trial, or null for any
+   * @param scope with the output on trial
+   */
+  DryEvaluation(
+      Step tried,
+      @Nullable Integer row,
+      Scope scope,
+      boolean knowsInput,
+      OutputCheck.Callee callee) {
+    this.callee = callee;
+    this.tried = tried;
+    this.row = row;
+    this.scope = scope;
+    this.knowsInput = knowsInput;
+    runbook = scope.runbook();
+  }
+
+  /** The place and the cause, or null if nothing is known to fail. */
+  @Nullable String firstFailure() {
+    int count = runbook.steps().size();
+    boolean ended = false;
+    for (int index = tried.index() + 1; index < count && !ended && failure == null; index++) {
+      ended = rehearse(runbook.steps().get(index));
+    }
+    if (!ended) {
+      site("the runbook's output", count).fill(runbook.outputTemplate());
+    }
+    runbook.notices().forEach(notice -> site("a notice", count).fill(notice.argsTemplate()));
+    return failure;
+  }
+
+  /** Returns whether the workflow is sure to end there. */
+  private boolean rehearse(Step step) {
+    Site site = site("step \"" + step.id() + "\"", step.index());
+    Expression condition = step.condition();
+    Boolean runs =
+        condition == null
+            ? Boolean.TRUE
+            : site.attempt(List.of(condition), it -> Rendering.truth(condition, it));
+    if (Boolean.FALSE.equals(runs)) {
+      scope = scope.with(step.index(), NullNode.getInstance());
+      return false;
+    }
+    Site fields = site(site.name, step.index());
+    switch (step.action()) {
+      case Action.Call call -> fields.fill(call);
+      case Action.Wait wait -> fields.fill(wait.duration());
+      case Action.Approval approval -> fields.fill(approval.message());
+      case Action.Finish finish -> fields.fill(finish.output());
+      case Action.Fail fail -> fields.fill(fail.reason());
+    }
+    fields.demand(step);
+    if (step.poll() != null) {
+      site.fill(new Template.Value(step.poll().until()));
+    }
+    return runs != null && step.isEnd();
+  }
+
+  private Site site(String name, int position) {
+    return new Site(name, new ScopeBindings(scope, runbook.outline(), position));
+  }
+
+  /** One place in the runbook. It notes what each evaluation there reads. */
+  private final class Site implements Bindings {
+    private final String name;
+    private ScopeBindings values;
+    private boolean hasItem;
+    private boolean itemIsOfOutput;
+
+    // Of the latest evaluation.
+    private boolean readOutput;
+    private boolean metUnknown;
+
+    // Of them all.
+    private boolean anyReadOutput;
+    private boolean allSucceeded = true;
+
+    Site(String name, ScopeBindings values) {
+      this.name = name;
+      this.values = values;
+    }
+
+    void fill(Action.Call call) {
+      Template forEach = call.forEach();
+      JsonNode items = forEach == null ? null : attempt(forEach.expressions(), _ -> list(forEach));
+      hasItem = items != null;
+      itemIsOfOutput = hasItem && readOutput;
+      int count = items == null ? 1 : Math.min(items.size(), Limits.MAX_FOR_EACH_ITEMS);
+      for (int index = 0; index < count; index++) {
+        values = items == null ? values : values.with(items.get(index), index);
+        fill(call.args());
+        if (call.sharedKey() != null) {
+          fill(call.sharedKey());
+        }
+      }
+    }
+
+    private JsonNode list(Template forEach) {
+      JsonNode items = forEach.render(this);
+      if (!items.isArray()) {
+        throw Rendering.wrongKind("for_each", "a list", items);
+      }
+      return items;
+    }
+
+    /** Part by part, so that an unknown one hides no other. */
+    void fill(Template template) {
+      switch (template) {
+        case Template.Literal _ -> {}
+        case Template.Members(var members) -> members.values().forEach(this::fill);
+        case Template.Items(var items) -> items.forEach(this::fill);
+        case Template.Value value -> attempt(value.expressions(), value::render);
+        case Template.Text text -> {
+          for (Expression part : text.expressions()) {
+            attempt(List.of(part), new Template.Text(List.of("-", ""), List.of(part))::render);
+          }
+        }
+      }
+    }
+
+    /** Once all its fields have values, they must also fit their places, and its tool. */
+    void demand(Step step) {
+      if (!allSucceeded || !anyReadOutput) {
+        return;
+      }
+      try {
+        var fresh = new ScopeBindings(scope, runbook.outline(), step.index());
+        if (step.action().demand(fresh) instanceof Demand.Calls calls) {
+          calls.items().stream()
+              .map(call -> callee.objection(step, call.args()))
+              .filter(Objects::nonNull)
+              .findFirst()
+              .ifPresent(this::fail);
+        }
+      } catch (ExpressionException e) {
+        fail(e.getMessage());
+      }
+    }
+
+    /** Null if it has no value. */
+    <T> @Nullable T attempt(List<Expression> within, Function<Bindings, T> evaluation) {
+      readOutput = false;
+      metUnknown = false;
+      try {
+        T value = evaluation.apply(this);
+        anyReadOutput |= readOutput;
+        allSucceeded &= !metUnknown;
+        return value;
+      } catch (ExpressionException e) {
+        allSucceeded = false;
+        if (metUnknown) {
+          within.stream()
+              .filter(it -> it.accesses().stream().anyMatch(this::isOfOutput))
+              .flatMap(it -> Questions.in(it).stream())
+              .forEach(part -> attempt(List.of(), part::evaluate));
+        } else if (readOutput && !budget().isSpent()) {
+          fail(e.getMessage());
+        }
+        return null;
+      }
+    }
+
+    private void fail(String cause) {
+      failure = failure != null ? failure : name + ": " + cause;
+    }
+
+    @Override
+    public JsonNode follow(AccessPath access) {
+      if (!isKnown(access)) {
+        metUnknown = true;
+        throw new ExpressionException("it is not known yet");
+      }
+      readOutput |= isOfOutput(access);
+      return values.follow(access);
+    }
+
+    private boolean isKnown(AccessPath access) {
+      return switch (access.variable()) {
+        case INPUT, WORKFLOW -> knowsInput;
+        case ITEM, INDEX -> hasItem;
+        case STEPS ->
+            access.member() == null
+                ? IntStream.range(0, values.position()).allMatch(it -> scope.view(it) != null)
+                : scope.view(runbook.outline().indexOf(access.member())) != null
+                    && !isOfLaterRow(access);
+        default -> false;
+      };
+    }
+
+    private boolean isOfLaterRow(AccessPath access) {
+      return tried.isForEach()
+          && tried.id().equals(access.member())
+          && access.hops().size() > 1
+          && access.hops().get(1).isIndex()
+          && Integer.parseInt(access.hops().get(1).key()) > (row == null ? 0 : row);
+    }
+
+    private boolean isOfOutput(AccessPath access) {
+      return access.variable() == Variable.ITEM
+          ? itemIsOfOutput
+          : access.variable() == Variable.STEPS
+              && (access.member() == null || tried.id().equals(access.member()));
+    }
+
+    @Override
+    public JsonNode get(Variable variable) {
+      return values.get(variable);
+    }
+
+    @Override
+    public Dialect dialect() {
+      return values.dialect();
+    }
+
+    @Override
+    public Budget budget() {
+      return values.budget();
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package dev.forkline.store;
+
+import static dev.forkline.core.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Postscript;
+import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.ValuePiece;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import dev.forkline.store.Database.Change;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.rocksdb.RocksDBException;
+
+/** Turns one batch of facts into one atomic change. */
+final class FactWriter {
+  private final Tables tables;
+  private final Change change;
+
+  /** The workflows that this batch starts. */
+  private final Map<WorkflowKey, Submission> started = new HashMap<>();
+
+  /** This batch's progress, which readers must not see before its steps. */
+  private final Map<WorkflowKey, Fact.Advanced> advanced = new HashMap<>();
+
+  /** The programs that this batch logs or starts a workflow with. */
+  private final Set<String> programs = new HashSet<>();
+
+  /** A program has no time of its own. It gets that of the workflow that it is logged for. */
+  private final Set<String> undated = new HashSet<>();
+
+  /** All the postscripts of the workflows to which this batch adds some. */
+  private final Map<WorkflowKey, List<Postscript>> postscripts = new HashMap<>();
+
+  private long nextEnding;
+
+  private FactWriter(Tables tables, Change change) {
+    this.tables = tables;
+    this.change = change;
+    this.nextEnding = tables.marks.next();
+  }
+
+  static void apply(Tables tables, Batch batch) throws RocksDBException {
+    tables.writer.lock();
+    try (Change change = tables.database.change()) {
+      var applier = new FactWriter(tables, change);
+      for (Fact fact :
+          batch.withItems(key -> requireNonNull(tables.live.get(key)).last().progress()).facts()) {
+        applier.add(fact);
+      }
+      applier.commit();
+    } finally {
+      tables.writer.unlock();
+    }
+  }
+
+  private void add(Fact fact) throws RocksDBException {
+    switch (fact) {
+      case Fact.ProgramLogged(var program) -> {
+        change.put(Keys.program(program.digest()), program);
+        programs.add(program.digest());
+        undated.add(program.digest());
+      }
+      case Fact.Started(var submission) -> start(submission);
+      case Fact.StepCommitted(var key, int index, var step) ->
+          change.put(slot(key, Keys.FIRST_STEP_SLOT + index), step);
+      case Fact.StepEncoded(var key, int index, var step) ->
+          change.putBytes(slot(key, Keys.FIRST_STEP_SLOT + index), step);
+      case Fact.ValueLogged(var key, long id, var value) -> {
+        for (int number = 0; number < ValuePiece.countOf(value); number++) {
+          change.putBytes(
+              Keys.piece(new ValuePiece(key, startedAt(key), id, number)),
+              ValuePiece.cut(value, number));
+        }
+      }
+      case Fact.Advanced last -> advance(last);
+      case Fact.ItemsChanged _, Fact.OldClaimsEnded _ -> {}
+      case Fact.WriteChanged(var write) -> {
+        change.put(Keys.write(write.order().id()), write);
+        change.delete(Keys.move(write.order().id()));
+        tables.note(write);
+      }
+      case Fact.WriteMoved move -> {
+        change.put(Keys.move(move.id()), move);
+        if (move.state().detached() && move.state().stage() instanceof Write.Stage.InDoubt) {
+          Write first = requireNonNull(tables.database.get(Keys.write(move.id()), Write.class));
+          tables.note(new Write(first.order(), move.state()));
+        } else {
+          tables.leftInDoubt.remove(move.id());
+        }
+      }
+      case Fact.WriteForgotten(var id) -> {
+        change.delete(Keys.write(id));
+        change.delete(Keys.move(id));
+        tables.leftInDoubt.remove(id);
+        if (!tables.live.containsKey(id.workflow())) {
+          tables.settledLate.add(id.workflow());
+        }
+      }
+      case Fact.OlderKeysEnded ended -> change.put(Keys.OLDER_KEYS_ENDED, ended);
+      case Fact.Allowed allowed -> change.put(Keys.ALLOWED, allowed);
+      case Fact.Refills refills when refills.fullAt().isEmpty() ->
+          change.delete(Keys.refills(refills));
+      case Fact.Refills refills -> change.put(Keys.refills(refills), refills);
+      case Fact.PostscriptsAdded more -> addPostscripts(more);
+      case Fact.KeyChanged(var key) -> store(key);
+      case Fact.FiringChanged(var firing) -> {
+        change.put(Keys.firing(firing.alert()), firing);
+        change.put(
+            Keys.firingExpiry(firing.expiresAt(), firing.alert()),
+            new Expiry.FiringDue(firing.expiresAt(), firing.alert()));
+      }
+      case Fact.KeyFreed(var id) -> {
+        change.delete(Keys.openKey(id));
+        change.delete(Keys.appliedKey(id));
+      }
+    }
+  }
+
+  private void start(Submission submission) throws RocksDBException {
+    WorkflowKey key = submission.key();
+    // The leader has expired this id, but this replica may not have. If it kept the old ending in
+    // its queue, that would expire later and take the new workflow's id with it.
+    Ending earlier = tables.database.get(Keys.id(key), Ending.class);
+    if (earlier != null) {
+      Summary row = tables.database.get(Keys.ending(earlier.number()), Summary.class);
+      Expiry.dropHistory(change, requireNonNull(row));
+      Expiry.dropId(change, key, earlier.number());
+    }
+    programs.add(submission.program());
+    if (undated.remove(submission.program())) {
+      tables.programs.logged(change, submission.program(), programs, submission.startedAt());
+    }
+    started.put(key, submission);
+    change.put(slot(key, Keys.SUBMISSION_SLOT), submission);
+  }
+
+  private void advance(Fact.Advanced fact) throws RocksDBException {
+    WorkflowKey key = fact.key();
+    Fact.Advanced before = advanced.put(key, fact);
+    invariant(before == null || !before.progress().status().isEnded(), "a workflow ends once", key);
+    if (fact.progress().status().isEnded()) {
+      end(fact);
+    }
+  }
+
+  private void end(Fact.Advanced fact) throws RocksDBException {
+    WorkflowKey key = fact.key();
+    Summary row = Summary.of(fact);
+    long number = nextEnding++;
+    String request = fact.progress().request();
+    change.delete(Keys.live(key));
+    change.put(slot(key, Keys.END_SLOT), fact.progress());
+    change.put(
+        Keys.id(key),
+        new Ending(number, request, row.status(), row.committed(), row.startedAt(), row.endedAt()));
+    change.put(Keys.ending(number), row);
+    if (row.status() == Status.FAILED) {
+      Submission submission = started.containsKey(key) ? started.get(key) : tables.submission(key);
+      Programs.keep(change, requireNonNull(submission).program(), row.endedAt());
+    }
+    for (Key listed : Keys.rows(row)) {
+      change.put(listed, row);
+    }
+  }
+
+  private void addPostscripts(Fact.PostscriptsAdded more) throws RocksDBException {
+    WorkflowKey key = more.key();
+    Submission its = started.containsKey(key) ? started.get(key) : tables.submission(key);
+    if (its == null || !its.nonce().equals(more.nonce())) {
+      return;
+    }
+    List<Postscript> stored = started.containsKey(key) ? List.of() : tables.postscripts(key);
+    List<Postscript> all = Postscript.join(postscripts.getOrDefault(key, stored), more.added());
+    postscripts.put(key, all);
+    change.put(
+        Keys.history(key, its.startedAt()).and(Keys.POSTSCRIPTS_SLOT),
+        new Fact.PostscriptsAdded(key, more.nonce(), all));
+  }
+
+  private void store(SharedKey key) throws RocksDBException {
+    if (key.receipt() == null) {
+      change.delete(Keys.appliedKey(key.id()));
+      change.put(Keys.openKey(key.id()), key);
+    } else {
+      change.delete(Keys.openKey(key.id()));
+      change.put(Keys.appliedKey(key.id()), key);
+      change.put(Keys.keyExpiry(key.forgottenAt(), key.id()), new Expiry.Due(key));
+    }
+  }
+
+  private void commit() throws RocksDBException {
+    change.commit();
+    tables.marks = new Marks(tables.marks.ids(), tables.marks.history(), nextEnding);
+    for (Fact.Advanced last : advanced.values()) {
+      Live known = tables.live.get(last.key());
+      if (last.progress().status().isEnded()) {
+        tables.live.remove(last.key());
+      } else if (known != null) {
+        known.advance(last);
+      } else {
+        tables.live.put(last.key(), new Live(last, false));
+      }
+    }
+  }
+
+  private Key slot(WorkflowKey key, int slot) {
+    return Keys.history(key, startedAt(key)).and(slot);
+  }
+
+  private long startedAt(WorkflowKey key) {
+    Live live = tables.live.get(key);
+    invariant(live != null || started.containsKey(key), "only a live workflow changes", key);
+    return live != null ? live.startedAt() : requireNonNull(started.get(key)).startedAt();
+  }
+}

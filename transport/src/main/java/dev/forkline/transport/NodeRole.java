@@ -1,0 +1,7 @@
+package dev.forkline.transport;
+
+/** What a node does. */
+public enum NodeRole {
+  COORDINATOR,
+  WORKER
+}

@@ -1,0 +1,373 @@
+package dev.forkline.worker.http;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.core.room.ByteBudget;
+import dev.forkline.runbook.tool.ToolRequest;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its reply. */
+final class HttpExchange {
+  /**
+   * The side that closes first holds the port for a minute, and a tool has no ports to run out of.
+   */
+  private static final long LET_TOOL_CLOSE_MILLIS = 1_000;
+
+  /**
+   * A reply keeps room for bytes that have not come only while it would fill that in 16 of these.
+   */
+  private static final long PACE_MILLIS = 250;
+
+  private enum Stage {
+    CONNECTING,
+    SENT,
+    /** A write that has timed out, and whose reply would still settle a doubt. */
+    LINGERING,
+    ENDED
+  }
+
+  private final Origin origin;
+  private final boolean write;
+  private final long sendBy;
+  private final long halfTime;
+  private final Consumer<RequestEnding> listener;
+  private final EventLoop loop;
+  private final LongSupplier clock;
+  private final Connections connections;
+  private final UnacceptedWrites backlogs;
+  private final ToolConnection connection;
+  private final long timeoutAt;
+  private final int maxBytes;
+  private final ReplyRoom room;
+  private final Sending sending;
+  private final @Nullable BodySink tap;
+  private final List<byte[]> body = new ArrayList<>(1);
+  private int bodyBytes;
+  private int takenBytes;
+  private boolean waitsForRoom;
+  private boolean watchesPace;
+  private boolean slow;
+  private boolean dropping;
+  private boolean tapped;
+  private Stage stage = Stage.CONNECTING;
+  private Future<?> timer;
+  private @Nullable Long placeInBacklog;
+  private @Nullable ToolRequest unsent;
+  private @Nullable ChannelFuture writing;
+  private @Nullable HttpResponse head;
+
+  HttpExchange(
+      Order order,
+      long halfTime,
+      ToolConnection connection,
+      @Nullable BodySink tap,
+      Consumer<RequestEnding> listener,
+      Connections connections,
+      UnacceptedWrites backlogs,
+      EventLoop loop,
+      LongSupplier clock) {
+    this.origin = order.origin();
+    this.write = order.write();
+    this.sendBy = order.sendBy();
+    this.halfTime = halfTime;
+    this.timeoutAt = order.timeoutAt();
+    this.maxBytes = order.maxBytes();
+    this.room = order.room();
+    this.sending = order.sending();
+    this.tap = tap;
+    this.unsent = order.request();
+    this.listener = listener;
+    this.loop = loop;
+    this.clock = clock;
+    this.connections = connections;
+    this.backlogs = backlogs;
+    this.connection = connection;
+    this.timer = loop.schedule(this::timedOut, order.dueAt() - clock.getAsLong(), MILLISECONDS);
+  }
+
+  void start() {
+    connection.lendTo(this);
+    if (tap != null) {
+      tap.enough().thenRun(() -> loop.schedule(this::abandon, LET_TOOL_CLOSE_MILLIS, MILLISECONDS));
+    }
+  }
+
+  void connectionReady() {
+    FullHttpRequest request;
+    try {
+      request = encode(requireNonNull(unsent));
+    } catch (IllegalArgumentException e) {
+      hangUp(new RequestEnding.NoConnection("a header holds a character that HTTP does not allow"));
+      return;
+    }
+    unsent = null;
+    if (write) {
+      connection.dropUnsentOnClose(true);
+    }
+    // Connecting takes time, and so can a pause of this process. This is the last chance to look.
+    if (clock.getAsLong() > sendBy || (write && sending.isCut())) {
+      hangUp(new RequestEnding.TooLate());
+    } else if (write && clock.getAsLong() > halfTime) {
+      // The tool would have too little time to answer, and our own delay would end in a doubt.
+      hangUp(new RequestEnding.NoConnection("connecting took more than half of the time-out"));
+    } else {
+      stage = Stage.SENT;
+      if (!connection.isUsed()) {
+        placeInBacklog = backlogs.joined(origin, write, clock.getAsLong());
+      }
+      if (write) {
+        sending.leftBy(this);
+      }
+      writing = connection.write(request, write);
+    }
+  }
+
+  void connectionLost(String reason) {
+    hangUp(
+        stage == Stage.CONNECTING
+            ? new RequestEnding.NoConnection(reason)
+            : new RequestEnding.Broken(reason));
+  }
+
+  void received(HttpObject part) {
+    if (part instanceof HttpResponse response) {
+      // A 1xx is not the reply, which comes after it.
+      head = response.status().code() < 200 ? null : response;
+      if (response.status().codeClass() == HttpStatusClass.SUCCESS) {
+        if (!isWritten()) {
+          hangUp(new RequestEnding.Broken("the tool answered before the request was all sent"));
+          return;
+        }
+        tapped = tap != null && tap.takes(response.headers());
+      }
+    }
+    if (head != null && part instanceof HttpContent content) {
+      bodyBytes += content.content().readableBytes();
+      // An unwanted reply is read to its end, since until then it counts against the tool's limit.
+      dropping = bodyBytes > ByteBudget.SMALL_BYTES && room.dropsReplies();
+      if (bodyBytes > maxBytes || (dropping && tapped)) {
+        hangUp(new RequestEnding.Replied(head.status().code(), head.headers(), new byte[0], true));
+        return;
+      }
+      if (dropping) {
+        body.clear();
+      } else {
+        keep(ByteBufUtil.getBytes(content.content()));
+        askForRoom(head);
+      }
+      if (part instanceof LastHttpContent) {
+        replied(head);
+      }
+    }
+  }
+
+  private void keep(byte[] bytes) {
+    if (tapped) {
+      requireNonNull(tap).received(bytes);
+    } else if (bytes.length > 0) {
+      body.add(bytes);
+    }
+  }
+
+  /** For all of it at once where its length is known, so that what has room can also finish. */
+  private void askForRoom(HttpResponse reply) {
+    long declared = bodyBytes == 0 ? 0 : HttpUtil.getContentLength(reply, 0L);
+    if (Math.max(bodyBytes, declared) <= ByteBudget.SMALL_BYTES || bodyBytes <= takenBytes) {
+      return;
+    }
+    long expected = declared >= bodyBytes ? declared : Long.MAX_VALUE;
+    int wanted =
+        (int)
+            Math.min(
+                maxBytes,
+                slow || declared < bodyBytes ? Math.min(expected, 2L * bodyBytes) : declared);
+    if (wanted <= ByteBudget.SMALL_BYTES) {
+      return;
+    }
+    int more = wanted - takenBytes;
+    takenBytes = wanted;
+    waitsForRoom = !room.take(more, () -> loop.execute(this::readOn));
+    if (waitsForRoom) {
+      connection.setReading(false);
+    } else {
+      watchPace();
+    }
+  }
+
+  private void readOn() {
+    if (stage != Stage.ENDED) {
+      waitsForRoom = false;
+      connection.setReading(true);
+      watchPace();
+    }
+  }
+
+  private void watchPace() {
+    if (!watchesPace && takenBytes > bodyBytes) {
+      watchesPace = true;
+      int before = bodyBytes;
+      loop.schedule(() -> checkPace(before), PACE_MILLIS, MILLISECONDS);
+    }
+  }
+
+  /** A tool that stalls in mid-reply must not keep others from room that it does not use. */
+  private void checkPace(int bytesBefore) {
+    watchesPace = false;
+    if (stage == Stage.ENDED || waitsForRoom) {
+      return;
+    }
+    if (16L * (bodyBytes - bytesBefore) >= takenBytes - bodyBytes) {
+      watchPace();
+      return;
+    }
+    int kept = bodyBytes > ByteBudget.SMALL_BYTES ? bodyBytes : 0;
+    room.giveBack(takenBytes - kept);
+    takenBytes = kept;
+    slow = true;
+  }
+
+  private void abandon() {
+    if (stage != Stage.ENDED) {
+      hangUp(new RequestEnding.Broken("no more of the reply is wanted"));
+    }
+  }
+
+  private byte[] wholeBody() {
+    if (body.size() == 1) {
+      return body.getFirst();
+    }
+    var whole = ByteBuffer.allocate(tapped || dropping ? 0 : bodyBytes);
+    body.forEach(whole::put);
+    return whole.array();
+  }
+
+  private void replied(HttpResponse reply) {
+    boolean brokenOff =
+        connection.hasBrokenOff()
+            && !HttpUtil.isContentLengthSet(reply)
+            && !HttpUtil.isTransferEncodingChunked(reply);
+    leaveBacklog(true);
+    connection.setReading(true);
+    connection.release();
+    if (write) {
+      loop.schedule(connection::close, LET_TOOL_CLOSE_MILLIS, MILLISECONDS);
+    } else if (HttpUtil.isKeepAlive(reply) && isWritten()) {
+      connections.giveBack(origin, connection);
+    } else {
+      connection.close();
+    }
+    end(
+        new RequestEnding.Replied(
+            reply.status().code(), reply.headers(), wholeBody(), false, brokenOff));
+    if (write && isWritten()) {
+      connection.dropUnsentOnClose(false); // The tool would log a reset.
+    }
+  }
+
+  private void timedOut() {
+    long left = timeoutAt + room.waitedMillis() - clock.getAsLong();
+    if (left > 0 && stage != Stage.LINGERING) {
+      timer = loop.schedule(this::timedOut, left, MILLISECONDS);
+    } else if (stage == Stage.CONNECTING) {
+      hangUp(new RequestEnding.NoConnection("the time-out came first"));
+    } else if (stage == Stage.SENT && write && isWritten() && sending.lingerMillis() > 0) {
+      stage = Stage.LINGERING;
+      timer = loop.schedule(this::timedOut, sending.lingerMillis(), MILLISECONDS);
+      if (sending.isWatched()) {
+        sending.becameOverdue();
+      } else {
+        listener.accept(new RequestEnding.TimedOut());
+      }
+    } else {
+      hangUp(new RequestEnding.TimedOut());
+    }
+  }
+
+  /** Also after a reply, which may have come before the tool had read the whole request. */
+  void cut() {
+    connection.dropUnsentOnClose(true);
+    hangUp(
+        new RequestEnding.Broken(
+            "it was closed, since the tool may have forgotten the key by now"));
+  }
+
+  private boolean isWritten() {
+    return writing != null && writing.isSuccess();
+  }
+
+  private void leaveBacklog(boolean answered) {
+    if (placeInBacklog != null) {
+      backlogs.left(origin, placeInBacklog, answered);
+    }
+  }
+
+  private void hangUp(RequestEnding ending) {
+    leaveBacklog(false);
+    connection.release();
+    connection.close();
+    end(ending);
+  }
+
+  private void end(RequestEnding ending) {
+    Stage before = stage;
+    stage = Stage.ENDED;
+    timer.cancel(false);
+    body.clear();
+    if (before != Stage.ENDED
+        && (before != Stage.LINGERING || ending instanceof RequestEnding.Replied)) {
+      listener.accept(ending);
+    } else if (before == Stage.LINGERING && sending.isWatched()) {
+      listener.accept(new RequestEnding.TimedOut());
+    }
+  }
+
+  private FullHttpRequest encode(ToolRequest request) {
+    var method = HttpMethod.valueOf(request.method());
+    var encoded =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1, method, request.target(), Unpooled.wrappedBuffer(request.body()));
+    var headers = encoded.headers();
+    headers.set("Host", origin.authority());
+    headers.set("User-Agent", "forkline");
+    headers.set("Accept-Encoding", "identity"); // Without it, a server may pick any coding.
+    request.headers().forEach(headers::set);
+    if (origin.proxy() != null && origin.tls() == null) {
+      encoded.setUri("http://" + origin.authority() + request.target());
+      origin.proxy().authorize(headers);
+      // A reply from its cache could be older than the workflow's last write, or its last poll.
+      if (!headers.contains("Cache-Control")) {
+        headers.set("Cache-Control", "no-cache");
+      }
+    }
+    if (request.body().length > 0 || !method.equals(HttpMethod.GET)) {
+      headers.setInt("Content-Length", request.body().length);
+    }
+    if (write) {
+      headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    }
+    return encoded;
+  }
+}

@@ -1,0 +1,224 @@
+package dev.forkline.worker.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.transport.Address;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to a tool, which passes what happens on it to the exchange that holds it. */
+final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final int MAX_HEAD_BYTES = 128 << 10;
+
+  /** Small, so that a request counts as sent only when the tool has nearly all of it. */
+  private static final int SEND_BUFFER_BYTES = 64 << 10;
+
+  private final Origin origin;
+  private final Future<Channel> connecting;
+  private List<InetSocketAddress> addresses;
+  private @Nullable Channel channel;
+  private boolean ready;
+  private boolean used;
+  private boolean saidGoodbye;
+  private boolean dropsUnsent;
+  private @Nullable String failure;
+  private @Nullable HttpExchange holder;
+
+  ToolConnection(Origin origin, List<InetSocketAddress> addresses, Future<Channel> connecting) {
+    this.origin = origin;
+    this.addresses = addresses;
+    this.connecting = connecting;
+    connecting.addListener(
+        _ -> {
+          if (connecting.isSuccess()) {
+            connected(connecting.getNow());
+          } else {
+            fail(connecting.cause());
+          }
+        });
+  }
+
+  private void connected(Channel opened) {
+    channel = opened;
+    if (failure != null) {
+      opened.close();
+      return;
+    }
+    addresses = List.of((InetSocketAddress) opened.remoteAddress());
+    if (origin.tls() != null) {
+      Address to = origin.address();
+      opened
+          .pipeline()
+          .addLast(
+              UnderscoredHosts.include(to.host())
+                  ? UnderscoredHosts.handler(origin.tls(), opened.alloc())
+                  : origin.tls().newHandler(opened.alloc(), to.host(), to.port()));
+    }
+    // Safe for a client that has one request open on a connection, and passes nothing on.
+    var lenient =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+            .setMaxHeaderSize(MAX_HEAD_BYTES)
+            .setMaxChunkSize(MAX_HEAD_BYTES)
+            .setStrictLineParsing(false)
+            .setAllowDuplicateContentLengths(true);
+    opened.pipeline().addLast(new HttpClientCodec(lenient, false, false), this);
+    if (origin.tls() == null) {
+      becomeReady();
+    }
+  }
+
+  /** Whether it goes to one of these, whichever address it is still trying. */
+  boolean leadsTo(List<InetSocketAddress> current) {
+    return current.containsAll(addresses);
+  }
+
+  /** The exchange hears that it is ready, or why it never will be. */
+  void lendTo(HttpExchange exchange) {
+    holder = exchange;
+    if (failure != null) {
+      exchange.connectionLost(failure);
+    } else if (ready) {
+      exchange.connectionReady();
+    }
+  }
+
+  void release() {
+    holder = null;
+  }
+
+  ChannelFuture write(FullHttpRequest request, boolean isWrite) {
+    used = true;
+    Channel open = requireNonNull(channel);
+    if (isWrite && request.content().readableBytes() > SEND_BUFFER_BYTES) {
+      open.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+    }
+    ChannelFuture written = open.writeAndFlush(request);
+    return written.addListener(
+        _ -> {
+          if (!written.isSuccess()) {
+            fail(written.cause());
+          }
+        });
+  }
+
+  /**
+   * After an ordinary close, even by a process that was killed, the kernel goes on sending for
+   * minutes. A write could then arrive after its sender was reported to have stopped.
+   */
+  void dropUnsentOnClose(boolean drop) {
+    dropsUnsent = drop;
+    if (channel != null && channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, drop ? 0 : -1);
+    }
+  }
+
+  void setReading(boolean reading) {
+    requireNonNull(channel).config().setAutoRead(reading);
+  }
+
+  boolean isUsed() {
+    return used;
+  }
+
+  /** Whether it is gone without TLS's {@code close_notify}, as when its server is killed. */
+  boolean hasBrokenOff() {
+    return origin.tls() != null && !saidGoodbye && !requireNonNull(channel).isActive();
+  }
+
+  boolean isClosed() {
+    return failure != null;
+  }
+
+  void close() {
+    fail("the connection was closed");
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake) {
+      String host = origin.address().host();
+      if (!handshake.isSuccess()) {
+        fail(handshake.cause());
+      } else if (UnderscoredHosts.include(host)
+          && !UnderscoredHosts.isCertified(
+              host, context.pipeline().get(SslHandler.class).engine().getSession())) {
+        fail("the certificate is not for " + host);
+      } else {
+        becomeReady();
+      }
+    } else if (event instanceof SslCloseCompletionEvent close) {
+      saidGoodbye |= close.isSuccess();
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (holder == null || !ready) {
+      // Such as a 408 before closing. It must not pass for the next request's reply.
+      close();
+    } else if (part.decoderResult().isFailure()) {
+      fail("the reply is cut short, or is not HTTP");
+    } else {
+      holder.received(part);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail("the tool closed the connection");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(cause);
+  }
+
+  private void becomeReady() {
+    if (!ready && failure == null) {
+      ready = true;
+      if (holder != null) {
+        holder.connectionReady();
+      }
+    }
+  }
+
+  private void fail(Throwable thrown) {
+    Throwable cause = thrown;
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    fail(cause.getMessage() != null ? cause.getMessage() : cause.getClass().getSimpleName());
+  }
+
+  private void fail(String reason) {
+    if (failure == null) {
+      failure = reason;
+      var first = channel == null ? null : channel.pipeline().firstContext();
+      if (channel == null) {
+        connecting.cancel(false);
+      } else if (dropsUnsent && first != null) {
+        first.close(); // Past TLS, which would go on sending until its goodbye had left.
+      } else if (channel.isRegistered()) {
+        channel.close();
+      }
+      if (holder != null) {
+        holder.connectionLost(reason);
+      }
+    }
+  }
+}
