@@ -48,6 +48,6 @@ An entry that exits without a report fails, and so does a run of no tests.
 | ChromeDriver exited at its start, once | Not proved. Selenium picks a port without regard to the claims of `FreePorts`, so it now gets one from there. |
 | `LateCopiesTest`, once: a hold was lifted by a client that had hung up | Not proved, and not repeated in 567 starved runs. The test counted on the order in which connections take the event loops. It now checks that its request waits on the paused loop, so another failure would be the product's. |
 | `MembershipTest`, once: no balance, since two coordinators rightly called themselves starved | Linux's autogroups share the cores among sessions, whatever `nice` says, and each detached node is a session. All test JVMs together had one node's share. Beside six busy sessions, a loop got 0.016 s of a core in the shared session, and 0.40 s in its own. Each entry now has its own, except on under four cores. There it let lint and the simulator hold up the tests, and only 4 of 15 entries had ended after 9 minutes. |
-| `RandomFaultsTest`, `SmallHeapTest` and the planted `count-a-wiped-followers-word` | Only in a rehearsal at low priority under a load of 300. The first elected nobody in a minute, the second's node exited, and the third was missed. They were not traced, and the same starvation is the likely cause. |
+| `RandomFaultsTest`, `SmallHeapTest` and the planted `count-a-wiped-followers-word` | Only in a rehearsal at low priority under a load of 300. The first elected nobody in a minute, the second's node exited, and the third was missed. The second came again, and was [a bug](bugs/uncounted-trees.md). The others were not traced. |
 
 [Changed tests](changed-tests.md) has the checks that were replaced.

@@ -41,5 +41,6 @@ So a cluster now notes at its founding that it has no past. One that 0.2 founded
 ## What remains
 
 - A leader of 0.2 cannot be asked. So until the last node is upgraded, computed keys go unasked. That matters only if a key of 0.1 still holds then.
-- A workflow of 0.1 that is resumed after the last survey still asks for itself, but later workflows no longer ask about its key.
+- A workflow of 0.1 with a derived key still to write cannot be resumed after the last survey, since later workflows would not ask about that key. A resume that comes between the last
+  survey's answer and the entry that ends the surveys, some milliseconds, still gets through. It asks a person for itself, and a later workflow can repeat its write.
 - `validate` does not list computed keys. It cannot know a cluster's past, and would warn every new user.

@@ -12,7 +12,7 @@ calls shorten a queue. [The measurements](shared-reads.md) say what sharing boug
 | One node makes every call of a query, for all | Not built. The call would then need a permit, a lease, an allowance and a successor of its own, beside those of a shard's leader. |
 | A keeper for each query says who calls, and relays the reply (`18ce84de`) | Kept. A shared call is an ordinary attempt of an ordinary workflow, and the keeper only gives advice. |
 
-A hot query must not overload its keeper, so a node speaks for all its reads. In `SharedReadsTest`, 3,000 reads on three nodes cost one call and fewer than
+A hot query must not overload its keeper, so a node speaks for all its reads. In `NodeSharingTest`, 3,000 reads on three nodes cost one call and fewer than
 twelve messages. Reads that each follow a write of their own can use no earlier call, so they would still reach the keeper one by one. It therefore lets 20 ms pass between two calls of a query, and they gather.
 
 At a full tool, our first idea was that the first read queues and the others wait for it. Then a severe incident would wait behind a mild one, or behind a guess.

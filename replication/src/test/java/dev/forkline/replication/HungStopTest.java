@@ -110,7 +110,7 @@ class HungStopTest {
 
     private static RaftLogBase ratisLogOf(Log replica) throws ReflectiveOperationException {
       Object part = replica;
-      for (String name : List.of("supervisor", "gate", "engine", "division")) {
+      for (String name : List.of("supervisor", "trustFilter", "engine", "division")) {
         var field = part.getClass().getDeclaredField(name);
         field.setAccessible(true);
         part = field.get(part);

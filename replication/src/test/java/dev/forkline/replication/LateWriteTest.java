@@ -10,7 +10,7 @@ class LateWriteTest extends ClusterStory {
   @Test
   void aStopWaitsForAVoteThatIsBeingWritten() throws Exception {
     cluster.found("a");
-    Object voteLock = cluster.inside("a", "supervisor", "gate", "engine", "division");
+    Object voteLock = cluster.inside("a", "supervisor", "trustFilter", "engine", "division");
     Thread stopping = Thread.ofPlatform().unstarted(() -> cluster.kill("a"));
 
     synchronized (voteLock) {
@@ -24,7 +24,7 @@ class LateWriteTest extends ClusterStory {
   @Test
   void aPieceOfASnapshotThatCrossesTheStopIsNotWritten() throws Exception {
     cluster.found("a");
-    Object gate = cluster.inside("a", "supervisor", "gate");
+    Object gate = cluster.inside("a", "supervisor", "trustFilter");
     var onChunk = gate.getClass().getDeclaredMethod("onChunk", Message.Chunk.class);
     onChunk.setAccessible(true);
     cluster.kill("a");

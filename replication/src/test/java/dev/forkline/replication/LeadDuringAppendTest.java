@@ -43,7 +43,7 @@ class LeadDuringAppendTest extends ClusterStory {
   }
 
   private void findTheLeader() throws ReflectiveOperationException {
-    a = (Engine) cluster.inside("a", "supervisor", "gate", "engine");
+    a = (Engine) cluster.inside("a", "supervisor", "trustFilter", "engine");
     laterTerm = a.term() + 10;
   }
 
@@ -107,7 +107,8 @@ class LeadDuringAppendTest extends ClusterStory {
   }
 
   private RaftServer.Division division() throws ReflectiveOperationException {
-    return (RaftServer.Division) cluster.inside("a", "supervisor", "gate", "engine", "division");
+    return (RaftServer.Division)
+        cluster.inside("a", "supervisor", "trustFilter", "engine", "division");
   }
 
   private static boolean isIn(String method, Thread thread) {

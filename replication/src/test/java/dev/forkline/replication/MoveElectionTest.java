@@ -176,7 +176,7 @@ class MoveElectionTest extends ClusterStory {
   }
 
   private boolean logGoesOnPastTheMembers() throws ReflectiveOperationException {
-    Object division = cluster.inside("a", "supervisor", "gate", "engine", "division");
+    Object division = cluster.inside("a", "supervisor", "trustFilter", "engine", "division");
     RaftLog log = ((RaftServer.Division) division).getRaftLog();
     return Stream.of(log.getEntries(0, log.getLastCommittedIndex() + 1))
         .anyMatch(entry -> entry.getLogEntryBodyCase() == STATEMACHINELOGENTRY);

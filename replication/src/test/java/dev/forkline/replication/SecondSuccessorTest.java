@@ -43,9 +43,9 @@ class SecondSuccessorTest extends ClusterStory {
     cluster.found("a", "b", "c");
     cluster.assertNothingLost("a", "b", "c");
     cluster.wires.drop(call -> call.request() instanceof Message.TakeOver && call.to().equals("b"));
-    var a = (Engine) cluster.inside("a", "supervisor", "gate", "engine");
+    var a = (Engine) cluster.inside("a", "supervisor", "trustFilter", "engine");
     cluster.await("a to be idle", () -> a.lag().values().stream().allMatch(lag -> lag == 0));
-    Object division = cluster.inside("a", "supervisor", "gate", "engine", "division");
+    Object division = cluster.inside("a", "supervisor", "trustFilter", "engine", "division");
     Field executor = division.getClass().getDeclaredField("serverExecutor");
     executor.setAccessible(true);
     ((ExecutorService) executor.get(division)).shutdown();

@@ -91,7 +91,8 @@ class StalledReplicaTest extends ClusterStory {
     }
     cluster.assertNothingLost("a", "b", "c");
     var division =
-        (RaftServer.Division) cluster.inside("c", "supervisor", "gate", "engine", "division");
+        (RaftServer.Division)
+            cluster.inside("c", "supervisor", "trustFilter", "engine", "division");
     var log = (RaftLogBase) division.getRaftLog();
     var field = log.getClass().getDeclaredField("cacheEviction");
     field.setAccessible(true);
@@ -136,7 +137,8 @@ class StalledReplicaTest extends ClusterStory {
     cluster.found("a", "b", "c");
     cluster.assertNothingLost("a", "b", "c");
 
-    synchronized (cluster.inside("c", "supervisor", "gate", "engine", "log")) { // Syncs need it.
+    synchronized (
+        cluster.inside("c", "supervisor", "trustFilter", "engine", "log")) { // Syncs need it.
       cluster.commit("one");
       cluster.awaitWaiting("c", "its disk");
     }

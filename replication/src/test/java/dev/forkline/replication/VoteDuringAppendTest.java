@@ -23,9 +23,10 @@ class VoteDuringAppendTest extends ClusterStory {
     cluster.found("a", "b", "c");
     cluster.assertNothingLost("a", "b", "c");
     cluster.kill("a", "c");
-    var b = (Engine) cluster.inside("b", "supervisor", "gate", "engine");
+    var b = (Engine) cluster.inside("b", "supervisor", "trustFilter", "engine");
     var division =
-        (RaftServer.Division) cluster.inside("b", "supervisor", "gate", "engine", "division");
+        (RaftServer.Division)
+            cluster.inside("b", "supervisor", "trustFilter", "engine", "division");
     var log = (RaftLogBase) division.getRaftLog();
     long term = b.term() + 10;
     var heartbeat =

@@ -68,9 +68,7 @@ final class BodyTree {
     if (text.size() > ApiLimits.MAX_SMALL_BODY_BYTES) {
       measure(text, large);
     }
-    if (text.size() > ParsingTurns.MAX_INLINE_BYTES) {
-      room.accept(TreeCost.ofJson(text.bytes()));
-    }
+    room.accept(TreeCost.ofJson(text.bytes()));
     var tree = (ObjectNode) text.tree();
     if (tree.hasNonNull(large.name())) {
       tree.putPOJO(large.name(), large.of(tree.get(large.name())));

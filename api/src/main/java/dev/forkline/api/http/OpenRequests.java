@@ -13,8 +13,8 @@ final class OpenRequests {
 
   private static final int HEADER_BYTES = 64;
 
-  /** A node has no more threads that build trees, so smaller ones need no counting. */
-  private static final int TREES_AT_ONCE = 10;
+  /** No more threads build trees, so smaller ones need no counting. Virtual ones use every core. */
+  private static final int TREES_AT_ONCE = 10 + Runtime.getRuntime().availableProcessors();
 
   private final long mostAtOnce;
   private final long maxTreeBytes;
@@ -74,7 +74,7 @@ final class OpenRequests {
             "This body has so many values that reading it takes about %d MiB, and this node allows %d. Make it smaller, or give the coordinators more heap."
                 .formatted(treeBytes >> 20, maxTreeBytes >> 20));
       }
-      if (treeBytes > maxTreeBytes / TREES_AT_ONCE) {
+      if (treeBytes > mostAtOnce / TREES_AT_ONCE) {
         grow(treeBytes);
       }
     }

@@ -156,6 +156,11 @@ final class ClientRequests {
       return unfit;
     }
 
+    if (inherit != null && OlderKeys.isTooLateFor(context, inherit)) {
+      return conflict(
+          "It began under release 0.1, whose shared keys later workflows no longer look for. Start a new workflow.");
+    }
+
     Priority priority = Priority.of(submit.priority());
     String refusal =
         context

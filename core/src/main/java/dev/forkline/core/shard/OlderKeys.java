@@ -2,9 +2,12 @@ package dev.forkline.core.shard;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.SharedKey;
+import dev.forkline.runbook.KeyBasis;
+import dev.forkline.runbook.Runbook;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,6 +74,19 @@ final class OlderKeys {
 
   static boolean haveEnded(Context context) {
     return !context.node.catalog().mayHaveOlderKeys() || context.store.haveOlderKeysEnded();
+  }
+
+  /** Whether this resume could make an older key, although nobody asks about those any more. */
+  static boolean isTooLateFor(Context context, Request.Inherit resume) {
+    if (resume.from().rules() != null || !haveEnded(context)) {
+      return false;
+    }
+    Runbook runbook = Runbook.of(resume.program().runbook());
+    var tools = SubmissionCheck.toolsOf(resume.program());
+    return runbook.steps().stream()
+        .skip(resume.steps().size())
+        .filter(step -> step.idempotencyWindowMillis() > 0)
+        .anyMatch(step -> KeyBasis.of(runbook, step, tools) == KeyBasis.DERIVED);
   }
 
   /** Gives the findings of a survey that begins no sooner than now. */

@@ -7,6 +7,7 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Status;
@@ -239,6 +240,25 @@ class KeyAcrossReleasesTest {
     looks("new", later);
 
     assertAsked("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suchAWorkflowIsResumedOnlyWhileLaterOnesWouldAskAboutItsKey(boolean ended) {
+    story = keyed("- {id: look, tool: health}", "${{ steps.look.part }}", "");
+    story.stage.redefine(
+        "health", "output", Map.of("part", "${{ body.?bad == true ? 'p1' : 'p3' }}"));
+    story.submit("old");
+    FirstRelease.began(story, "old");
+    story.end(story.reads.getLast(), new Outcome.Rejected("404", false));
+    if (ended) {
+      looks("first", "p2");
+      story.endWrite(Story.success("{}"));
+    }
+
+    Reply reply = story.ask(new Request.Resume(Story.key("old"), "test"));
+
+    assertThat(reply).isInstanceOf(ended ? Reply.Refused.class : Reply.Found.class);
   }
 
   private void looks(String id, String part) {

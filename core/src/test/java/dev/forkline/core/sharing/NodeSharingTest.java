@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-class SharedReadsTest {
+class NodeSharingTest {
   private static final Json REPLY = Json.parse("{\"cpu\":1}");
   private static final List<String> NAMES = List.of("c0", "c1", "c2");
 
@@ -24,12 +24,12 @@ class SharedReadsTest {
 
   /** One for each keeper. */
   static Stream<SharedQuery> queries() {
-    return NAMES.stream().map(SharedReadsTest::keptBy);
+    return NAMES.stream().map(NodeSharingTest::keptBy);
   }
 
   private static SharedQuery keptBy(String node) {
     return IntStream.range(0, 100)
-        .mapToObj(SharedReadsTest::query)
+        .mapToObj(NodeSharingTest::query)
         .filter(query -> new SharingPeers("c0").keeperOf(query, NAMES, 0).equals(node))
         .findFirst()
         .orElseThrow();
