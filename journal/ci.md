@@ -16,7 +16,9 @@ compiled by itself, ahead of the built classes. Every control stays, the simulat
 | 097ecd8b | 12 min 35 s. All had ended after 9 min 22 s but two failing classes, which sat out their time-outs. | 14 failed: seven from that day's changes to the product, and the first three rows of the last table. |
 | 30ad4f7f | 11 min 19 s, while other work took about ten cores. | 2 failed: a field that the API's schema lacked, and `MembershipTest`. |
 
-The cores were full for nearly all of both, so the limit is now CPU and not a long test. The sessions of the last table came after these runs.
+A third run, on the renames and on a quiet machine, took 8 min 44 s and failed: on a field that tests reach by its name, on two test classes of one name, and on [a bug](bugs/uncounted-trees.md).
+
+The cores were full for nearly all of the first two, so the limit is now CPU and not a long test. The sessions of the last table came after these runs.
 `bin/test` on two cores took 11 min 27 s on a busy machine, with 17 CPU-minutes apart from its detached nodes. The goal was ten.
 
 ## Options

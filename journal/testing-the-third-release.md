@@ -1,0 +1,39 @@
+# Testing the fixes of the known wrong answers
+
+A model that wrote none of the code read each merge, and tried it on real processes with a load script and a checker of its own.
+
+## What it found
+
+All ten were faults or gaps of the new fixes, and all were mended. It reran nine of them; the quotients were not rerun.
+
+| Find | Fix that it was in |
+| --- | --- |
+| A DELETE still left with no filter, in five ways | Absent parameters |
+| A sender with a slow clock lost a relapse's page | Firings as spans |
+| `resolve` took an output that failed a sharer or a later request | The check of outputs |
+| After one `apply`, an old workflow called the new path; twice, since the first mend was another inference | Retired runbooks |
+| A renamed read ran before its write, and paged falsely | The same |
+| A late try of `apply` undid a later one | `POST /apply` |
+| A blip of all wall clocks and a later restart swallowed pages; after its mend, time stayed behind after a sleep | Time follows the clocks |
+| Three comparisons of an integer quotient were silently false | Numbers and text |
+
+## Its runs under faults
+
+Thirteen runs had 900 to 2,600 workflows each, with kills, pauses, cuts, wiped disks, clock jumps, upgrades from 467f7b0b, changes of token and restores. None lost a step, or repeated or misdirected a write.
+Eight exited 1 on softer rules. Calls came up to 0.6 s into a `Retry-After`, only in speculative mode, which fits hedges that were already at a worker. Calls bunched twice at a `max_rate`.
+Its own rule was wrong about two notices. All of this was before the renames.
+
+## What is not done
+
+| What | State |
+| --- | --- |
+| A lying worker on a real link, TLS, disk faults, five replicas | Not tried by it |
+| The reviewers' cases | Most of `access` to `outside`, and of `user` and `worker`, ran once or more on various commits. `record`, `replicas`, `storage` and `stress` ran only in part or not at all. |
+| `known/founder-captures-workers` | It no longer reaches its starting state: see [changed tests](changed-tests.md). |
+| `core/computed-step-stalls`, `core/condition-stops-shard` | Each failed at a load of 70 to 300, and held when it ran alone. |
+| New simulator seeds | 16 of 1,080,000 failed: two bugs of the product, which are mended, and wrong checks. No batch ran after the last mend. |
+| `RetryRules.patienceMillis`, `ReadRules.retriedFrom` | Each is looser under one fault, and no second reader has checked it. |
+| `undelivered_notices`, `resolved_later` | No rule of the fault runs judges them. |
+| A restore of a cluster whose time has a lead; the livelock at 380 workflows a second | Not run on real processes |
+| Readiness took about 60 s once, after all coordinators were killed | Not traced |
+| The cost of calls' seals, and of signatures with hundreds of workers | Not measured |
