@@ -18,6 +18,8 @@ compiled by itself, ahead of the built classes. Every control stays, the simulat
 
 A third run, on the renames and on a quiet machine, took 8 min 44 s and failed: on a field that tests reach by its name, on two test classes of one name, and on [a bug](bugs/uncounted-trees.md).
 
+The fourth, on 78814024, passed in 7 min 30 s.
+
 The cores were full for nearly all of the first two, so the limit is now CPU and not a long test. The sessions of the last table came after these runs.
 `bin/test` on two cores took 11 min 27 s on a busy machine, with 17 CPU-minutes apart from its detached nodes. The goal was ten.
 

@@ -23,12 +23,17 @@ Thirteen runs had 900 to 2,600 workflows each, with kills, pauses, cuts, wiped d
 Eight exited 1 on softer rules. Calls came up to 0.6 s into a `Retry-After`, only in speculative mode, which fits hedges that were already at a worker. Calls bunched twice at a `max_rate`.
 Its own rule was wrong about two notices. All of this was before the renames.
 
+## The main job, on 78814024
+
+`forkline demo` committed all 392 workflows as a serial run would. `forkline bench incident --share 0.02 --time-scale 0.25 --together --warmup 60 --measure 120 --workers 4` had no mismatch in 8,194 workflows a mode.
+Guessing was 1.33 times shorter than `parallel` at p50, and **longer at p99** (0.90). That is one short run of a cold cluster, with 5,091 requests retried, and no baseline beside it.
+
 ## What is not done
 
 | What | State |
 | --- | --- |
 | A lying worker on a real link, TLS, disk faults, five replicas | Not tried by it |
-| The reviewers' cases | Most of `access` to `outside`, and of `user` and `worker`, ran once or more on various commits. `record`, `replicas`, `storage` and `stress` ran only in part or not at all. |
+| The reviewers' cases | On 78814024, 58 of `causes`, `outside`, `record`, `replicas`, `storage` and `stress` ran, ten at a time. 56 held. One needs longer than the 330 s that it was given, and held alone. `storage/restore-twice` releases a restored cluster without keeping its tokens, which is now refused; it holds with that step added. Most others ran on earlier commits only, and a few of `disks`, `user` and `worker` perhaps not at all. |
 | `known/founder-captures-workers` | It no longer reaches its starting state: see [changed tests](changed-tests.md). |
 | `core/computed-step-stalls`, `core/condition-stops-shard` | Each failed at a load of 70 to 300, and held when it ran alone. |
 | New simulator seeds | 16 of 1,080,000 failed: two bugs of the product, which are mended, and wrong checks. No batch ran after the last mend. |
