@@ -205,4 +205,5 @@ With only the new rules on 467f7b0b, the four seeds below pass, and the three th
 | `SmallServerTest`, F62 | The server's limit is declared, and the test must pass. | It was expected to fail. It now tests the cure that promise 5 names. **Weaker**, says a second reader: the undeclared server has no test now. |
 | `ItemLogTest`, `NextStepsTest`, `RedefinedWriteTest` | Their parts that ran in formats 1 and 2 are gone. | No shard is led in those. |
 | Fault runs, `ENTRIES_NEVER_CHANGE`; the checker's `end` event | Ended states are compared without `undelivered_notices` and `resolved_later`. | Both come after the end by design (J6, J2). All other fields are compared as before. A second reader accepted it, and notes that no fault run judges those two. |
+| `MisreadNumbersTest`, two rows | `7 / 2 > 3` was false, and `validate` passed it. Now it must fail, and be listed. | Overturned by [the wider ruling](numbers-and-text.md#quotients-that-meet-integers). Stricter, says its author. |
 | `ValueStories`, one row; the checker's R11 | `7 == '7'` was false. The story now compares the two types, and the checker demands an error, and false for `7 == '8'`. | Overturned by Z3's ruling. Both still show that a number and a text stay apart. |

@@ -55,12 +55,7 @@ public final class SuspectExpressions {
   private void check(String source, Field field) {
     try {
       for (RiskyComparisons.Risk risk : RiskyComparisons.in(source, this::known)) {
-        field.reject(
-            Expression.compile(source)
-                + " "
-                + risk.cause
-                + ", and fails where that changes its answer.",
-            risk.fix);
+        field.reject(Expression.compile(source) + " " + risk.cause, risk.fix);
       }
     } catch (ExpressionException e) {
       // The document is valid, so this text is not one that is evaluated.

@@ -84,6 +84,32 @@ class MisreadNumbersTest {
       optional.of($.bad / $.all).orValue(0) > 0.05 -> int(a / b)
       math.greatest($.bad / $.all, 0.05) -> int(a / b)
       $.samples[$.bad / 4] == '120' && string($.bad / 2) == '3' && $.bad / $.all > 0.05 -> int(a / b)
+      $.bad / $.all * 100 > 5 -> int(a / b)
+      100 * ($.bad / $.all) >= 7 -> int(a / b)
+      $.bad * 100 / 120 > 5 -> int(a / b)
+      29 / $.all * 100 >= 29 -> int(a / b)
+      $.bad / $.all > 0 -> int(a / b)
+      $.bad / $.all == 0 -> int(a / b)
+      $.bad / $.all != 0 -> int(a / b)
+      $.bad / $.all in [0] -> int(a / b)
+      $.bad / $.all * 100 == 7 -> int(a / b)
+      $.bad / 700 * 100 == 1 -> int(a / b)
+      $.bad / $.all / 2 == 0 -> int(a / b)
+      $.bad / 2 > 3 -> int(a / b)
+      $.bad / 2 <= 3 -> int(a / b)
+      $.bad / 2 == 3.5 -> int(a / b)
+      -$.bad / 2 < -3 -> int(a / b)
+      9007199254740993 / 2 > 4503599627370496 -> int(a / b)
+      100 - ($.all - $.bad) / $.all * 100 > 50 -> int(a / b)
+      int($.bad / $.all * 100) > 5 -> int(a / b)
+      int($.nine) / int($.many) * 100 > 5 -> int(a / b)
+      math.sign($.bad / $.all) == 1 -> int(a / b)
+      math.least($.bad / $.all * 100, 5) -> int(a / b)
+      cel.bind(share, $.bad / $.all, share * 100 > 5) -> int(a / b)
+      $.rows.exists(r, r.bad / r.all * 100 > 5) -> int(a / b)
+      $.rows.sortBy(r, r.bad / r.all)[1].v -> int(a / b)
+      $.rows.map(r, r.bad / r.all).slice(0, $.bad / 4)[0] > 0 -> int(a / b)
+      [json.encode({'half': $.bad / 2}), {$.bad / 2: 1}.size(), $.bad / $.all > 0] -> int(a / b)
       """)
   void itFailsAndSaysHowToAskForEitherMeaning(String expression, String advice) {
     for (Dialect dialect : List.of(Dialect.REVISED, Dialect.ORIGINAL)) {
@@ -111,13 +137,31 @@ class MisreadNumbersTest {
       [$.nine, $.up, 'a'].sort() -> ["0","9","a"]
       $.samples.map(s, string(s)).sort() -> ["120","9"]
       [$.rows.sortBy(r, string(r.v))[0].v, $.rows.sortBy(r, double(r.v))[0].v] -> ["120","9"]
-      [$.bad / $.all > 0.5, $.bad / 2 > 3, $.bad / 2 == 3, $.all / 4 > 24.5] -> [false,false,true,true]
+      [$.bad / $.all > 0.5, $.bad / 2 > 4, $.bad / 2 == 3, $.all / 4 > 24.5] -> [false,false,true,true]
       [int($.bad / $.all) > 0.05, double($.bad) / $.all > 0.05, math.floor($.bad / 2) == 3.0] -> [false,true,true]
       $.bad / $.all > 0.05 || $.bad > 5 -> true
       {'half': $.bad / 2, 'odd': ($.bad / 2) % 2 == 1.0, 'text': 'a' + 'b'} -> {"half":3,"odd":true,"text":"ab"}
+      [$.bad / $.all * 100 > 7, $.bad / $.all * 100.0 > 7, $.bad / 2 >= 3, $.bad / 2 < 3] -> [false,false,true,false]
+      [$.bad / 2 * 2 == $.bad, 2 * ($.bad / 2) < $.bad, $.all - $.all / $.bad * $.bad > 0] -> [false,true,true]
+      $.rows.map(r, r.bad / r.all * r.all == r.bad) -> [false,true]
+      [$.all / 60 == 1, $.all / 60 != 1, 404 / 100 in [4, 5], $.all / 3 / (2 * 5) + 1 == 4] -> [true,false,true,true]
+      [$.all / 60 == 61 / 60, cel.bind(m, $.all / 60, m == 1), 3 in $.rows.map(r, r.bad / 2)] -> [true,true,true]
+      [4 >= $.bad / 2 + 1, ($.bad + 4) / 5 > 2, ($.all + $.bad - 1) / $.bad > 15, ($.all - 1) / $.bad + 1 > 15] -> [true,false,false,false]
+      [int($.bad / 2) > 3, int($.bad / $.all) * 100 > 5, math.floor($.bad / 2) > 3, $.all / 3 % 10 > 3] -> [false,false,false,false]
+      [math.greatest($.bad / 4, 1), math.least(3, $.bad / 2), math.greatest(1, $.bad / $.all)] -> [1,3,1]
+      [$.rows.map(r, r.bad / r.all).sort(), $.rows.sortBy(r, r.all / 3).map(r, r.v)] -> [[0,0],["9","120"]]
+      [$.bad / 2 > double($.nan), $.bad / 2 * double($.inf) > 1, $.bad / 2 / 0.0 > 1] -> [false,true,true]
       """)
   void anyOtherGivesItsAnswer(String expression, String answer) {
     assertThat(evaluate(expression, scope -> scope)).isEqualTo(answer);
+  }
+
+  @Test
+  void anExactValueDoesNotGrowWithoutBound() {
+    String squarings = ".map(x, x * x * x * x)".repeat(20);
+
+    assertThat(evaluate("[$.bad / $.all]" + squarings + "[0] > 1", scope -> scope))
+        .isEqualTo("false");
   }
 
   @Test
@@ -146,7 +190,17 @@ class MisreadNumbersTest {
       if: double(steps.q.up) == 0 && steps.q.state == 'up' && steps.q.a == steps.q.b -> nothing
       if: input.count == 0 || steps.q.hits > 100 || size(steps.q.rows) == 0 || steps.q != null -> nothing
       if: double(steps.q.bad) / steps.q.all > 0.05 && int(steps.q.a / 2) > 0.5 -> nothing
-      if: steps.q.a / 2 > 3 && string(steps.q.a) < steps.q.b -> nothing
+      if: steps.q.bad / steps.q.all * 100 > 5 -> a quotient
+      if: steps.q.bad / steps.q.all == 0 -> a quotient
+      if: input.count / 60 > 2 -> a quotient
+      if: input.count / 60 == 2.5 -> a quotient
+      if: cel.bind(m, input.count / 60, m > 2) -> a quotient
+      for_each: steps.q.rows.sortBy(r, r.bad / r.all) -> a quotient
+      args: {percent: "${{ steps.q.bad / steps.q.all * 100 }}"} -> scale a quotient
+      args: {half: "${{ input.count > 1 ? input.count / 2 : 1 }}"} -> nothing
+      if: input.count / 2 * 2 == input.count || input.count / 60 == 2 || steps.q.code / 100 in [4, 5] -> nothing
+      if: size(steps.q.up) >= input.count / 2 + 1 && input.count / 60 % 60 > 5 -> nothing
+      if: int(steps.q.a / 2) > 3 && string(steps.q.a) < steps.q.b -> nothing
       for_each: steps.q.rows.sortBy(r, double(r.v)) -> nothing
       """)
   void validateListsTheSuspects(String field, String expected) {

@@ -24,8 +24,7 @@ final class Comparisons {
 
   private static int compare(String function, Object a, Object b) {
     if (a instanceof Quotient || b instanceof Quotient) {
-      int order = compare(function, Quotient.settled(a), Quotient.settled(b));
-      return order != 0 ? order : Quotient.breakTie(a, b);
+      return Quotient.compareExactly(a, b);
     }
     if (Numbers.isNumber(a) && Numbers.isNumber(b)) {
       return Numbers.compare(a, b);
@@ -54,7 +53,7 @@ final class Comparisons {
     for (Object value : values) {
       // Of two zeros, -0.0 is the lesser.
       int zeros = Boolean.compare(best.equals(-0.0), value.equals(-0.0));
-      int tie = zeros != 0 ? zeros : Quotient.breakTie(value, best);
+      int tie = zeros != 0 ? zeros : Quotient.compareExactly(value, best);
       if (ordered(function, value, best, order -> sign * (order == 0 ? tie : order) > 0)
           || Numbers.isNaN(value)) {
         best = value;
@@ -79,6 +78,13 @@ final class Comparisons {
     if (!byLetters) {
       DecimalTexts.checkSorted(places.stream().map(order::get).toList());
     }
-    return places.stream().map(unsorted::get).toList();
+    List<Object> sorted = places.stream().map(unsorted::get).toList();
+    if (order.stream().anyMatch(Quotient.class::isInstance)) {
+      List<Object> real = sortBy(items, (List<?>) Quotient.settled(order), byLetters);
+      if (!Quotient.settled(real).equals(Quotient.settled(sorted))) {
+        throw new Quotient.Misread();
+      }
+    }
+    return sorted;
   }
 }

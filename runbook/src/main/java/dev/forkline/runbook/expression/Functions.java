@@ -51,9 +51,12 @@ final class Functions {
   static final String BY_LETTERS = "letters:";
 
   /** {@link #OF_QUOTIENTS} marks the one of each that takes or gives a {@link Quotient}. */
-  static final Set<String> TAKING_QUOTIENTS = Set.of("_/_", "-_", "math.abs", "double");
+  static final Set<String> TAKING_QUOTIENTS =
+      Set.of("_/_", "-_", "math.abs", "math.sign", "double", "int");
 
   static final String OF_QUOTIENTS = "quotients:";
+  static final String DIVIDE_BY_CONSTANT = "divideByConstant";
+  static final String DIVIDE_WHOLE = "divideWhole";
   static final String SETTLED = "settled";
 
   /** Marks a function that takes another's place in the revised dialect. */
@@ -78,6 +81,10 @@ final class Functions {
     unary(OF_QUOTIENTS + "-_", Quotient::negate);
     unary(OF_QUOTIENTS + "math.abs", Quotient::abs);
     unary(OF_QUOTIENTS + "double", Quotient::toFraction);
+    unary(OF_QUOTIENTS + "math.sign", Quotient::sign);
+    unary(OF_QUOTIENTS + "int", Quotient::toInteger);
+    binary(DIVIDE_BY_CONSTANT, Quotient::divideByConstant);
+    binary(DIVIDE_WHOLE, Quotient::divideWhole);
     unary(SETTLED, Quotient::settled);
 
     binary("_[_]", Selections::require);

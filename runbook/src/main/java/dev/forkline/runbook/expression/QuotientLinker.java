@@ -18,8 +18,19 @@ import java.util.Set;
 
 /** Rewrites an expression for its second run, in which a division gives a {@link Quotient}. */
 final class QuotientLinker {
-  private static final Set<String> COMPARISONS =
-      Set.of("_<_", "_<=_", "_>_", "_>=_", "_==_", "_!=_", "@in", "math.@max", "math.@min");
+  static final Set<String> COMPARISONS =
+      Set.of(
+          "_<_",
+          "_<=_",
+          "_>_",
+          "_>=_",
+          "_==_",
+          "_!=_",
+          "@in",
+          "math.@max",
+          "math.@min",
+          "sort",
+          "@sortByAssociatedKeys");
 
   /** The library finds their overloads for a quotient only if it looks at run time. */
   private static final Set<String> OPERATORS = Set.of("_+_", "_-_", "_*_");
@@ -44,18 +55,18 @@ final class QuotientLinker {
           "value",
           "reverse",
           "flatten",
-          "sort",
-          "@sortByAssociatedKeys",
           "math.ceil",
           "math.floor",
           "math.round",
           "math.trunc");
 
   private final Map<Long, CelReference> references;
+  private final WholeDivisions divisions;
   private long lastId;
 
   private QuotientLinker(CelAbstractSyntaxTree checked) {
     references = new HashMap<>(checked.getReferenceMap());
+    divisions = new WholeDivisions(checked);
   }
 
   /** Whether a second run could find anything. */
@@ -77,6 +88,10 @@ final class QuotientLinker {
         CelNavigableMutableAst.fromAst(ast).getRoot().allNodes().map(node -> node.expr()).toList();
     linker.lastId = nodes.stream().mapToLong(CelMutableExpr::id).max().orElseThrow();
     nodes.stream().filter(node -> node.getKind() == Kind.CALL).forEach(linker::linkCall);
+    nodes.stream()
+        .filter(node -> node.getKind() == Kind.MAP)
+        .flatMap(node -> node.map().entries().stream())
+        .forEach(entry -> entry.setKey(linker.settled(entry.key())));
     return CelAbstractSyntaxTree.newCheckedAst(
         CelMutableExprConverter.fromMutableExpr(ast.expr()),
         checked.getSource(),
@@ -87,14 +102,20 @@ final class QuotientLinker {
   private void linkCall(CelMutableExpr node) {
     CelMutableCall call = node.call();
     String function = call.function();
-    if (Functions.TAKING_QUOTIENTS.contains(function)) {
+    if (divisions.isMeant(node.id())) {
+      call.setFunction(Functions.DIVIDE_WHOLE);
+    } else if (divisions.isByConstant(node.id())) {
+      call.setFunction(Functions.DIVIDE_BY_CONSTANT);
+    } else if (Functions.TAKING_QUOTIENTS.contains(function)) {
       call.setFunction(Functions.OF_QUOTIENTS + function);
     } else if (OPERATORS.contains(function)) {
       references.remove(node.id());
     } else if (function.equals("_[_]") || function.equals("_[?_]")) {
       call.setArg(1, settled(call.args().getLast()));
     } else if (!CARRIERS.contains(function) && !COMPARISONS.contains(function)) {
-      call.target().ifPresent(target -> call.setTarget(settled(target)));
+      if (!function.equals("slice")) {
+        call.target().ifPresent(target -> call.setTarget(settled(target)));
+      }
       for (int i = 0; i < call.args().size(); i++) {
         call.setArg(i, settled(call.args().get(i)));
       }
