@@ -24,6 +24,29 @@ The label is no longer repaired below format 3, since that was a write.
 `Metadata`, `MetadataSnapshot` and `Command` do, since a replica replays old entries. `Context.newestRules` and `Resumption.origin` do only so that stories can start
 a workflow with the first dialect.
 
+## What is reserved
+
+Several features change the same records at once, so each new thing has its name and its home here before anyone builds it. It enters the code with its feature, marked
+`@Since(Formats.FOURTH)` and last in its record. We did not add the components ahead: each would be dead code that every constructor must pad, and a feature that is dropped would leave its field in the format for ever.
+A runbook's or a tool's new fields need no place, since their source is what is stored, and `NewerSyntax` takes any field that 0.2 lacks as new.
+
+| Feature | Stored | Sent |
+| --- | --- | --- |
+| `together`, `at_once` | `Phase.Doubting.others`. Settled members are `Progress.items`. A member is told apart by its `WriteId`. | `Request.Resolve.index` |
+| `settle` | `Write.Stage.Checking`, `Write.Order.check`, `StepRecord.settledBy` | An ordinary read |
+| Undo | `Progress.undoing`, with its cause and its entries; `Progress.Stop.undo`. An undo's `WriteId` has the step `undo:<id>`. | `Request.Cancel.undo` |
+| The lock | `Fact.LockChanged` in the key's shard, with the holder and the line; `Phase.Locking`; `Progress.lock`; `Phase.Ended.skippedFor` | `LockMessage`, by `ShardMail` |
+| Signals | `Fact.Signalled`, `Phase.Listening`, `Role.SIGNAL`; `onResolved` in an alert's route | `Request.Signal` |
+| `on_end` | `Progress.owesEnd` | |
+| Blocks | `Program.includes`, the sources as they were when it was applied | |
+| Labels, versions | `Submission.labels`, `Submission.version`; a list for each label in the store | The same in a submission, and `labels` in a list's query |
+| Pools, commands | `Namespace.pools`, with a `Change` to make one and a `Change` to delete one; `WorkerId.pool` | The pool's link |
+| `prepare: all`, `share_for: fresh` | Nothing | The asker's last barrier, in a shared read's query |
+| Scouts, hints | The kind of each `Phase.Discarded` | `ToolCall.noCache` |
+| Growth | The metadata's plan, with its epoch. Each shard's count, seal and filling, as facts. | The copy, as facts with the epoch |
+| Proof of a current disk | Nothing in the data directory | The latest start that a peer knows of a replica |
+| History files, the positional codec | Told apart from older rows and entries by their first bytes | The same |
+
 ## What failed
 
 0.2 accepted a backup of format 4 whose manifest used nothing new, though its shards might. Format 3 had solved this with a marked flag beside the number.
