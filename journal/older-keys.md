@@ -38,9 +38,26 @@ So a cluster now notes at its founding that it has no past. One that 0.2 founded
 | db653faf pages under a computed and a plain key; all nodes stop, and start on this build | The plain key was shared. Computed keys of that tool asked, also after a coordinator was killed, and one of another tool paged. After the window, both paged unasked. |
 | 467f7b0b to this build, node by node, under 1,654 workflows with 418 computed keys | 418 pages, none twice, and no doubt. |
 
+## Two moments in which a write could still repeat
+
+`KeyAcrossReleasesTest` has a story for each, and both failed before their fix.
+
+**A resume during the last survey.** It got through between a shard's answer and the entry that ends the surveys, and later workflows never asked about its key.
+Now three surveys in a row must be empty. From the second on, a shard logs that it resumes no such workflow before it answers. The story tries a resume after each message.
+
+**The upgrade itself.** A leader of 0.2 answers no survey, so this release's leaders sent computed keys unasked. Now they need proof, and wait without it.
+
+| Proof in format 3 | Verdict |
+| --- | --- |
+| The cluster never ran 0.1 | 0.2 stored no sign of that. |
+| The list of workflows has none of 0.1 | A key outlasts its workflow's history. |
+| The node's own replicas, once each has caught up | Taken (`OlderKeysAtHand`). Format 3 makes no older key, so one look stays true. A cluster with as many replicas as coordinators waits only for that look. |
+
+A node that lacks a shard's replica has no proof. Take two clusters that differ only in one key of 0.1 in that shard, whose history has gone: 0.2 answers every question alike
+but the one for that key's exact text. So there the write waits until the upgrade ends, and its workflow says why. A doubt would have asked a person about each page of a cluster that never ran 0.1.
+
+What a leader of 0.2 sends meanwhile is that release's own doing, and is a limit in the promises: its claim does not say whether the key is computed.
+
 ## What remains
 
-- A leader of 0.2 cannot be asked. So until the last node is upgraded, computed keys go unasked. That matters only if a key of 0.1 still holds then.
-- A workflow of 0.1 with a derived key still to write cannot be resumed after the last survey, since later workflows would not ask about that key. A resume that comes between the last
-  survey's answer and the entry that ends the surveys, some milliseconds, still gets through. It asks a person for itself, and a later workflow can repeat its write.
 - `validate` does not list computed keys. It cannot know a cluster's past, and would warn every new user.

@@ -106,6 +106,7 @@ final class FactWriter {
         }
       }
       case Fact.OlderKeysEnded ended -> change.put(Keys.OLDER_KEYS_ENDED, ended);
+      case Fact.OlderResumesEnded ended -> change.put(Keys.OLDER_RESUMES_ENDED, ended);
       case Fact.Allowed allowed -> change.put(Keys.ALLOWED, allowed);
       case Fact.Refills refills when refills.fullAt().isEmpty() ->
           change.delete(Keys.refills(refills));

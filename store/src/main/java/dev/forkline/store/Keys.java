@@ -19,6 +19,7 @@ import dev.forkline.core.state.WriteId;
  *          m                                    Marks
  *          a                                    Fact.Allowed
  *          n                                    Fact.OlderKeysEnded
+ *          c                                    Fact.OlderResumesEnded
  *          o                                    left by release 0.2, and never read
  *          r namespace tool                     Fact.Refills
  * INDEX    p digest                             Program
@@ -47,6 +48,7 @@ final class Keys {
   static final Key ALL_OPEN_KEYS = new Key(Family.OPEN, 'k');
   static final Key ALLOWED = new Key(Family.OPEN, 'a');
   static final Key OLDER_KEYS_ENDED = new Key(Family.OPEN, 'n');
+  static final Key OLDER_RESUMES_ENDED = new Key(Family.OPEN, 'c');
   static final Key ALL_REFILLS = new Key(Family.OPEN, 'r');
   static final Key ALL_USES = new Key(Family.OPEN, 'u');
   static final Key MARKS = new Key(Family.OPEN, 'm');

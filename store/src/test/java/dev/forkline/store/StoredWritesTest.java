@@ -72,11 +72,14 @@ class StoredWritesTest extends StoreFixture {
   @Test
   void theEndOfOlderKeysOutlastsASnapshot() throws Exception {
     assertThat(store.haveOlderKeysEnded()).isFalse();
+    assertThat(store.haveOlderResumesEnded()).isFalse();
+    apply(new Fact.OlderResumesEnded());
     apply(new Fact.OlderKeysEnded());
 
     store.restore(snapshot("snapshot"));
 
     assertThat(store.haveOlderKeysEnded()).isTrue();
+    assertThat(store.haveOlderResumesEnded()).isTrue();
   }
 
   @Test

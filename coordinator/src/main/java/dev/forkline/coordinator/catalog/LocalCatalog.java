@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
@@ -24,6 +25,7 @@ public final class LocalCatalog implements Catalog {
   private final IntSupplier format;
   private final BooleanSupplier isCurrent;
   private volatile BooleanSupplier unsafe = () -> false;
+  private volatile BiPredicate<String, String> noOlderKeys = (_, _) -> false;
   private volatile boolean fresh;
   private volatile Index index = new Index(CatalogState.initial(), null);
 
@@ -61,6 +63,16 @@ public final class LocalCatalog implements Catalog {
   @Override
   public boolean mayHaveOlderKeys() {
     return !fresh;
+  }
+
+  /** {@code proof} takes a namespace and a tool. */
+  public void seeingNoOlderKeysIf(BiPredicate<String, String> proof) {
+    noOlderKeys = proof;
+  }
+
+  @Override
+  public boolean seesNoOlderKeys(String namespace, String tool) {
+    return noOlderKeys.test(namespace, tool);
   }
 
   public CatalogState state() {

@@ -56,6 +56,10 @@ final class ShardReplica implements Machine {
         log.status(), bytes, current == null ? null : current.work(), crashes.recent());
   }
 
+  boolean isReady() {
+    return log.status().ready();
+  }
+
   /** A node that has just started may be elected before it has the catalog and the time. */
   boolean awaitsNode() {
     return electedIn != NOT_ELECTED && term == null;

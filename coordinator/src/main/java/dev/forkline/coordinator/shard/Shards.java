@@ -65,6 +65,8 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
       Threads.pool("shards", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
   private final SideThreads side;
   private final StoreReaders readers = new StoreReaders();
+  private final OlderKeysAtHand olderKeys =
+      new OlderKeysAtHand(this::caughtUp, readers.forPieces(""));
   private final LongPolls polls = new LongPolls(Runtime.getRuntime().maxMemory());
   private final LargeDefinitions definitions =
       new LargeDefinitions(Runtime.getRuntime().maxMemory());
@@ -83,6 +85,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     side =
         new SideThreads(
             Math.max(1, Runtime.getRuntime().availableProcessors() / 2), node.admission()::used);
+    node.metadata().catalog().seeingNoOlderKeysIf(this::seesNoOlderKeys);
     node.mesh().answer(REQUEST, this::answer);
     node.mesh().listen(KEYS, (_, tell) -> keyMail.deliver(tell));
   }
@@ -326,6 +329,17 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
       case Request.Submit _, Request.Inherit _, Request.Prepare _, Request.Look _ -> true;
       default -> false;
     };
+  }
+
+  private boolean seesNoOlderKeys(String namespace, String tool) {
+    long endedBy = node.clock().now() - ClusterClock.MAX_SKEW_MILLIS;
+    int count = node.metadata().requireTopology().shards();
+    return olderKeys.haveEndedBy(endedBy, namespace, tool, count);
+  }
+
+  private @Nullable Store caughtUp(int shard) {
+    ShardReplica replica = replicas.get(shard);
+    return replica != null && replica.isReady() ? stores.shard(shard) : null;
   }
 
   private void post(int shard, Event event) {

@@ -74,6 +74,11 @@ public sealed interface KeyMessage {
       return with(since, holder, restoredAt);
     }
 
+    public Claim unspelt() {
+      return new Claim(
+          key, claimant, windowMillis, runbook, since, former, doubted, restoredAt, null);
+    }
+
     private Claim with(@Nullable Long began, @Nullable WriteId holder, @Nullable Long at) {
       return new Claim(key, claimant, windowMillis, runbook, began, former, holder, at, spelling);
     }
@@ -117,9 +122,13 @@ public sealed interface KeyMessage {
   record Shared(KeyId key, WriteId claimant, WriteId holder, SharedKey.Receipt receipt)
       implements KeyMessage {}
 
-  /** To every shard: which of your keys has release 0.1 spelt? */
+  /**
+   * To every shard: which of your keys has release 0.1 spelt?
+   *
+   * @param closing whether it must first stop resuming workflows that could make another
+   */
   @Since(Formats.FOURTH)
-  record Survey(int from, String name) implements KeyMessage {}
+  record Survey(int from, String name, boolean closing) implements KeyMessage {}
 
   /**
    * Those that are open or in their windows.

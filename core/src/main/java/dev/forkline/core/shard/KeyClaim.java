@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
@@ -67,8 +68,32 @@ final class KeyClaim {
       claim = claim.waitingSince(since).fromBeforeRestore(restoredAt());
     }
     asked = true;
+    KeyMessage.Claim fit = fitForFormat();
+    if (fit == null) {
+      run.wakeAt(context.now() + Backoff.RECHECK_MILLIS);
+      return;
+    }
     sent = true;
-    context.tellKeyShard(claim.key(), doubt == null ? claim : claim.showing(doubt.write()));
+    context.tellKeyShard(claim.key(), doubt == null ? fit : fit.showing(doubt.write()));
+  }
+
+  /**
+   * The third format cannot ask other shards about {@link OlderKeys}. Null while nothing else
+   * proves that there is none.
+   */
+  private KeyMessage.@Nullable Claim fitForFormat() {
+    KeyMessage.Spelling spelling = claim.spelling();
+    if (spelling == null || context.hasFormat(Formats.FOURTH)) {
+      return claim;
+    }
+    KeyId key = claim.key();
+    return !spelling.older() && context.node.catalog().seesNoOlderKeys(key.namespace(), key.tool())
+        ? claim.unspelt()
+        : null;
+  }
+
+  boolean awaitsUpgrade() {
+    return asked && !sent;
   }
 
   /** No hold ends its wait for a write of the old cluster, if its turn had come there. */

@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
  * nobody asks again.
  */
 final class OlderKeys {
+  /**
+   * The first spares the resumes while keys are left. The second ends them, and shows that no key
+   * is made after it. The third sees a key that slipped between the answers of the second.
+   */
+  private static final int EMPTY_SURVEYS_TO_END = 3;
+
   private final Context context;
   private final Supplier<Stream<SharedKey>> openKeys;
   private final BooleanSupplier hasOlderWorkflows;
@@ -41,8 +47,7 @@ final class OlderKeys {
   private @Nullable Round round;
   private List<Consumer<Findings>> waiting = new ArrayList<>();
 
-  /** Whether a whole survey has found nothing. One workflow can slip between its answers. */
-  private boolean foundNoneBefore;
+  private int emptySurveysInARow;
 
   /** What all shards have said. */
   record Findings(List<KeyMessage.ToolKeys> tools) {
@@ -58,7 +63,7 @@ final class OlderKeys {
 
   private final class Round {
     final KeyMessage.Survey survey =
-        new KeyMessage.Survey(context.seat.shard(), context.nextName());
+        new KeyMessage.Survey(context.seat.shard(), context.nextName(), emptySurveysInARow > 0);
     final Set<Integer> awaited = new TreeSet<>(allShards());
     final List<KeyMessage.ToolKeys> found = new ArrayList<>();
     final List<Consumer<Findings>> askers = waiting;
@@ -78,7 +83,8 @@ final class OlderKeys {
 
   /** Whether this resume could make an older key, although nobody asks about those any more. */
   static boolean isTooLateFor(Context context, Request.Inherit resume) {
-    if (resume.from().rules() != null || !haveEnded(context)) {
+    if (resume.from().rules() != null
+        || !(haveEnded(context) || context.store.haveOlderResumesEnded())) {
       return false;
     }
     Runbook runbook = Runbook.of(resume.program().runbook());
@@ -127,13 +133,14 @@ final class OlderKeys {
   private void conclude(Round over) {
     round = null;
     boolean none = over.found.isEmpty() && !over.mayGrow;
-    if (none && foundNoneBefore) {
+    emptySurveysInARow = none ? emptySurveysInARow + 1 : 0;
+    boolean ended = emptySurveysInARow >= EMPTY_SURVEYS_TO_END;
+    if (ended) {
       allShards().forEach(shard -> context.keyLinks.send(shard, new KeyMessage.NoOlderKeys()));
     }
-    if (!waiting.isEmpty() || (none && !foundNoneBefore)) {
+    if (!waiting.isEmpty() || (none && !ended)) {
       begin();
     }
-    foundNoneBefore = none;
     var findings = new Findings(List.copyOf(over.found));
     over.askers.forEach(asker -> asker.accept(findings));
   }
@@ -146,6 +153,18 @@ final class OlderKeys {
   }
 
   void on(KeyMessage.Survey survey) {
+    if (!survey.closing() || context.store.haveOlderResumesEnded()) {
+      answerOnceScanned(survey);
+    } else if (context.hasFormat(Formats.FOURTH)) {
+      var ended = new Fact.OlderResumesEnded();
+      context.pendingFacts.record(PendingFacts.SHARD, ended, ended, 0);
+      context.pendingFacts.then(PendingFacts.SHARD, () -> answerOnceScanned(survey));
+    } else { // Its sender has heard of the format first.
+      context.alarms.make(() -> on(survey)).ringBy(context.now() + Backoff.RECHECK_MILLIS);
+    }
+  }
+
+  private void answerOnceScanned(KeyMessage.Survey survey) {
     if (scanned) {
       answer(survey);
       return;

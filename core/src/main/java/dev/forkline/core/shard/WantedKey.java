@@ -2,7 +2,6 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.runbook.Invocation;
@@ -24,7 +23,7 @@ record WantedKey(String text, KeyId id, KeyMessage.@Nullable Spelling spelling) 
     }
     boolean began = prefix.dialect() == Dialect.ORIGINAL;
     KeyBasis basis =
-        context.hasFormat(Formats.FOURTH) && (began || !OlderKeys.haveEnded(context))
+        began || !OlderKeys.haveEnded(context)
             ? KeyBasis.of(prefix.runbook(), prefix.next(), prefix::pinnedTool)
             : KeyBasis.PLAIN;
     // Its text may be that of another key altogether, which it must neither share nor take.

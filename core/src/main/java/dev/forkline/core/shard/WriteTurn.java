@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class WriteTurn implements Turn {
   static final String STOPPED = "it was stopped";
 
+  private static final String AWAITS_UPGRADE =
+      "Its computed key waits for the end of the upgrade, since it may repeat one of release 0.1.";
   private static final String TOO_LARGE = "its writes' replies are too large together";
   private static final String DIVERGED =
       "its list no longer begins with the items that it has begun, so the rest are not sent";
@@ -306,6 +308,7 @@ final class WriteTurn implements Turn {
       }
     }
     claim.ask();
+    retrying = claim.awaitsUpgrade() ? new Reply.Retrying(step.id(), 0, AWAITS_UPGRADE) : null;
     return doubt == null
         ? Verdict.RUNNING
         : inDoubt(doubt, () -> Json.NULL, doubt.write().workflow().id(), entry.timing());

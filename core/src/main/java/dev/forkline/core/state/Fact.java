@@ -78,4 +78,8 @@ public sealed interface Fact {
    */
   @Since(Formats.THIRD)
   record Refills(String namespace, String tool, Map<String, Long> fullAt) implements Fact {}
+
+  /** This shard resumes no more workflows that could make a key of release 0.1. */
+  @Since(Formats.FOURTH)
+  record OlderResumesEnded() implements Fact {}
 }

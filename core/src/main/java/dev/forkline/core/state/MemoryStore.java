@@ -26,6 +26,7 @@ public final class MemoryStore implements Store {
   private final Map<WorkflowKey, List<Postscript>> postscripts = new LinkedHashMap<>();
   private List<Allowance> allowances = List.of();
   private boolean olderKeysEnded;
+  private boolean olderResumesEnded;
 
   @Override
   public void apply(Batch batch) {
@@ -61,6 +62,7 @@ public final class MemoryStore implements Store {
         case Fact.KeyChanged(var key) -> keys.put(key.id(), key);
         case Fact.KeyFreed(var id) -> keys.remove(id);
         case Fact.OlderKeysEnded _ -> olderKeysEnded = true;
+        case Fact.OlderResumesEnded _ -> olderResumesEnded = true;
         case Fact.OldClaimsEnded _ -> {}
         case Fact.FiringChanged(var firing) -> firings.put(firing.alert(), firing);
         case Fact.Allowed allowed -> allowances = allowed.allowances();
@@ -146,6 +148,11 @@ public final class MemoryStore implements Store {
   @Override
   public boolean haveOlderKeysEnded() {
     return olderKeysEnded;
+  }
+
+  @Override
+  public boolean haveOlderResumesEnded() {
+    return olderResumesEnded;
   }
 
   @Override

@@ -63,6 +63,9 @@ public interface Store {
   /** Whether it has had a {@link Fact.OlderKeysEnded}. */
   boolean haveOlderKeysEnded();
 
+  /** Whether it has had a {@link Fact.OlderResumesEnded}. */
+  boolean haveOlderResumesEnded();
+
   /** The latest firing of the alert whose fingerprint is this key's id. */
   @Nullable Firing firing(WorkflowKey alert);
 

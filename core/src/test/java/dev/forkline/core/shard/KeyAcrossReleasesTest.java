@@ -261,6 +261,39 @@ class KeyAcrossReleasesTest {
     assertThat(reply).isInstanceOf(ended ? Reply.Refused.class : Reply.Found.class);
   }
 
+  /** After each number of messages of the surveys that find the last older key gone. */
+  @Test
+  void aResumeAmidTheLastSurveysIsRefusedOrAskedAbout() {
+    boolean surveying = true;
+    for (int messages = 0; surveying; messages++) {
+      story = keyed("- {id: look, tool: health}", "${{ steps.look.part }}", "");
+      story.stage.redefine(
+          "health", "output", Map.of("part", "${{ body.?bad == true ? 'p1' : 'p3' }}"));
+      story.submit("old");
+      FirstRelease.began(story, "old");
+      story.end(story.reads.getLast(), new Outcome.Rejected("404", false));
+      story.deliveringKeyMail = false;
+      looks("first", "p2");
+      surveying = deliverKeyMail(messages);
+
+      Reply resume = story.ask(new Request.Resume(Story.key("old"), "test"));
+      deliverKeyMail(Integer.MAX_VALUE);
+
+      assertThat(story.store().haveOlderKeysEnded())
+          .as("nobody asks any more, after %s at message %d", resume.getClass(), messages)
+          .isEqualTo(resume instanceof Reply.Refused);
+    }
+  }
+
+  /** Returns whether more is left. */
+  private boolean deliverKeyMail(int messages) {
+    for (int i = 0; i < messages && !story.keyMail.isEmpty(); i++) {
+      story.on(new Event.Told(story.keyMail.removeFirst()));
+      story.workAside();
+    }
+    return !story.keyMail.isEmpty();
+  }
+
   private void looks(String id, String part) {
     story.submit(id);
     story.reply("look", "{'part':'" + part + "'}");
@@ -270,11 +303,29 @@ class KeyAcrossReleasesTest {
   @Test
   void besideLeadersOfTheThirdFormatNothingNewIsSentOrStored() {
     story.stage.format = Formats.THIRD;
+    story.stage.seesNoOlderKeys = true;
 
     pages("a", "{}");
 
     assertThat(story.batches).allMatch(it -> Codec.formatOf(Codec.encode(it)) <= Formats.THIRD);
     assertThat(story.time.jobs).isEmpty();
+  }
+
+  @Test
+  void besideThemAComputedKeyWaitsForProofThatItIsFree() {
+    story.stage.format = Formats.THIRD;
+    FirstRelease.paged(story, "cart/null", "{}");
+
+    submit("a", "{}");
+    story.pass(10_000);
+    assertThat(pagers()).isEmpty();
+    assertThat(story.get("a").toString()).contains("upgrade");
+    assertThat(story.batches).allMatch(it -> Codec.formatOf(Codec.encode(it)) <= Formats.THIRD);
+
+    story.stage.format = Formats.FOURTH;
+    story.pass(2000);
+    story.workAside();
+    assertAsked("a");
   }
 
   @Test

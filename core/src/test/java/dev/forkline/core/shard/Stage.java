@@ -63,6 +63,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   /** Whether the cluster may once have run release 0.1. */
   boolean upgraded;
 
+  boolean seesNoOlderKeys;
   boolean pausing;
   boolean stale;
   boolean workerStopped;
@@ -185,6 +186,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public boolean mayHaveOlderKeys() {
     return upgraded;
+  }
+
+  @Override
+  public boolean seesNoOlderKeys(String namespace, String tool) {
+    return seesNoOlderKeys;
   }
 
   @Override

@@ -4,6 +4,9 @@ import static dev.forkline.e2e.rig.Patience.await;
 import static dev.forkline.e2e.rig.Terse.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.e2e.rig.Api;
 import dev.forkline.e2e.rig.Command;
@@ -13,6 +16,7 @@ import dev.forkline.e2e.rig.Workflow;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.NewerSyntax;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -64,7 +68,7 @@ class MixedReleasesTest {
   }
 
   @Test
-  void theFormatRisesAfterTheLastWorkerAndThenOlderNodesStayOut() {
+  void theFormatRisesAfterTheLastWorkerAndThenOlderNodesStayOut() throws IOException {
     try (var cluster = new LocalCluster(directory, 1, 1, "--replicas", 1)) {
       cluster.up(LAST_RELEASE);
       Node coordinator = cluster.coordinators().getFirst();
@@ -79,6 +83,7 @@ class MixedReleasesTest {
       var workflow = new Workflow(api, "one");
       api.put(workflow.path(), json("{runbook: 'r', priority: 'high'}")).isCreated();
       workflow.ends("completed");
+      assertAComputedKeyIsSent(api);
       assertThat(format(api)).isEqualTo(Formats.THIRD);
 
       worker.kill();
@@ -91,6 +96,25 @@ class MixedReleasesTest {
       Command restore = Command.run(LAST_RELEASE, "restore", backup, coordinator.config());
       assertThat(restore.exit()).isNotZero();
       assertThat(restore.printed()).contains("format " + Formats.NEWEST);
+    }
+  }
+
+  /** The coordinator has every shard, so it can prove that release 0.1 has left no key. */
+  private static void assertAComputedKeyIsSent(Api api) throws IOException {
+    var pager = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    pager.createContext("/", HttpHandlers.of(200, new Headers(), "{}"));
+    pager.start();
+    try {
+      String url = "http://127.0.0.1:" + pager.getAddress().getPort();
+      api.put("/tools/page", json("{effect: 'write', url: '" + url + "'}")).isCreated();
+      String key = "idempotency_key: '${{ string(size(workflow.id)) }}', idempotency_window: '1m'";
+      api.put("/runbooks/keyed", json("{steps: [{id: 'a', tool: 'page', " + key + "}]}"))
+          .isCreated();
+      var workflow = new Workflow(api, "keyed");
+      api.put(workflow.path(), json("{runbook: 'keyed'}")).isCreated();
+      workflow.ends("completed");
+    } finally {
+      pager.stop(0);
     }
   }
 
