@@ -1,7 +1,9 @@
 package dev.forkline.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +17,7 @@ class ResolvedOutputTest {
   private static final String TEXT = ", 'output': {'count': '2'}";
   private static final String NUMBER = ", 'output': {'count': 2}";
 
+  private final String mark = UUID.randomUUID().toString();
   private final Client team = Rig.shared().namespace();
 
   @ParameterizedTest
@@ -69,20 +72,66 @@ class ResolvedOutputTest {
     resolve("sender", NUMBER).expect(200);
   }
 
-  @Test
-  void aLaterStepsToolMustBeAbleToMakeItsRequest() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", by: \"${{ steps.ask }}\""})
+  void aLaterStepsToolMustBeAbleToMakeItsRequest(String unknown) {
     team.put(
             "/tools/close",
             "{'effect': 'write', 'url': 'http://127.0.0.1/never-called', 'path': '/${{ args.of.count }}'}")
         .expect(201);
     define(
         "own",
-        "steps: [{id: wake, tool: flaky}, {id: ask, approval: {message: Go}}, {id: close, tool: close, args: {of: \"${{ steps.wake }}\"}}]");
+        "steps: [{id: wake, tool: flaky}, {id: ask, approval: {message: Go}}, {id: close, tool: close, args: {of: \"${{ steps.wake }}\"%s}}]"
+            .formatted(unknown));
     team.run("w", "own");
 
     assertThat(resolve("w", ", 'output': {}").detail(400)).contains("close", "args.of");
 
     resolve("w", NUMBER).expect(200);
+  }
+
+  @Test
+  void oneThatFailsWhateverALaterStepGivesIsRefused() {
+    defineComparison("steps.wake.count - steps.later.limit > 0");
+    team.run("w", "own");
+
+    assertThat(resolve("w", TEXT).detail(400)).contains("would fail step \"page\"");
+
+    resolve("w", NUMBER).expect(200);
+    assertThat(status("w")).isEqualTo("completed");
+    assertThat(pages()).isOne();
+  }
+
+  /** It would have been right, had the limit been text too. */
+  @Test
+  void oneThatOnlyALaterReplyShowsToBeWrongFailsAloudAndSendsNoWrite() {
+    defineComparison("steps.wake.count > steps.later.limit");
+    team.run("w", "own");
+
+    resolve("w", TEXT).expect(200);
+
+    assertThat(status("w")).isEqualTo("failed");
+    assertThat(team.settled("w").get("error").toString())
+        .contains("steps.wake.count > steps.later.limit");
+    assertThat(pages()).isZero();
+  }
+
+  private long pages() {
+    return Rig.shared().tools.calls.stream()
+        .filter(call -> new String(call.body(), UTF_8).contains(mark))
+        .count();
+  }
+
+  private void defineComparison(String condition) {
+    define(
+        "own",
+        """
+        steps:
+          - {id: wake, tool: flaky}
+          - {id: later, tool: echo, args: {limit: 1}}
+          - {id: page, tool: page, if: %s, args: {mark: m%s}}
+        """
+            .formatted(condition, mark));
   }
 
   @Test

@@ -8,10 +8,15 @@ import dev.forkline.runbook.expression.Budget;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
-import dev.forkline.runbook.expression.Questions;
+import dev.forkline.runbook.expression.Foresight;
+import dev.forkline.runbook.expression.Foresight.Wanted;
+import dev.forkline.runbook.expression.KeyBindings;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -19,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates what follows a step ahead of time, to find what one output of that step would make
- * fail. Later outputs are unknown, so of an expression that needs one it tries only the parts that
- * do not. It passes over what fails without reading that output.
+ * fail. Later outputs are unknown, so an expression that needs one is left to {@link Foresight}. It
+ * passes over what fails without reading that output.
  */
 final class DryEvaluation {
   private final Step tried;
@@ -67,17 +72,14 @@ final class DryEvaluation {
   private boolean rehearse(Step step) {
     Site site = site("step \"" + step.id() + "\"", step.index());
     Expression condition = step.condition();
-    Boolean runs =
-        condition == null
-            ? Boolean.TRUE
-            : site.attempt(List.of(condition), it -> Rendering.truth(condition, it));
+    Boolean runs = condition == null ? Boolean.TRUE : site.test(condition);
     if (Boolean.FALSE.equals(runs)) {
       scope = scope.with(step.index(), NullNode.getInstance());
       return false;
     }
     Site fields = site(site.name, step.index());
     switch (step.action()) {
-      case Action.Call call -> fields.fill(call);
+      case Action.Call call -> fields.fill(step, call);
       case Action.Wait wait -> fields.fill(wait.duration());
       case Action.Approval approval -> fields.fill(approval.message());
       case Action.Finish finish -> fields.fill(finish.output());
@@ -85,7 +87,7 @@ final class DryEvaluation {
     }
     fields.demand(step);
     if (step.poll() != null) {
-      site.fill(new Template.Value(step.poll().until()));
+      var _ = site.test(step.poll().until());
     }
     return runs != null && step.isEnd();
   }
@@ -95,9 +97,12 @@ final class DryEvaluation {
   }
 
   /** One place in the runbook. It notes what each evaluation there reads. */
-  private final class Site implements Bindings {
+  private final class Site implements Foresight.Partial {
     private final String name;
+    private final Map<Expression, Foresight> foresights = new HashMap<>();
+    private final Budget foreseeing = new Budget();
     private ScopeBindings values;
+    private boolean isInKey;
     private boolean hasItem;
     private boolean itemIsOfOutput;
 
@@ -114,17 +119,28 @@ final class DryEvaluation {
       this.values = values;
     }
 
-    void fill(Action.Call call) {
+    @Nullable Boolean test(Expression condition) {
+      return attempt(List.of(condition), Wanted.TRUTH, it -> Rendering.truth(condition, it));
+    }
+
+    void fill(Step step, Action.Call call) {
       Template forEach = call.forEach();
-      JsonNode items = forEach == null ? null : attempt(forEach.expressions(), _ -> list(forEach));
+      Wanted wanted = forEach instanceof Template.Value ? Wanted.LIST : Wanted.ANY;
+      JsonNode items =
+          forEach == null ? null : attempt(forEach.expressions(), wanted, _ -> list(forEach));
       hasItem = items != null;
       itemIsOfOutput = hasItem && readOutput;
       int count = items == null ? 1 : Math.min(items.size(), Limits.MAX_FOR_EACH_ITEMS);
-      for (int index = 0; index < count; index++) {
+      for (int index = 0; index < count && failure == null; index++) {
         values = items == null ? values : values.with(items.get(index), index);
-        fill(call.args());
+        JsonNode args = fill(call.args());
+        if (!allSucceeded && anyReadOutput && !budget().isSpent()) {
+          OpenArgs.objection(args, it -> callee.objection(step, it)).ifPresent(this::fail);
+        }
         if (call.sharedKey() != null) {
+          isInKey = dialect() == Dialect.REVISED;
           fill(call.sharedKey());
+          isInKey = false;
         }
       }
     }
@@ -137,19 +153,35 @@ final class DryEvaluation {
       return items;
     }
 
-    /** Part by part, so that an unknown one hides no other. */
-    void fill(Template template) {
-      switch (template) {
-        case Template.Literal _ -> {}
-        case Template.Members(var members) -> members.values().forEach(this::fill);
-        case Template.Items(var items) -> items.forEach(this::fill);
-        case Template.Value value -> attempt(value.expressions(), value::render);
-        case Template.Text text -> {
-          for (Expression part : text.expressions()) {
-            attempt(List.of(part), new Template.Text(List.of("-", ""), List.of(part))::render);
-          }
+    /** Part by part, so that an unknown one hides no other. Those are {@link OpenArgs#GAP}. */
+    JsonNode fill(Template template) {
+      return switch (template) {
+        case Template.Literal(var value) -> value;
+        case Template.Members(var members) -> {
+          var filled = new LinkedHashMap<String, Template>();
+          members.forEach((key, member) -> filled.put(key, filled(member)));
+          yield new Template.Members(filled).render(this);
         }
-      }
+        case Template.Items(var items) ->
+            new Template.Items(items.stream().map(this::filled).toList()).render(this);
+        case Template.Value value -> valueOrGap(value);
+        case Template.Text text -> {
+          boolean isWhole = true;
+          for (Expression part : text.expressions()) {
+            isWhole &= valueOrGap(new Template.Text(List.of("-", ""), List.of(part))).isTextual();
+          }
+          yield isWhole ? valueOrGap(text) : OpenArgs.GAP;
+        }
+      };
+    }
+
+    private Template filled(Template part) {
+      return new Template.Literal(fill(part));
+    }
+
+    private JsonNode valueOrGap(Template part) {
+      return Objects.requireNonNullElse(
+          attempt(part.expressions(), Wanted.ANY, part::render), OpenArgs.GAP);
     }
 
     /** Once all its fields have values, they must also fit their places, and its tool. */
@@ -172,11 +204,12 @@ final class DryEvaluation {
     }
 
     /** Null if it has no value. */
-    <T> @Nullable T attempt(List<Expression> within, Function<Bindings, T> evaluation) {
+    private <T> @Nullable T attempt(
+        List<Expression> within, Wanted wanted, Function<Bindings, T> evaluation) {
       readOutput = false;
       metUnknown = false;
       try {
-        T value = evaluation.apply(this);
+        T value = evaluation.apply(isInKey ? new KeyBindings(this) : this);
         anyReadOutput |= readOutput;
         allSucceeded &= !metUnknown;
         return value;
@@ -184,9 +217,11 @@ final class DryEvaluation {
         allSucceeded = false;
         if (metUnknown) {
           within.stream()
-              .filter(it -> it.accesses().stream().anyMatch(this::isOfOutput))
-              .flatMap(it -> Questions.in(it).stream())
-              .forEach(part -> attempt(List.of(), part::evaluate));
+              .filter(it -> it.accesses().stream().anyMatch(this::isTried))
+              .map(it -> foresights.computeIfAbsent(it, _ -> new Foresight(it, this, foreseeing)))
+              .map(it -> it.sureFailure(wanted))
+              .filter(Objects::nonNull)
+              .forEach(sure -> fail(sure.getMessage()));
         } else if (readOutput && !budget().isSpent()) {
           fail(e.getMessage());
         }
@@ -204,11 +239,12 @@ final class DryEvaluation {
         metUnknown = true;
         throw new ExpressionException("it is not known yet");
       }
-      readOutput |= isOfOutput(access);
+      readOutput |= isTried(access);
       return values.follow(access);
     }
 
-    private boolean isKnown(AccessPath access) {
+    @Override
+    public boolean isKnown(AccessPath access) {
       return switch (access.variable()) {
         case INPUT, WORKFLOW -> knowsInput;
         case ITEM, INDEX -> hasItem;
@@ -229,7 +265,8 @@ final class DryEvaluation {
           && Integer.parseInt(access.hops().get(1).key()) > (row == null ? 0 : row);
     }
 
-    private boolean isOfOutput(AccessPath access) {
+    @Override
+    public boolean isTried(AccessPath access) {
       return access.variable() == Variable.ITEM
           ? itemIsOfOutput
           : access.variable() == Variable.STEPS

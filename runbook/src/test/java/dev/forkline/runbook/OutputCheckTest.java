@@ -60,6 +60,9 @@ class OutputCheckTest {
           args: "${{ steps.w.args }}"                              | {"args": 1}  | {"args": {}}
           for_each: steps.w.all, args: {a: "${{ steps.l.a }}"}     | {"all": 1}   | {"all": []}
           for_each: steps.w, args: {n: "${{ item + 1 }}"}          | [1, "x"]     | [1, 2]
+          for_each: steps.w + steps.l.more                         | "x"          | [1]
+          idempotency_key: "${{ steps.l.a }}/${{ steps.w.n }}", idempotency_window: 1h | {"n": null} | {"n": 2}
+          until: output.n * steps.w.n > 1                          | {"n": "x"}   | {"n": 2}
           until: output.ok && steps.w.n > 1                        | {"n": "x"}   | {"n": 2}
           if: steps.w.on, args: {n: "${{ steps.w.n + 1 }}"} | {"on": true, "n": "x"} | {"on": false, "n": "x"}
           """)
@@ -67,6 +70,53 @@ class OutputCheckTest {
     String runbook = "steps: [%s, %s, {id: z, tool: t, %s}]".formatted(WRITE, LATER, fields);
 
     assertThat(flaw(runbook, wrong)).isNotNull();
+    assertThat(flaw(runbook, right)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          steps.w > steps.l.limit                               ; {}       ; "x"
+          steps.l.limit < steps.w                               ; [1]      ; 2
+          steps.w > steps.l.limit * 2                           ; "2"      ; 2.5
+          steps.w > size(steps.l.all)                           ; "2"      ; 2
+          steps.w * steps.l.n > 1                               ; "2"      ; 2
+          steps.w - steps.l.n > steps.l.m                       ; "2"      ; 2
+          steps.w + steps.l.n > 1                               ; "2"      ; 9223372036854775807
+          (steps.w + steps.l.n).startsWith('a')                 ; 2        ; "2"
+          steps.l.n / steps.w > 1                               ; true     ; 0
+          steps.l.n % steps.w == 1                              ; 0        ; 2
+          steps.l.ok && steps.w                                 ; "no"     ; true
+          steps.l.id in steps.w                                 ; "abc"    ; []
+          steps.l.name.startsWith(steps.w)                      ; 2        ; "x"
+          steps.l.name.matches(steps.w)                         ; "("      ; "x"
+          steps.l.name.substring(steps.w) == 'a'                ; "9"      ; 900
+          steps.w[steps.l.key] == 1                             ; "x"      ; {"odd": 2}
+          steps.w[steps.l.key] == 1                             ; []       ; [2]
+          steps.l.teams[steps.w] == 1                           ; {}       ; "odd"
+          steps.l.teams[steps.w] == 1                           ; []       ; 7
+          timestamp(steps.w) > timestamp(steps.l.at)            ; "soon"   ; "2026-01-01T00:00:00Z"
+          int(steps.w) > steps.l.n                              ; "x"      ; "2"
+          steps.w.all(i, i.n * steps.l.n > 1)                   ; [{"n": 1}, {"n": "1"}] ; [{"n": 1}]
+          steps.w.exists(i, i * steps.l.n > 1)                  ; ["1"]    ; ["1", 1]
+          steps.w.map(i, i * steps.l.n) == steps.l.all          ; [1, "1"] ; []
+          steps.l.all.exists(i, i.n * steps.w > 1)              ; "2"      ; 2
+          cel.bind(n, steps.l.n, cel.bind(m, steps.w, m * n > 1)) ; "2"    ; 2
+          [steps.l.n, steps.w * 2] == steps.l.all               ; "2"      ; 2
+          {'a': steps.l.n, 'b': steps.w * 2}.a == 1             ; "2"      ; 2
+          steps.l.?n.orValue(0) + steps.w == 'ab'               ; {}       ; "b"
+          steps.l.n > (type(steps.w) == string || steps.w > 1 ? 1 : 2) ; {} ; "x"
+          steps.l.counts ? steps.w > 1 : steps.w.endsWith('x')  ; {}       ; "x"
+          (steps.l.counts && steps.w > 1) || (steps.l.names && steps.w.endsWith('x')) ; {} ; "x"
+          steps.l.first ? steps.w.a : steps.w.b                 ; {"a": 1, "b": 2} ; {"a": true, "b": false}
+          """)
+  void oneThatNoLaterOutputCanMendIsRefusedAndNoOther(String test, String wrong, String right) {
+    String runbook = "steps: [%s, %s, {id: z, tool: t, if: \"%s\"}]".formatted(WRITE, LATER, test);
+
+    assertThat(flaw(runbook, wrong)).startsWith("would fail step \"z\"");
     assertThat(flaw(runbook, right)).isNull();
   }
 

@@ -27,6 +27,14 @@ public final class Budget {
     }
   }
 
+  /** For work that asks {@link #isSpent} by itself. */
+  void spendQuietly(long cost) {
+    left -= cost;
+    if (ration != null) {
+      ration.spend(cost);
+    }
+  }
+
   /** Fails before a value is built that would be charged at least this, and so fail afterwards. */
   void foresee(long cost) {
     if (cost > left) {

@@ -299,7 +299,7 @@ public final class Expression {
     }
   }
 
-  private static Object operand(AccessPath access, JsonNode end) {
+  static Object operand(AccessPath access, JsonNode end) {
     if (access.purpose() == AccessPath.Purpose.PRESENCE) {
       return !end.isMissingNode();
     }
@@ -315,7 +315,7 @@ public final class Expression {
     return access.isOptional() ? Optional.of(value) : value;
   }
 
-  private static String cause(CelEvaluationException failure) {
+  static String cause(CelEvaluationException failure) {
     Throwable root = Throwables.getRootCause(failure);
     if (root instanceof ExpressionException ours) {
       return ours.getMessage();
@@ -349,7 +349,7 @@ public final class Expression {
     return "`" + shorten(source) + "`";
   }
 
-  private static String shorten(String text) {
+  static String shorten(String text) {
     String line = text.replaceAll("\\s+", " ");
     return line.length() <= MAX_QUOTED_CHARS ? line : line.substring(0, MAX_QUOTED_CHARS) + "...";
   }

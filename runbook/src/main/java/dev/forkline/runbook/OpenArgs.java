@@ -1,0 +1,71 @@
+package dev.forkline.runbook;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Puts arguments of which some are yet to come to the tool that is to get them. */
+final class OpenArgs {
+  /** Marks a part that is not known. */
+  static final JsonNode GAP = new POJONode("gap");
+
+  private static final JsonNode STAND_INS = Json.parse("[\"1\", 1, true, [], {}]").tree();
+
+  private OpenArgs() {}
+
+  /**
+   * An objection that is no gap's fault: it is the same, word for word, whatever fills them, and
+   * names no argument that has one.
+   */
+  static Optional<String> objection(JsonNode args, Function<Json, @Nullable String> tool) {
+    if (!args.isObject()) {
+      return Optional.empty();
+    }
+    try {
+      List<Optional<String>> heard =
+          STAND_INS
+              .valueStream()
+              .map(standIn -> Json.of(filled(args, standIn), Limits.MAX_ARGS_BYTES))
+              .map(whole -> Optional.ofNullable(tool.apply(whole)))
+              .distinct()
+              .toList();
+      return heard.getFirst().filter(why -> heard.size() == 1 && !namesAGap(why, args));
+    } catch (IllegalArgumentException tooLarge) {
+      return Optional.empty();
+    }
+  }
+
+  private static boolean namesAGap(String why, JsonNode args) {
+    return args.propertyStream()
+        .filter(it -> hasGap(it.getValue()))
+        .anyMatch(
+            it ->
+                Pattern.compile("[.?'\"]" + Pattern.quote(it.getKey()) + "\\b")
+                    .matcher(why)
+                    .find());
+  }
+
+  private static boolean hasGap(JsonNode part) {
+    return part.isPojo() || part.valueStream().anyMatch(OpenArgs::hasGap);
+  }
+
+  private static JsonNode filled(JsonNode part, JsonNode standIn) {
+    if (!hasGap(part)) {
+      return part;
+    }
+    if (part.isArray()) {
+      return JsonNodeFactory.instance
+          .arrayNode()
+          .addAll(part.valueStream().map(item -> filled(item, standIn)).toList());
+    }
+    ObjectNode object = JsonNodeFactory.instance.objectNode();
+    part.forEachEntry((key, member) -> object.set(key, filled(member, standIn)));
+    return part.isObject() ? object : standIn;
+  }
+}

@@ -1,0 +1,270 @@
+package dev.forkline.runbook.expression;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Sets;
+import dev.cel.common.ast.CelExpr;
+import dev.cel.common.ast.CelExpr.ExprKind.Kind;
+import dev.cel.common.navigation.CelNavigableExpr;
+import dev.forkline.runbook.expression.Foreseen.Doomed;
+import dev.forkline.runbook.expression.Foreseen.Known;
+import dev.forkline.runbook.expression.Foreseen.Open;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds whether one value makes an expression fail, whatever its unknown values turn out to be.
+ *
+ * <p>A part that reads only known values is run. Of any other it keeps the kinds of value that it
+ * may give, and a part that can give none is doomed. A part that an unknown value may skip is taken
+ * to run, unless the alternative to it can use the value on trial.
+ */
+public final class Foresight {
+  /** Values of which some are yet to come, and one is on trial. */
+  public interface Partial extends Bindings {
+    boolean isKnown(AccessPath access);
+
+    boolean isTried(AccessPath access);
+  }
+
+  /** What the expression's place takes. */
+  public enum Wanted {
+    ANY,
+    TRUTH,
+    LIST
+  }
+
+  private final Expression expression;
+  private final Partial values;
+  private final Budget budget;
+  private final CelExpr root;
+  private final List<AccessPath> accesses;
+  private final PartRunner runner;
+  private final Map<Long, List<String>> namesBelow = new HashMap<>();
+
+  /** It can be asked again when the values have changed. */
+  public Foresight(Expression expression, Partial values, Budget budget) {
+    this.expression = expression;
+    this.values = values;
+    this.budget = budget;
+    var hoisting = new Hoisting(Language.check(expression.source()));
+    root = hoisting.rewritten().getExpr();
+    accesses = hoisting.accesses();
+    runner = new PartRunner(hoisting, values.dialect(), budget);
+  }
+
+  /** Null if it may succeed, or if it is too much work to tell. */
+  public @Nullable ExpressionException sureFailure(Wanted wanted) {
+    try {
+      var slots = new HashMap<String, Foreseen>();
+      for (String name : namesBelow(root)) {
+        if (Hoisting.slot(name) >= 0) {
+          slots.put(name, read(accesses.get(Hoisting.slot(name))));
+        }
+      }
+      Foreseen whole = visit(root, slots);
+      Foreseen placed =
+          switch (wanted) {
+            case ANY -> whole;
+            case TRUTH -> require(whole, "true or false", ValueKind.TRUTH, ValueKind.OPTIONAL);
+            case LIST -> require(whole, "a list", ValueKind.LIST, ValueKind.OPTIONAL);
+          };
+      return placed instanceof Doomed(String cause) && !budget.isSpent()
+          ? expression.failure(Expression.shorten(cause))
+          : null;
+    } catch (WorkRation.RanOut | StackOverflowError e) {
+      return null;
+    }
+  }
+
+  private Foreseen read(AccessPath access) {
+    if (budget.isSpent() || !values.isKnown(access)) {
+      return access.isOptional()
+          ? Foreseen.anything()
+          : new Open(EnumSet.complementOf(EnumSet.of(ValueKind.OPTIONAL)), false);
+    }
+    try {
+      JsonNode end = budget.hold(budget.read(values.follow(access)));
+      return new Known(Expression.operand(access, end), values.isTried(access));
+    } catch (ExpressionException e) {
+      return Foreseen.failing(e.getMessage(), values.isTried(access));
+    }
+  }
+
+  private Foreseen visit(CelExpr node, Map<String, Foreseen> names) {
+    if (node.getKind() == Kind.IDENT && names.containsKey(node.ident().name())) {
+      return names.get(node.ident().name());
+    }
+    if (namesBelow(node).stream().noneMatch(name -> names.get(name) instanceof Open)) {
+      return run(node, names);
+    }
+    return switch (node.getKind()) {
+      case CALL -> call(node, names);
+      case COMPREHENSION -> loop(node.comprehension(), names);
+      case SELECT -> built(List.of(node.select().operand()), names, Foreseen.anything().kinds());
+      case LIST -> built(node.list().elements(), names, Set.of(ValueKind.LIST));
+      case MAP ->
+          built(
+              node.map().entries().stream().flatMap(it -> Stream.of(it.key(), it.value())).toList(),
+              names,
+              Set.of(ValueKind.MAP));
+      case CONSTANT, IDENT, STRUCT, NOT_SET -> Foreseen.anything();
+    };
+  }
+
+  private List<String> namesBelow(CelExpr node) {
+    return namesBelow.computeIfAbsent(
+        node.id(),
+        _ ->
+            CelNavigableExpr.fromExpr(node)
+                .allNodes()
+                .filter(it -> it.getKind() == Kind.IDENT)
+                .map(it -> it.expr().ident().name())
+                .distinct()
+                .toList());
+  }
+
+  private Foreseen run(CelExpr node, Map<String, Foreseen> names) {
+    var read = new ArrayList<Foreseen>();
+    try {
+      Object value = runner.run(node, name -> valueOf(names.get(name), read));
+      return new Known(value, isAnyTried(read));
+    } catch (ExpressionException e) {
+      return Foreseen.failing(e.getMessage(), isAnyTried(read));
+    }
+  }
+
+  private static Optional<Object> valueOf(@Nullable Foreseen named, List<Foreseen> read) {
+    if (named == null) {
+      return Optional.empty();
+    }
+    read.add(named);
+    if (named instanceof Doomed(String cause)) {
+      throw new ExpressionException(cause);
+    }
+    return Optional.of(((Known) named).value());
+  }
+
+  private Foreseen built(List<CelExpr> parts, Map<String, Foreseen> names, Set<ValueKind> kinds) {
+    return ofAll(parts, names, all -> new Open(kinds, isAnyTried(all)));
+  }
+
+  /** For a node that fails if any of its parts does. */
+  private Foreseen ofAll(
+      List<CelExpr> parts, Map<String, Foreseen> names, Function<List<Foreseen>, Foreseen> whole) {
+    List<Foreseen> all = parts.stream().map(part -> visit(part, names)).toList();
+    return all.stream()
+        .filter(Doomed.class::isInstance)
+        .findFirst()
+        .orElseGet(() -> whole.apply(all));
+  }
+
+  private Foreseen call(CelExpr node, Map<String, Foreseen> names) {
+    String function = node.call().function();
+    List<CelExpr> operands = PartRunner.operandsOf(node.call());
+    return switch (function) {
+      case "_&&_" -> logic(operands, names, false);
+      case "_||_" -> logic(operands, names, true);
+      case "_?_:_" -> choice(operands, names);
+      default ->
+          ofAll(operands, names, all -> SampledCall.of(function, all, it -> runner.call(node, it)));
+    };
+  }
+
+  /** A side that gives {@code decisive} settles it, even if the other fails. */
+  private Foreseen logic(List<CelExpr> operands, Map<String, Foreseen> names, boolean decisive) {
+    var sides = new ArrayList<Foreseen>();
+    for (CelExpr operand : operands) {
+      Foreseen side = truth(visit(operand, names));
+      if (side instanceof Known known && known.value().equals(decisive)) {
+        return side;
+      }
+      sides.add(side);
+    }
+    boolean mayBeSaved =
+        decisive && sides.stream().anyMatch(side -> side instanceof Open && side.isTried());
+    for (Foreseen side : sides) {
+      if (side instanceof Doomed && !mayBeSaved) {
+        return side;
+      }
+    }
+    return sides.stream().allMatch(Known.class::isInstance)
+        ? new Known(!decisive, isAnyTried(sides))
+        : new Open(Set.of(ValueKind.TRUTH), isAnyTried(sides));
+  }
+
+  private Foreseen choice(List<CelExpr> operands, Map<String, Foreseen> names) {
+    Foreseen condition = truth(visit(operands.getFirst(), names));
+    if (condition instanceof Doomed) {
+      return condition;
+    }
+    if (condition instanceof Known known) {
+      return visit(operands.get(known.value().equals(true) ? 1 : 2), names);
+    }
+    Foreseen yes = visit(operands.get(1), names);
+    Foreseen no = visit(operands.get(2), names);
+    List<Foreseen> tried = Stream.of(yes, no).filter(Foreseen::isTried).toList();
+    return !tried.isEmpty() && tried.stream().allMatch(Doomed.class::isInstance)
+        ? tried.getFirst()
+        : new Open(
+            Sets.union(yes.kinds(), no.kinds()).immutableCopy(),
+            condition.isTried() || !tried.isEmpty());
+  }
+
+  private Foreseen loop(CelExpr.CelComprehension loop, Map<String, Foreseen> outer) {
+    Foreseen range =
+        require(
+            visit(loop.iterRange(), outer), "a list or an object", ValueKind.LIST, ValueKind.MAP);
+    if (range instanceof Doomed) {
+      return range;
+    }
+    var names = new HashMap<>(outer);
+    Foreseen start = visit(loop.accuInit(), outer);
+    if (!(range instanceof Known(Object all, boolean isTried))) {
+      names.put(loop.accuVar(), new Open(start.kinds(), false));
+      names.put(loop.iterVar(), Foreseen.anything());
+      Foreseen step = visit(loop.loopStep(), names);
+      names.put(loop.accuVar(), new Open(start.kinds(), range.isTried() || step.isTried()));
+      return step instanceof Doomed ? step : visit(loop.result(), names);
+    }
+    names.put(loop.accuVar(), start);
+    for (Object item : all instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) all) {
+      if (budget.isSpent()
+          || (visit(loop.loopCondition(), names) instanceof Known goesOn
+              && goesOn.value().equals(false))) {
+        break;
+      }
+      names.put(loop.iterVar(), new Known(item, isTried));
+      names.put(loop.accuVar(), visit(loop.loopStep(), names));
+      budget.spendQuietly(WorkCosts.ELEMENT);
+    }
+    return visit(loop.result(), names);
+  }
+
+  private static Foreseen truth(Foreseen part) {
+    return require(part, "true or false", ValueKind.TRUTH);
+  }
+
+  private static Foreseen require(Foreseen part, String words, ValueKind... kinds) {
+    boolean mayFit =
+        part instanceof Known known
+            ? Stream.of(kinds).anyMatch(kind -> kind.includes(known.value()))
+            : !Collections.disjoint(part.kinds(), List.of(kinds));
+    return mayFit || part instanceof Doomed
+        ? part
+        : Foreseen.failing("it needs " + words + ", and cannot get that", part.isTried());
+  }
+
+  private static boolean isAnyTried(List<Foreseen> parts) {
+    return parts.stream().anyMatch(Foreseen::isTried);
+  }
+}
