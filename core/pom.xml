@@ -23,5 +23,9 @@
       <groupId>dev.forkline</groupId>
       <artifactId>forkline-testkit</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -18,7 +18,7 @@ public sealed interface Event {
   /** The batch in flight is committed, and the store holds it. */
   record Committed() implements Event {}
 
-  /** {@link Leader#nextWakeAt} has come. */
+  /** {@code Leader.nextWakeAt} has come. */
   record TimePassed() implements Event {}
 
   /** A worker sent a message. */

@@ -53,7 +53,7 @@ public final class Quarantine {
   }
 
   /** Runs work for a workflow or its write, and names that in any exception of its making. */
-  void blaming(WorkflowKey workflow, @Nullable WriteId write, Runnable work) {
+  public void blaming(WorkflowKey workflow, @Nullable WriteId write, Runnable work) {
     try {
       work.run();
     } catch (RuntimeException | StackOverflowError e) {
@@ -65,7 +65,7 @@ public final class Quarantine {
   }
 
   /** Does work that changes nothing if it throws. Then {@code instead} is given the cause. */
-  <T> T surviving(WorkflowKey workflow, Supplier<T> work, Function<String, T> instead) {
+  public <T> T surviving(WorkflowKey workflow, Supplier<T> work, Function<String, T> instead) {
     WorkflowBug bug;
     try {
       return work.get();
@@ -79,7 +79,7 @@ public final class Quarantine {
     return instead.apply(cause(bug));
   }
 
-  synchronized void note(WorkflowBug bug, Submission workflow, int step) {
+  public synchronized void note(WorkflowBug bug, Submission workflow, int step) {
     if (count(new OneWorkflow(workflow.key(), workflow.program(), step), bug) == 1) {
       bug.markAvoidable();
       count(new EveryWorkflow(workflow.key().namespace(), workflow.program(), step), bug);
@@ -87,7 +87,7 @@ public final class Quarantine {
   }
 
   /** Does work whose half is harmless, once {@code instead} has given up all that it touched. */
-  void abandoning(WorkflowKey workflow, Runnable work, Consumer<String> instead) {
+  public void abandoning(WorkflowKey workflow, Runnable work, Consumer<String> instead) {
     causeIn(workflow, work).ifPresent(instead);
   }
 
@@ -102,7 +102,7 @@ public final class Quarantine {
   }
 
   /** Repeats work that an exception has cut short, for as long as that leaves less of it to do. */
-  void finishing(WorkflowKey workflow, Runnable work, IntSupplier left) {
+  public void finishing(WorkflowKey workflow, Runnable work, IntSupplier left) {
     int before;
     do {
       before = left.getAsInt();
@@ -113,16 +113,16 @@ public final class Quarantine {
     blaming(workflow, null, work);
   }
 
-  void note(WorkflowBug bug, WriteId write) {
+  public void note(WorkflowBug bug, WriteId write) {
     noteOne(bug, write);
   }
 
   /** A parked workflow has thrown, and all that it can have begun is a notice. */
-  void noteNotices(WorkflowBug bug) {
+  public void noteNotices(WorkflowBug bug) {
     noteOne(bug, new NoticesOf(bug.workflow));
   }
 
-  synchronized boolean mutes(WorkflowKey parked) {
+  public synchronized boolean mutes(WorkflowKey parked) {
     return known.containsKey(new NoticesOf(parked));
   }
 
@@ -142,7 +142,7 @@ public final class Quarantine {
   }
 
   /** Null unless the workflow must be parked before this step. */
-  synchronized @Nullable String against(Submission workflow, int step) {
+  public synchronized @Nullable String against(Submission workflow, int step) {
     if (known.isEmpty()) {
       return null;
     }
@@ -155,7 +155,7 @@ public final class Quarantine {
   }
 
   /** Null unless the write must be left as the log has it. */
-  synchronized @Nullable String against(WriteId write) {
+  public synchronized @Nullable String against(WriteId write) {
     Incidents record = known.get(write);
     return record == null ? null : record.cause();
   }

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 public final class WorkflowBug extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  final transient WorkflowKey workflow;
+  public final transient WorkflowKey workflow;
 
   /** Set if it was one of the workflow's writes that threw, and not its run. */
-  final transient @Nullable WriteId write;
+  public final transient @Nullable WriteId write;
 
   private boolean avoidable;
 

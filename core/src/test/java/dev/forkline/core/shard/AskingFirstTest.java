@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.shard.leader.Leader;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Store;
 import java.lang.reflect.Proxy;

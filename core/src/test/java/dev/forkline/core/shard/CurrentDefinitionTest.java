@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.state.Status;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

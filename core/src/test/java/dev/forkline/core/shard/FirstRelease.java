@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.shard.term.Digests;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.SharedKey;

@@ -1,5 +1,6 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.shard.leader.Leader;
 import dev.forkline.runbook.Json;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.shard.term.Digests;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.Test;

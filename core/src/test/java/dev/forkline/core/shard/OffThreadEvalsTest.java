@@ -3,6 +3,9 @@ package dev.forkline.core.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.forkline.core.shard.term.ArgsPortions;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.term.OffThreadEvals;
 import dev.forkline.core.state.MemoryStore;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
@@ -17,7 +20,8 @@ class OffThreadEvalsTest {
     var posted = new ArrayDeque<Event>();
     var node = new NodePorts(stage, stage, stage, new Permits(), stage, time, posted::add);
     var context = new Context(new ShardTerm(0, 1, 1, 0), new MemoryStore(), node, 0);
-    var offThreadEvals = new OffThreadEvals(context, "default", () -> {});
+    var offThreadEvals =
+        new OffThreadEvals(context, new ArgsPortions(context), "default", () -> {});
     var overflow = new StackOverflowError();
     Supplier<String> work =
         () -> {

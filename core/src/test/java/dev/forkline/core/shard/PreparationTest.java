@@ -10,6 +10,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.shard.prepare.PreparationShelf;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;

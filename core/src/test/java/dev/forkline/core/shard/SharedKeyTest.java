@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.shard.term.ShardMail;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import java.util.List;

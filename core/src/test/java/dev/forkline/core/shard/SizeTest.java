@@ -6,6 +6,7 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;

@@ -12,6 +12,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.shard.leader.Leader;
 import dev.forkline.core.sharing.SharedReads;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.CallId;

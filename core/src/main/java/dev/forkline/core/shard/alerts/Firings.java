@@ -1,0 +1,87 @@
+package dev.forkline.core.shard.alerts;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Firing;
+import dev.forkline.core.state.WorkflowKey;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps each alert's latest firing, as {@link FiringRule} tells them apart, and its workflow. */
+public final class Firings {
+  private static final Reply IN_DOUBT =
+      new Reply.Refused(
+          Reply.Cause.CONFLICT,
+          "This may be a late copy of a firing that is over. If the alert still fires, send it"
+              + " again: it gets a workflow within a minute.");
+  private static final Reply REPLACED =
+      new Reply.Refused(Reply.Cause.CONFLICT, "The alert has just fired anew. Ask again.");
+
+  /** Keeps an alert's subject in the journal apart from a workflow with the same name. */
+  private record Subject(WorkflowKey alert) {}
+
+  private final Context context;
+  private final Map<WorkflowKey, Firing> uncommitted = new HashMap<>();
+
+  public Firings(Context context) {
+    this.context = context;
+  }
+
+  public Reply on(Request.AlertFires notice) {
+    Firing firing = FiringRule.onFiring(latest(notice.key()), notice, context.now());
+    return firing == null ? IN_DOUBT : keep(firing);
+  }
+
+  public Reply on(Request.AlertResolved notice) {
+    Firing known = latest(notice.key());
+    if (known == null) {
+      return new Reply.Heard(null);
+    }
+    Firing firing = FiringRule.onResolved(known, notice, context.now());
+    return keep(context.hasFormat(Formats.FOURTH) ? firing : firing.inThirdFormat());
+  }
+
+  public Reply on(Request.AlertChooses proposal) {
+    Firing known = latest(proposal.key());
+    if (known == null || known.startsAt() != proposal.startsAt()) {
+      return REPLACED;
+    }
+    return known.chosen() != null
+            || (known.response() != null && !known.response().workflow().equals(proposal.after()))
+        ? new Reply.Heard(known)
+        : keep(known.withWorkflows(known.response(), proposal.workflow()));
+  }
+
+  public Reply on(Request.AlertAnswered news) {
+    Firing known = latest(news.key());
+    if (known == null || known.startsAt() != news.startsAt()) {
+      return new Reply.Heard(known);
+    }
+    String workflow = news.response().workflow();
+    if (workflow.equals(known.chosen())) {
+      return keep(known.withWorkflows(news.response(), null));
+    }
+    // Late word of a workflow that failed must not hide the one that has followed it.
+    return known.response() != null && !known.response().workflow().equals(workflow)
+        ? new Reply.Heard(known)
+        : keep(known.withWorkflows(news.response(), known.chosen()));
+  }
+
+  private @Nullable Firing latest(WorkflowKey alert) {
+    Firing decided = uncommitted.get(alert);
+    return decided != null ? decided : context.store.firing(alert);
+  }
+
+  private Reply keep(Firing firing) {
+    uncommitted.put(firing.alert(), firing);
+    String namespace = firing.alert().namespace();
+    context.pendingFacts.record(
+        namespace, new Subject(firing.alert()), new Fact.FiringChanged(firing), 0);
+    context.pendingFacts.eventually(namespace, () -> uncommitted.remove(firing.alert(), firing));
+    return new Reply.Heard(firing);
+  }
+}

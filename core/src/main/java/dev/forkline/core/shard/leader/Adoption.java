@@ -1,0 +1,167 @@
+package dev.forkline.core.shard.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.guard.SeatLog;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.shard.permits.Allowances;
+import dev.forkline.core.shard.reads.OpenReadAttempts;
+import dev.forkline.core.shard.term.Alarms;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.workflow.Run;
+import dev.forkline.core.shard.workflow.Runs;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Uplink;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Takes over the reads that earlier leaders left at workers, so that they are not made again. */
+final class Adoption {
+  /**
+   * A worker may hold a {@code Retry-After} that is in no log, so new reads wait until each has
+   * answered or is down. This ends the wait for one that stays up, and whose answer is lost.
+   */
+  private static final long PATIENCE_MILLIS = 2 * Uplink.SILENCE_MILLIS;
+
+  /**
+   * After this long, a worker that connects has nothing of an earlier leader's worth asking for.
+   */
+  private static final long ASK_FOR_MILLIS = 300_000;
+
+  private final Context context;
+  private final Allowances allowances;
+  private final OpenReadAttempts attempts;
+  private final Runs runs;
+  private final long askUntil;
+  private final boolean inherits;
+  private final Map<WorkerId, Long> firstAskedAt = new HashMap<>();
+  private final Set<WorkerId> unanswered = new HashSet<>();
+
+  /** Those of the unanswered that are still in touch. */
+  private final Set<WorkerId> awaited = new HashSet<>();
+
+  private final Alarms.Alarm patience;
+
+  /** Sends the first questions, which need nothing from the store. Returns who was asked. */
+  static List<WorkerId> askAll(Context context) {
+    List<WorkerId> workers = context.node.workers().all();
+    workers.forEach(worker -> sendQuestion(context, worker));
+    return workers;
+  }
+
+  Adoption(
+      Context context,
+      Allowances allowances,
+      OpenReadAttempts attempts,
+      Runs runs,
+      List<WorkerId> asked) {
+    this.context = context;
+    this.allowances = allowances;
+    this.attempts = attempts;
+    this.runs = runs;
+    askUntil = context.now() + ASK_FOR_MILLIS;
+    patience = context.alarms.make(this::finish);
+
+    asked.forEach(this::await);
+    inherits = runs.count() > 0;
+    attempts.setAdopting(inherits && !awaited.isEmpty());
+  }
+
+  /** Starts the wait. Loading the shard took time, so it counts from the first event. */
+  void begin(SeatLog log) {
+    context.node.gate().seated(context.seat.shard(), context.seat.term(), log, context.now());
+    List<WorkerId> up = context.node.workers().all();
+    up.stream().filter(worker -> !firstAskedAt.containsKey(worker)).forEach(this::onJoined);
+    // No event tells of one that was lost while the shard was loaded.
+    if (awaited.retainAll(up) && awaited.isEmpty()) {
+      finish();
+    }
+    // The inheritance counts what earlier leaders left, unless this one is itself out of date.
+    context.pendingFacts.afterAll(
+        () -> context.node.gate().tookOver(context.seat.shard(), context.now()));
+    if (attempts.isAdopting()) {
+      patience.ringBy(context.now() + PATIENCE_MILLIS);
+    }
+  }
+
+  /** One that was asked before is asked again, since its link may have lost the question. */
+  void onJoined(WorkerId worker) {
+    boolean isFirst = inherits && firstAskedAt.isEmpty();
+    boolean isNew = !firstAskedAt.containsKey(worker) && context.now() < askUntil;
+    if (isFirst) {
+      attempts.setAdopting(true);
+      patience.ringBy(context.now() + PATIENCE_MILLIS);
+    }
+    if (isFirst || isNew || unanswered.contains(worker)) {
+      ask(worker);
+    }
+  }
+
+  private void ask(WorkerId worker) {
+    await(worker);
+    sendQuestion(context, worker);
+  }
+
+  private void await(WorkerId worker) {
+    firstAskedAt.putIfAbsent(worker, context.now());
+    unanswered.add(worker);
+    awaited.add(worker);
+  }
+
+  private static void sendQuestion(Context context, WorkerId worker) {
+    context.send(worker, new ToWorker.Adopt(context.seat.shard(), context.seat.term()));
+  }
+
+  void onHolding(WorkerId worker, FromWorker.Holding holding) {
+    if (holding.term() != context.seat.term() || !awaited.contains(worker)) {
+      return;
+    }
+    holding.terms().forEach(each -> context.node.gate().heardOf(each.shard(), each.term()));
+    long askedAt = requireNonNull(firstAskedAt.get(worker));
+    for (FromWorker.HeldRead held : holding.reads()) {
+      Run run = runs.get(held.version().workflow());
+      // The worker measured the age after we asked, so this errs on the old side.
+      long sentAt = askedAt - held.ageMillis();
+      if (run == null || run.isOver()) {
+        attempts.forget(worker, held.call());
+      } else {
+        run.reads().guarded(() -> adopt(run, worker, held, sentAt));
+      }
+    }
+    holding
+        .open()
+        .forEach(read -> attempts.countStray(worker, read, context.now() - read.ageMillis()));
+    allowances.inheritance.heard(worker, holding.open());
+    unanswered.remove(worker);
+    expectNothingFrom(worker);
+  }
+
+  private void adopt(Run run, WorkerId worker, FromWorker.HeldRead held, long sentAt) {
+    boolean adopted = false;
+    try {
+      adopted = run.reads().adopt(worker, held, sentAt);
+    } finally {
+      if (!adopted) {
+        attempts.forget(worker, held.call());
+      }
+    }
+  }
+
+  void expectNothingFrom(WorkerId worker) {
+    if (awaited.remove(worker) && awaited.isEmpty()) {
+      finish();
+    }
+  }
+
+  private void finish() {
+    patience.clear();
+    if (attempts.isAdopting()) {
+      attempts.setAdopting(false);
+      runs.wakeAll();
+    }
+  }
+}

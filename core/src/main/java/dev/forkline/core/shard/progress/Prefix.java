@@ -1,0 +1,320 @@
+package dev.forkline.core.shard.progress;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.history.StoredValues;
+import dev.forkline.core.history.ValueId;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.term.Digests;
+import dev.forkline.core.shard.term.OffThreadEvals;
+import dev.forkline.core.shard.term.ToolChoice;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Evaluated;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.expression.Dialect;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A workflow's confirmed steps, and what follows from them. It holds real values only. */
+public final class Prefix {
+  private final Context context;
+  private Submission submission;
+  private final Program program;
+  private final Runbook runbook;
+
+  /** The confirmed writes, waits, approvals and polls that were not skipped. */
+  private final List<Step> barriers = new ArrayList<>(0);
+
+  private final TimeGained stopwatch;
+  private final ConfirmedValues values;
+  private int length;
+  private long bytes;
+  private long confirmedAt;
+  private boolean lastSucceeded;
+
+  /** The workflow's output, once an {@code end} step has completed it. */
+  private @Nullable Json earlyOutput;
+
+  /** Of a workflow that the store does not have yet, with the steps that it inherits. */
+  public Prefix(
+      Context context, Submission submission, Program program, List<StepRecord> inherited) {
+    this(context, submission, program, false);
+    inherited.forEach(step -> extend(step, null));
+  }
+
+  /** Of a workflow that an earlier leader left. None of its values is parsed or kept. */
+  public static Prefix stored(Context context, Submission submission, Program program, int length) {
+    var prefix = new Prefix(context, ValueId.withoutLargeInput(submission), program, true);
+    context.store.eachStep(
+        submission.key(),
+        0,
+        length,
+        record -> {
+          prefix.values.addCommitted(prefix.readable(record));
+          prefix.count(record);
+        });
+    return prefix;
+  }
+
+  private Prefix(Context context, Submission submission, Program program, boolean committed) {
+    this.context = context;
+    this.submission = submission;
+    this.program = program;
+    confirmedAt = submission.startedAt();
+    stopwatch = new TimeGained(submission.startedAt());
+    runbook = Runbook.of(program.runbook());
+    values = new ConfirmedValues(context.store, submission, program, committed);
+  }
+
+  /** Its submission is in the journal, so a large input need be held only until that commits. */
+  public void onLogged() {
+    if (values.holdsInputText()) {
+      afterCommit(
+          () -> {
+            values.onInputCommitted();
+            submission = ValueId.withoutLargeInput(submission);
+          });
+    }
+  }
+
+  /** Drops every value once the store has them all, unless a step has been added by then. */
+  public void rest() {
+    int rested = length;
+    if (values.holdsAny()) {
+      afterCommit(
+          () -> {
+            if (length == rested) {
+              values.dropAll();
+            }
+          });
+    }
+  }
+
+  private void afterCommit(Runnable action) {
+    context.pendingFacts.eventually(submission.key().namespace(), action);
+  }
+
+  /** Adds the next step. {@code view} saves cutting its output down a second time. */
+  public void extend(StepRecord record, @Nullable JsonNode view) {
+    int index = length;
+    if (values.add(next(), readable(record), view)) {
+      afterCommit(() -> values.onCommitted(index));
+    }
+    count(record);
+  }
+
+  /** The next step's output as later steps read it. */
+  private @Nullable Json readable(StepRecord record) {
+    boolean hasRows = record.result() == StepRecord.Result.IN_DOUBT && next().continuesPerItem();
+    return record.result() == StepRecord.Result.COMPLETED || hasRows ? record.output() : null;
+  }
+
+  private void count(StepRecord record) {
+    Step step = next();
+    if (record.result() == StepRecord.Result.COMPLETED && step.isEnd()) {
+      earlyOutput = values.stored.load(Objects.requireNonNullElse(record.output(), Json.NULL));
+    }
+    if (record.result() != StepRecord.Result.SKIPPED && (!isRead(step) || step.poll() != null)) {
+      barriers.add(step);
+    }
+    stopwatch.add(step, record, isRead(step));
+    confirmedAt = Math.max(confirmedAt, record.timing().confirmedAt());
+    bytes += record.bytes();
+    lastSucceeded =
+        record.result() == StepRecord.Result.COMPLETED
+            && !(step.continuesPerItem() && record.error() != null);
+    length++;
+  }
+
+  /** Names a read, given the barriers that are confirmed so far. */
+  public Version version(Step step, Json args, int round) {
+    Tool tool = tool(step);
+    return new Version(
+        submission.key(),
+        submission.nonce(),
+        step.index(),
+        round,
+        tool.digest(),
+        args,
+        after(tool));
+  }
+
+  private int after(Tool read) {
+    if (read.effect() == ToolEffect.LIVE_READ) {
+      return length - 1;
+    }
+    // A doubt that a step carries on from is no end of its write until that is committed.
+    boolean serial = submission.mode() == Mode.SERIAL;
+    for (Step barrier : barriers.reversed()) {
+      if (serial
+          || barrier.tool() == null
+          || barrier.poll() != null
+          || affects(tool(barrier), read)) {
+        return barrier.index();
+      }
+    }
+    return -1;
+  }
+
+  /** A name that no tool has may be this read's, misspelled, so such a list excuses nothing. */
+  private boolean affects(Tool write, Tool read) {
+    String namespace = submission.key().namespace();
+    return write.affects(read.name())
+        || write.affectedTools().stream()
+            .anyMatch(name -> context.node.catalog().tool(namespace, name) == null);
+  }
+
+  /** Whether its calls of this tool may be another workflow's, and the other way round. */
+  public boolean shares(Tool tool) {
+    return tool.isShared() && submission.mode() != Mode.SERIAL;
+  }
+
+  public long freshFor(Version read) {
+    return tool(runbook.steps().get(read.step())).freshForMillis();
+  }
+
+  public boolean isRead(Step step) {
+    return step.tool() != null && tool(step).effect() != ToolEffect.WRITE;
+  }
+
+  public Tool tool(Step step) {
+    return tool(requireNonNull(step.tool()));
+  }
+
+  public Tool tool(String name) {
+    return ToolChoice.of(
+        context.node.catalog(),
+        submission.key().namespace(),
+        submission.runbook(),
+        runbook.digest(),
+        pinnedTool(name));
+  }
+
+  /** The definition with which the workflow began. */
+  public Tool pinnedTool(Step step) {
+    return pinnedTool(requireNonNull(step.tool()));
+  }
+
+  private Tool pinnedTool(String name) {
+    return Tool.of(requireNonNull(program.tools().get(name)));
+  }
+
+  /** What the serial run would send for this write. */
+  public Write.Order order(String step, int item, Tool tool, Json args, @Nullable KeyId sharedKey) {
+    WorkflowKey key = submission.key();
+    // The cluster of a backup may have sent this step with other arguments. Under its key, the
+    // tool would answer about those.
+    String restore = context.restoreId();
+    String nonce = restore == null ? submission.nonce() : submission.nonce() + "/" + restore;
+    return new Write.Order(
+        writeId(step, item),
+        submission.runbook(),
+        tool.source(),
+        args,
+        Digests.of(key.toString(), nonce, step, Integer.toString(item)),
+        sharedKey,
+        submission.traceParent(),
+        submission.startedAt(),
+        submission.priority(),
+        submission.rules());
+  }
+
+  public WriteId writeId(String step, int item) {
+    return new WriteId(submission.key(), submission.nonce(), step, item);
+  }
+
+  public Submission submission() {
+    return submission;
+  }
+
+  public Runbook runbook() {
+    return runbook;
+  }
+
+  public TimeGained stopwatch() {
+    return stopwatch;
+  }
+
+  public Scope scope() {
+    return forCluster(values.scope());
+  }
+
+  public Scope scopeOfNotices() {
+    return forCluster(values.scopeOfNotices());
+  }
+
+  private Scope forCluster(Scope scope) {
+    return context.hasFormat(Formats.FOURTH) ? scope : scope.duringUpgrade();
+  }
+
+  public Dialect dialect() {
+    return Dialect.of(submission.rules());
+  }
+
+  public StoredValues stored() {
+    return values.stored;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  /** When the next step's turn came, under whichever leader. */
+  public long confirmedAt() {
+    return confirmedAt;
+  }
+
+  /** {@code Alarms.NEVER} if it has none. */
+  public long deadline() {
+    return context.deadline(submission, runbook.deadlineMillis());
+  }
+
+  /** The deadline, if it cuts short a wait until this time, and the log can say so. */
+  public @Nullable Long deadlineBefore(long time) {
+    return deadline() < time && context.hasFormat(Formats.FOURTH) ? Long.valueOf(deadline()) : null;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /** The last step, unless it did all that it asked for. */
+  public @Nullable Step lastShortfall() {
+    return lastSucceeded ? null : runbook.steps().get(length - 1);
+  }
+
+  /** Whether no step is left to run. */
+  public boolean isWhole() {
+    return earlyOutput != null || length == runbook.steps().size();
+  }
+
+  /** The workflow's output, once it is whole; null while it is being worked out. */
+  public @Nullable Evaluated output(OffThreadEvals offThreadEvals) {
+    Scope whole = scope();
+    return earlyOutput != null
+        ? Evaluated.of(earlyOutput)
+        : offThreadEvals.get(length, runbook, Evaluated.class, () -> runbook.output(whole));
+  }
+
+  /** The step whose turn it is. */
+  public Step next() {
+    return runbook.steps().get(length);
+  }
+}

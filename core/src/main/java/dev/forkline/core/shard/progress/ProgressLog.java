@@ -1,0 +1,313 @@
+package dev.forkline.core.shard.progress;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.forkline.core.history.ValueId;
+import dev.forkline.core.shard.Effect;
+import dev.forkline.core.shard.term.ArgsPortions;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.RequestPause;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Step;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One workflow's progress. Each change goes to the journal, and to those who wait for it. */
+public final class ProgressLog {
+  /** Each progress repeats them. An older one can still be settled through its key's holder. */
+  private static final int MAX_CARRIED_DOUBTS = 100;
+
+  private final Context context;
+  private final ArgsPortions portions;
+  private final ProgressListener listener;
+  private final Submission submission;
+  private final Runnable wake;
+
+  /** One for each step that is known to be committed; 0 for those of earlier leaders. */
+  private final List<Long> committedAt;
+
+  private Progress progress;
+  private Progress.@Nullable Numbering numbering;
+  private boolean hurried;
+
+  /** How many of the items the log has in facts that no later one can replace. */
+  private int itemsLogged;
+
+  public ProgressLog(
+      Context context,
+      ArgsPortions portions,
+      ProgressListener listener,
+      Submission submission,
+      Progress progress,
+      Runnable wake) {
+    this.context = context;
+    this.portions = portions;
+    this.listener = listener;
+    this.submission = ValueId.withoutLargeInput(submission);
+    this.progress = progress;
+    this.wake = wake;
+    committedAt = new ArrayList<>(Collections.nCopies(progress.committed(), 0L));
+    numbering = progress.numbering();
+    itemsLogged = progress.items().size();
+  }
+
+  public Progress progress() {
+    return progress;
+  }
+
+  /** False if the cluster of a backup may have gone on with it, and made any of its writes. */
+  public boolean isCleared() {
+    return context.isCleared(progress.clearedFor());
+  }
+
+  public boolean isCancelled() {
+    return progress.wasCancelled();
+  }
+
+  /** {@code discarded} is asked once the step is committed. */
+  public void addStep(Step step, StepRecord record, IntSupplier discarded) {
+    context.pendingFacts.record(
+        namespace(),
+        new Fact.StepCommitted(submission.key(), step.index(), record),
+        record.bytes());
+    context.pendingFacts.eventually(
+        namespace(),
+        () -> {
+          committedAt.add(context.now());
+          observe(new Effect.Observation.StepCommitted(record, step.tool(), discarded.getAsInt()));
+        });
+    numbering = null;
+    progress = progress.withRetries(null).withRound(null).withKeyWait(null);
+    // A failed step keeps its items, so that resuming it repeats none of their writes.
+    List<StepRecord> items = record.endsWorkflow() ? progress.items() : List.of();
+    update(step.index() + 1, Phase.RUNNING, items, progress.stop());
+  }
+
+  /** Logs one finished write of a {@code for_each} step. */
+  public void addItem(StepRecord item) {
+    var items = new ArrayList<>(progress.items());
+    items.add(item);
+    update(progress.committed(), Phase.RUNNING, List.copyOf(items), progress.stop());
+    lightenOnceCommitted();
+  }
+
+  /** It can wait for days with its items or its doubt, so it keeps only the store's stand-ins. */
+  private void lightenOnceCommitted() {
+    if (portions.isLarge(progress.bytes())) {
+      context.pendingFacts.eventually(namespace(), this::lighten);
+    }
+  }
+
+  private void lighten() {
+    Progress stored = context.store.progress(submission.key());
+    if (stored == null || stored.committed() != progress.committed()) {
+      return;
+    }
+    if (stored.phase() instanceof Phase.Doubting && shows(stored.phase())) {
+      progress = progress.withPhase(stored.phase());
+    }
+    List<StepRecord> later = progress.items().stream().skip(stored.items().size()).toList();
+    progress = progress.withItems(Stream.concat(stored.items().stream(), later.stream()).toList());
+  }
+
+  /** Logs how far the read whose turn it is has come, if that is news. No client waits for it. */
+  public void noteReads(@Nullable List<Progress.Retry> retries, Progress.@Nullable Round round) {
+    if (!Objects.equals(retries, progress.retries()) || !Objects.equals(round, progress.round())) {
+      progress = progress.withRetries(retries).withRound(round);
+      log();
+    }
+  }
+
+  public void notePauses(List<RequestPause> running) {
+    progress = progress.withPauses(running.isEmpty() ? null : running);
+    log();
+  }
+
+  /** Whether the step is committed. If not, that is hurried, and the workflow is woken for it. */
+  public boolean awaitCommit(int step) {
+    if (step >= committedAt.size() && !hurried) {
+      hurried = true;
+      context.pendingFacts.then(
+          namespace(),
+          () -> {
+            hurried = false;
+            wake.run();
+          });
+    }
+    return step < committedAt.size();
+  }
+
+  /** The phase that shows this doubt. Its arguments are read only if it is news. */
+  public Phase doubting(String step, Doubt doubt, Supplier<Json> args) {
+    numbering = Progress.Numbering.next(numbering, doubt);
+    Doubt numbered = doubt.plus(numbering.offset());
+    return shows(new Phase.Doubting(step, numbered))
+        ? progress.phase()
+        : new Phase.Doubting(step, numbered.withArgs(args.get()));
+  }
+
+  /** When the item whose turn it is began to wait for its key, if the log says. */
+  public @Nullable Long keyWaitedSince() {
+    Progress.KeyWait wait = progress.keyWait();
+    return wait != null && wait.item() == progress.items().size()
+        ? Long.valueOf(wait.since())
+        : null;
+  }
+
+  /** It is logged with the phase that follows. */
+  public void noteKeyWait(@Nullable Long since) {
+    progress =
+        progress.withKeyWait(
+            since == null ? null : new Progress.KeyWait(progress.items().size(), since));
+  }
+
+  /** After a restore, a later item of the same step can still show a doubt. */
+  public void carryOnPast(Doubt doubt) {
+    numbering = Progress.Numbering.past(numbering, doubt);
+  }
+
+  /** Notes a doubt that still holds a shared key. It is logged with the item or the step. */
+  public void remember(String step, Doubt doubt) {
+
+    int item = progress.items().size();
+    var all = new ArrayList<>(requireNonNullElse(progress.carriedDoubts(), List.of()));
+    all.removeIf(known -> known.step().equals(step) && known.item() == item);
+    all.add(new Progress.CarriedDoubt(step, item, doubt.write(), doubt.attempt()));
+    int from = Math.max(0, all.size() - MAX_CARRIED_DOUBTS);
+    progress = progress.withCarriedDoubts(List.copyOf(all.subList(from, all.size())));
+  }
+
+  public void enter(Phase phase) {
+    if (!shows(phase)) {
+      update(progress.committed(), phase, progress.items(), progress.stop());
+      context.pendingFacts.eventually(
+          namespace(), () -> observe(new Effect.Observation.Entered(phase)));
+      if (phase instanceof Phase.Doubting) {
+        lightenOnceCommitted();
+      }
+    }
+  }
+
+  boolean shows(Phase phase) {
+    return withoutArgs(phase).equals(withoutArgs(progress.phase()));
+  }
+
+  /** A write's arguments never change, and a new leader may have only their stand-in. */
+  private static Phase withoutArgs(Phase phase) {
+    return phase instanceof Phase.Doubting(var step, var doubt)
+        ? new Phase.Doubting(step, doubt.withoutArgs())
+        : phase;
+  }
+
+  public void owe(Progress.@Nullable OwedNotice notice) {
+    progress = progress.withOwedNotice(notice);
+    log();
+  }
+
+  public void stop(@Nullable String by) {
+    update(
+        progress.committed(),
+        progress.phase(),
+        progress.items(),
+        new Progress.Stop(by, context.now()));
+  }
+
+  /** A person has said that the cluster of the backup made none of its remaining writes. */
+  public void clear() {
+    progress = progress.withClearedFor(context.restoreId());
+    log();
+  }
+
+  public void end(
+      Status status,
+      @Nullable Json output,
+      @Nullable String error,
+      List<Phase.Discarded> discarded,
+      long savedByGuessing) {
+
+    enter(
+        new Phase.Ended(
+            status,
+            output,
+            error,
+            context.now(),
+            discarded,
+            List.copyOf(committedAt),
+            savedByGuessing));
+  }
+
+  /** Logs a new workflow's first progress, with any items that it inherits. */
+  public void begin() {
+    itemsLogged = 0;
+    log();
+    lightenOnceCommitted();
+  }
+
+  private void log() {
+    Progress logged = logItems() ? progress.withItems(List.of()) : progress;
+    context.pendingFacts.record(
+        namespace(),
+        submission.key(),
+        new Fact.Advanced(submission.key(), submission.runbook(), submission.startedAt(), logged),
+        logged.bytes());
+  }
+
+  /** Logs only the items that are new, if the format allows. Returns whether it did. */
+  private boolean logItems() {
+    List<StepRecord> items = progress.items();
+    boolean untouched = items.isEmpty() && itemsLogged == 0;
+    itemsLogged = Math.min(itemsLogged, items.size());
+    if (untouched) {
+      return false;
+    }
+    List<StepRecord> added = List.copyOf(items.subList(itemsLogged, items.size()));
+    context.pendingFacts.record(
+        namespace(),
+        new Fact.ItemsChanged(submission.key(), progress.committed(), itemsLogged, added),
+        added.stream().mapToLong(StepRecord::bytes).sum());
+    itemsLogged = items.size();
+    return true;
+  }
+
+  private void update(
+      int committed, Phase phase, List<StepRecord> items, Progress.@Nullable Stop stop) {
+    progress =
+        new Progress(
+            progress.request(),
+            committed,
+            phase,
+            items,
+            stop,
+            numbering,
+            progress.clearedFor(),
+            progress.retries(),
+            progress.round(),
+            progress.carriedDoubts(),
+            progress.owedNotice(),
+            progress.keyWait(),
+            phase instanceof Phase.Ended ? null : progress.pauses());
+    log();
+    listener.onChange(submission.key(), progress);
+  }
+
+  private String namespace() {
+    return submission.key().namespace();
+  }
+
+  private void observe(Effect.Observation what) {
+    context.emit(new Effect.Observe(submission, what));
+  }
+}

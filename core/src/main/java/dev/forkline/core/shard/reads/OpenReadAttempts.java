@@ -1,0 +1,220 @@
+package dev.forkline.core.shard.reads;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.shard.permits.Allowances;
+import dev.forkline.core.shard.permits.AttemptPermit;
+import dev.forkline.core.shard.term.Alarms;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's reads that are open at workers, and the way to each for a worker's reports. */
+public final class OpenReadAttempts {
+  private static final long FORGET_EVERY_MILLIS = 500;
+
+  private record Open(ReadAttempt attempt, AttemptPermit lease) {}
+
+  private final Context context;
+  private final Allowances allowances;
+  private final Map<CallId, Open> open = new LinkedHashMap<>();
+
+  /** Earlier leaders' reads that no step wants, but that still hold a place at their tools. */
+  private final Map<CallId, AttemptPermit> strays = new LinkedHashMap<>();
+
+  private final Map<WorkerId, List<CallId>> toForget = new LinkedHashMap<>();
+
+  /** The open reads and strays whose workers were told to drop them, and may not have heard. */
+  private final Map<CallId, WorkerId> unwanted = new LinkedHashMap<>();
+
+  private final JobRenewals renewals;
+  private final Alarms.Alarm forgetting;
+  private boolean adopting;
+
+  public OpenReadAttempts(Context context, Allowances allowances) {
+    this.context = context;
+    this.allowances = allowances;
+    renewals = new JobRenewals(context);
+    forgetting = context.alarms.make(this::sendForgets);
+  }
+
+  /** While a new leader waits to hear what the workers hold, it starts no read. */
+  public boolean isAdopting() {
+    return adopting;
+  }
+
+  public void setAdopting(boolean adopting) {
+    this.adopting = adopting;
+  }
+
+  void track(ReadAttempt attempt, long withinMillis, Allowances.Place place) {
+    var lease =
+        new AttemptPermit(
+            context, allowances, requireNonNull(attempt.permit), place, () -> onExpired(attempt));
+    lease.expireAfter(attempt.sentAt, withinMillis, place.tool().timeoutMillis());
+    open.put(attempt.id, new Open(attempt, lease));
+  }
+
+  /** An open read's order has left, or its worker has shown that it has it. */
+  void onAtWorker(CallId id, WorkerId worker, Tool tool) {
+    if (tool.endpoint().job() != null && isOpen(id)) {
+      renewals.add(id, worker);
+    }
+  }
+
+  /** Counts an earlier leader's read against its tool, unless a step has adopted it. */
+  public void countStray(WorkerId worker, FromWorker.OpenRead read, long sentAt) {
+    CallId id = read.call();
+    if (!open.containsKey(id)) {
+      var target = new CallGate.Target(read.namespace(), "", Tool.of(read.tool()), Json.NULL);
+      CallGate.Permit permit = context.node.gate().adopted(target, context.now());
+      var place = allowances.place(read.namespace(), target.tool(), worker);
+      var lease = new AttemptPermit(context, allowances, permit, place, () -> onStrayExpired(id));
+      lease.expireAfter(sentAt, 0, target.tool().timeoutMillis());
+      strays.put(id, lease);
+      onAtWorker(id, worker, target.tool());
+    }
+  }
+
+  public void onEnded(CallId id, Outcome outcome, long tookMillis) {
+    ReadAttempt attempt = close(id, outcome, tookMillis);
+    if (attempt != null) {
+      deliver(attempt, outcome);
+    }
+  }
+
+  /** Some leader, maybe a deposed one, told the worker to drop it. */
+  public void onDropped(CallId id, Outcome outcome, long tookMillis) {
+    ReadAttempt attempt = close(id, outcome, tookMillis);
+    if (attempt != null) {
+      deliver(attempt, new Outcome.NotSent());
+    }
+  }
+
+  private static void deliver(ReadAttempt attempt, Outcome outcome) {
+    tellSharers(attempt, outcome);
+    attempt.call.guarded(() -> attempt.call.onEnded(attempt, outcome));
+  }
+
+  private static void tellSharers(ReadAttempt attempt, Outcome outcome) {
+    if (attempt.offering != null) {
+      attempt.offering.onEnded(attempt, outcome);
+    }
+  }
+
+  /** Its step waits no longer, but the attempt keeps its lease. */
+  public void onOverdue(CallId id, long pauseMillis) {
+    Open late = open.get(id);
+    if (late != null) {
+      ReadCall call = late.attempt().call;
+      call.guarded(() -> call.onOverdue(late.attempt(), pauseMillis));
+    }
+  }
+
+  public void onDelayed(CallId id) {
+    Open delayed = open.get(id);
+    AttemptPermit lease = delayed == null ? strays.get(id) : delayed.lease();
+    if (lease != null) {
+      lease.renew();
+    }
+  }
+
+  private void onExpired(ReadAttempt attempt) {
+    onDropped(attempt.id, new Outcome.NotSent(), 0);
+  }
+
+  private void onStrayExpired(CallId id) {
+    strays.remove(id);
+    unwanted.remove(id);
+    renewals.remove(id);
+  }
+
+  private @Nullable ReadAttempt close(CallId id, Outcome outcome, long tookMillis) {
+    unwanted.remove(id);
+    renewals.remove(id);
+    AttemptPermit stray = strays.remove(id);
+    if (stray != null) {
+      stray.end(outcome, tookMillis);
+    }
+    Open ended = open.remove(id);
+    if (ended == null) {
+      return null;
+    }
+    ended.lease().end(outcome, tookMillis);
+    ReadAttempt attempt = ended.attempt();
+    attempt.repliedAt = context.now();
+    attempt.pausedAt = context.now();
+    attempt.tookMillis = tookMillis;
+    attempt.call.guarded(() -> learn(attempt, outcome));
+    return attempt;
+  }
+
+  private static void learn(ReadAttempt attempt, Outcome outcome) {
+    attempt.call.notePause(attempt, outcome);
+    if (attempt.pair != null) {
+      attempt.pair.onEnded(attempt, outcome);
+    }
+  }
+
+  public void onLost(WorkerId worker) {
+    for (Open each : open.values()) {
+      if (each.attempt().worker.equals(worker)) {
+        tellSharers(each.attempt(), new Outcome.NotSent());
+        ReadCall call = each.attempt().call;
+        call.guarded(() -> call.onLost(each.attempt()));
+      }
+    }
+  }
+
+  /** An order is lost while its worker has no link, and a job would then run to its time-out. */
+  public void onJoined(WorkerId worker) {
+    unwanted.forEach(
+        (id, holder) -> {
+          if (holder.equals(worker)) {
+            forget(worker, id);
+          }
+        });
+  }
+
+  /** Cancels a read or drops its result, in one message a worker with all the others. */
+  public void forget(WorkerId worker, CallId id) {
+    toForget.computeIfAbsent(worker, _ -> new ArrayList<>()).add(id);
+    forgetting.ringBy(context.now() + FORGET_EVERY_MILLIS);
+  }
+
+  private void sendForgets() {
+    toForget.forEach(
+        (worker, calls) -> {
+          calls.stream().filter(this::isOpen).forEach(id -> unwanted.put(id, worker));
+          context.send(worker, new ToWorker.Forget(calls));
+        });
+    toForget.clear();
+  }
+
+  /** Whether it holds a place at its tool, whichever leader made it. */
+  boolean isOpen(CallId id) {
+    return open.containsKey(id) || strays.containsKey(id);
+  }
+
+  /** Whether it is open, and at this worker. */
+  public boolean isWith(WorkerId worker, CallId id) {
+    Open read = open.get(id);
+    AttemptPermit lease = read == null ? strays.get(id) : read.lease();
+    return lease != null && lease.isAt(worker);
+  }
+
+  public int count() {
+    return open.size();
+  }
+}

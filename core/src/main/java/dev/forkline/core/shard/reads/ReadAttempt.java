@@ -1,0 +1,79 @@
+package dev.forkline.core.shard.reads;
+
+import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkerId;
+import org.jspecify.annotations.Nullable;
+
+/** One try at a read, on one worker. */
+final class ReadAttempt {
+  /** Why it was made. */
+  enum Kind {
+    CONFIRMED,
+    GUESS,
+    HEDGE,
+    ADOPTED
+  }
+
+  final CallId id;
+  final WorkerId worker;
+  final ReadCall call;
+  final Kind kind;
+  final boolean guessed;
+
+  /** No later than the moment at which the worker really sent it. */
+  final long sentAt;
+
+  final CallGate.@Nullable Permit permit;
+  long repliedAt;
+  long tookMillis;
+
+  /** No earlier than the moment at which its tool replied. A pause runs from here. */
+  long pausedAt;
+
+  /** Its worker is out of touch. A result may still come, but nobody waits for it. */
+  boolean lost;
+
+  /** Its step's own time-out has passed. It keeps its place at the tool, but its reply is void. */
+  boolean overdue;
+
+  /** Whether another attempt has had the same request open beside it, which a tool may reject. */
+  boolean doubled;
+
+  /** Its reply was handed over by a preparation, which had it from another workflow. */
+  boolean shared;
+
+  /** Null unless it is a hedge, or has one. */
+  @Nullable HedgedPair pair;
+
+  /** Set while other workflows may be waiting for its reply. */
+  @Nullable SharedAttempt offering;
+
+  ReadAttempt(
+      CallId id,
+      WorkerId worker,
+      ReadCall call,
+      Kind kind,
+      boolean guessed,
+      long sentAt,
+      CallGate.@Nullable Permit permit) {
+    this.id = id;
+    this.worker = worker;
+    this.call = call;
+    this.kind = kind;
+    this.guessed = guessed;
+    this.sentAt = sentAt;
+    this.permit = permit;
+  }
+
+  boolean wasCrowdedOut() {
+    return kind == Kind.CONFIRMED && permit != null && permit.wasCrowdedOut();
+  }
+
+  /** Tells the gate whether speculating paid. */
+  void settle(boolean needed, long now) {
+    if (permit != null && (kind == Kind.GUESS || kind == Kind.HEDGE)) {
+      permit.settle(needed && kind == Kind.GUESS, now);
+    }
+  }
+}

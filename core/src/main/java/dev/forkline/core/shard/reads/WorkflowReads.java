@@ -1,0 +1,502 @@
+package dev.forkline.core.shard.reads;
+
+import static dev.forkline.core.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.core.room.ReadRoom;
+import dev.forkline.core.shard.permits.Allowances;
+import dev.forkline.core.shard.permits.GateQueue;
+import dev.forkline.core.shard.progress.Prefix;
+import dev.forkline.core.shard.progress.ProgressLog;
+import dev.forkline.core.shard.term.Backoff;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.term.OffThreadEvals;
+import dev.forkline.core.shard.term.Pause;
+import dev.forkline.core.sharing.Milestone;
+import dev.forkline.core.sharing.SharedReads;
+import dev.forkline.core.speculation.Planner;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Priority;
+import dev.forkline.core.state.RequestPause;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.UnusedArgs;
+import dev.forkline.runbook.expression.Dialect;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One workflow's reads, by version. A call is kept until its step is confirmed, whichever guess led
+ * to it, so a corrected path finds every call that it shares with a cancelled one.
+ */
+public final class WorkflowReads {
+  private static final int MAX_DISCARDS_KEPT = 100;
+
+  /** Workers and leaders both read their clocks in whole milliseconds. */
+  private static final long AGE_ERROR_MILLIS = 2;
+
+  private final ReadParts parts;
+  private final Context context;
+  private final OpenReadAttempts attempts;
+  private final Map<Version, ReadCall> calls = new LinkedHashMap<>(4);
+  private final NavigableMap<Integer, StepRoom> rooms = new TreeMap<>();
+  private final List<Phase.Discarded> discarded = new ArrayList<>(0);
+  private final Map<Integer, Integer> spareAttempts = new TreeMap<>();
+  private final OffThreadEvals offThreadEvals;
+  public final ReadPauses pauses = new ReadPauses();
+
+  /** Ended attempts whose workers keep their refusals for a new leader, until those are logged. */
+  private final List<ReadAttempt> refused = new ArrayList<>(0);
+
+  private final @Nullable SharingBarriers precedents;
+
+  /** In serial mode, the latest term whose reply a step has used. Older calls came before it. */
+  private long serialTerm;
+
+  private ReadsOwner owner;
+  private Prefix prefix;
+
+  public WorkflowReads(ReadsOwner owner, ReadParts parts, Prefix prefix) {
+    this.owner = owner;
+    this.parts = parts;
+    this.context = parts.context();
+    this.attempts = parts.attempts();
+    this.prefix = prefix;
+    SharedReads sharedReads = context.node.sharedReads();
+    precedents = sharedReads == null ? null : new SharingBarriers(context, sharedReads);
+    offThreadEvals =
+        new OffThreadEvals(
+            context, parts.portions(), prefix.submission().key().namespace(), this::wake);
+  }
+
+  /** Runs a call's work that no move of its owner has asked for. It logs nothing. */
+  public void guarded(Runnable work) {
+    context.node.quarantine().abandoning(prefix.submission().key(), work, bug -> owner.onBug(bug));
+  }
+
+  public OffThreadEvals offThreadEvals() {
+    return offThreadEvals;
+  }
+
+  /** From now on its calls, open ones too, work for another owner with the same runbook. */
+  public WorkflowReads passTo(ReadsOwner heir, Prefix heirsPrefix) {
+    owner = heir;
+    prefix = heirsPrefix;
+    return this;
+  }
+
+  public ReadCall call(Step step, Version version) {
+    return calls.computeIfAbsent(
+        version, _ -> new ReadCall(this, context, step, prefix.tool(step), version));
+  }
+
+  GateQueue queue() {
+    return parts.queue();
+  }
+
+  /**
+   * Drops the prepared calls that a workflow could not use at once, and that may go stale before
+   * their turns. The planner then starts them together, where their turns would one by one.
+   */
+  public void dropAgingPrepared() {
+    retire(
+        call ->
+            !call.isInTurn()
+                && prefix.submission().isPrepared(call.sentAt())
+                && context.now() - call.sentAt() > prefix.freshFor(call.version()) * 3 / 4,
+        List.of());
+  }
+
+  StepRoom room(Step step) {
+    Submission submission = prefix.submission();
+    var name = new ReadRoom.StepName(submission.key().namespace(), submission.runbook(), step.id());
+    return rooms.computeIfAbsent(
+        step.index(), _ -> parts.rooms().open(name, requireNonNull(step.tool()), this::wake));
+  }
+
+  @Nullable Sharer sharer(ReadCall call, Tool tool) {
+    SharedReads sharedReads = context.node.sharedReads();
+    return sharedReads != null && prefix.shares(tool)
+        ? new Sharer(call, this, context, parts.sharers(), sharedReads, tool)
+        : null;
+  }
+
+  @Nullable String droppedArgument(Step step, Tool tool, Version version) {
+    return UnusedArgs.ofRead(step, prefix.pinnedTool(step), tool, version.args(), prefix.dialect());
+  }
+
+  /** What another workflow's call must have come after, to stand for this version. */
+  @Nullable Milestone precedent(Version version) {
+    return requireNonNull(precedents).of(version, prefix);
+  }
+
+  /** A step that was not skipped has just been confirmed. */
+  public void onStepRan(Step step) {
+    if (precedents != null) {
+      precedents.confirmed(step, prefix);
+    }
+  }
+
+  public void onRoundAnswered(Step poll) {
+    if (precedents != null) {
+      precedents.roundAnswered(prefix.shares(prefix.tool(poll)));
+    }
+  }
+
+  public @Nullable ReadCall find(Version version) {
+    return calls.get(version);
+  }
+
+  public Collection<ReadCall> calls() {
+    return calls.values();
+  }
+
+  /** Starts a read ahead of its turn, or hedges one. */
+  public void start(Planner.Want want) {
+    Step step = prefix.runbook().steps().get(want.version().step());
+    CallGate.Bid bid = want.bid();
+    boolean early = step.index() > prefix.length();
+    ToolEffect effect = prefix.tool(step).effect();
+    invariant(step.index() >= prefix.length(), "a confirmed step needs no call", want.version());
+    invariant(
+        effect == ToolEffect.READ || (effect == ToolEffect.LIVE_READ && !early),
+        "only a plain read starts early",
+        want.version());
+    if (!isCurrent(want.version())) {
+      return;
+    }
+    ReadCall call = call(step, want.version());
+    if (want.sure()) {
+      call.require();
+    } else if (bid == null) {
+      call.watch();
+    }
+    if (bid != null && (bid.hedge() || !want.sure())) {
+      call.speculate(bid, !want.sure(), want.watcher());
+    }
+  }
+
+  boolean isToCome(Version version) {
+    return version.step() >= prefix.length();
+  }
+
+  /** A call must use the definition that its name says, and the catalog can change at any time. */
+  private boolean isCurrent(Version version) {
+    Step step = prefix.runbook().steps().get(version.step());
+    return prefix.tool(step).digest().equals(version.tool());
+  }
+
+  /** A read is sent only after its barrier is committed, whoever asks for it. */
+  boolean maySend(Version version) {
+    return !attempts.isAdopting() && owner.awaitCommit(version.after()) && usesLatest(version);
+  }
+
+  /** Whether no change of its tool can have been answered. If one can, the owner looks again. */
+  private boolean usesLatest(Version version) {
+    if (!context.node.catalog().isCurrent()) {
+      wakeAt(context.now() + Backoff.RECHECK_MILLIS);
+      return false;
+    }
+    boolean current = isCurrent(version);
+    if (!current) {
+      wakeAt(context.now() + 1);
+    }
+    return current;
+  }
+
+  void dispatch(ReadAttempt attempt, Step step, Tool tool) {
+    Submission submission = prefix.submission();
+    Version version = attempt.call.version();
+    var place = place(attempt, tool);
+    // Once its lease is over, a late order would be one call more than the tool allows.
+    boolean limited = place.counted() || tool.maxRate() > 0;
+    long within = limited ? attempt.call.sendWithinMillis() : 0;
+    long deadline =
+        limited ? context.node.workers().clockMillis(attempt.worker) + within : Long.MAX_VALUE;
+    attempts.track(attempt, within, place);
+    var call =
+        new ToolCall(
+            attempt.id,
+            submission.key(),
+            step.id(),
+            tool.source(),
+            version.args(),
+            attempt.guessed,
+            null,
+            submission.traceParent(),
+            attempt.call.overdueMillis(),
+            null,
+            null,
+            null,
+            submission.rules());
+    var order = new ToWorker.Read(call, version, deadline);
+    if (parts.allowances().allow(place, within)) {
+      send(attempt, order, tool);
+    } else {
+      context.pendingFacts.then(
+          submission.key().namespace(), () -> guarded(() -> sendLate(attempt, order, tool)));
+    }
+  }
+
+  /**
+   * The log may have stalled. A tool may have asked for a pause since, or an operator stepped in.
+   */
+  private void sendLate(ReadAttempt attempt, ToWorker.Read order, Tool tool) {
+    boolean confirmed = attempt.kind == ReadAttempt.Kind.CONFIRMED;
+    if (usesLatest(order.version())
+        && (confirmed || mayGuess(tool))
+        && !attempt.call.isPaused(confirmed)) {
+      send(attempt, order, tool);
+    } else {
+      attempts.onEnded(attempt.id, new Outcome.NotSent(), 0);
+    }
+  }
+
+  private void send(ReadAttempt attempt, ToWorker.Read order, Tool tool) {
+    context.send(attempt.worker, order);
+    attempts.onAtWorker(attempt.id, attempt.worker, tool);
+    requireNonNull(attempt.permit).dispatched();
+  }
+
+  boolean mayGuess(Tool tool) {
+    Submission submission = prefix.submission();
+    return context
+        .node
+        .catalog()
+        .guessing(submission.key().namespace(), submission.runbook(), tool.name())
+        .enabled();
+  }
+
+  private Allowances.Place place(ReadAttempt attempt, Tool tool) {
+    return parts.allowances().place(prefix.submission().key().namespace(), tool, attempt.worker);
+  }
+
+  /** Takes over an earlier leader's read, unless no step could use it. */
+  public boolean adopt(WorkerId worker, FromWorker.HeldRead held, long sentAt) {
+    Version version = held.version();
+    if (!version.nonce().equals(prefix.submission().nonce()) || version.step() < prefix.length()) {
+      return false;
+    }
+    Step step = prefix.runbook().steps().get(version.step());
+    Outcome outcome = held.outcome();
+    long repliedBy = context.now() - held.ageMillis() + held.tookMillis();
+    Pause pause = outcome == null ? null : Pause.in(outcome);
+    boolean matters =
+        ((outcome == null || outcome instanceof Outcome.Succeeded) && !isOutOfSerialOrder(held))
+            || (pause != null && pause.endsAt(repliedBy) > context.now());
+    if (!matters || !isCurrent(version)) {
+      return false;
+    }
+    ReadCall call = call(step, version);
+    Tool tool = prefix.tool(step);
+    CallGate.Permit permit =
+        outcome == null ? context.node.gate().adopted(target(tool, version), context.now()) : null;
+    var attempt =
+        new ReadAttempt(
+            held.call(),
+            worker,
+            call,
+            ReadAttempt.Kind.ADOPTED,
+            held.speculative(),
+            sentAt,
+            permit);
+    call.add(attempt);
+    if (outcome == null) {
+      // The worker may have got to it as late as this, and its time-out runs from then.
+      long within = context.now() - held.ageMillis() - sentAt;
+      attempts.track(attempt, within, place(attempt, step.limits(tool).tool()));
+      attempts.onAtWorker(attempt.id, worker, tool);
+    } else {
+      attempt.tookMillis = held.tookMillis();
+      attempt.repliedAt = Math.min(context.now(), sentAt + held.tookMillis());
+      attempt.pausedAt = repliedBy;
+      call.notePause(attempt, outcome);
+      call.onEnded(attempt, outcome);
+    }
+    return true;
+  }
+
+  /** Whether serial mode has used a reply, for an earlier step, that is newer than this read. */
+  private boolean isOutOfSerialOrder(FromWorker.HeldRead held) {
+    long sentBy = context.now() - held.ageMillis() + AGE_ERROR_MILLIS + context.seat.skewMillis();
+    return prefix.submission().mode() == Mode.SERIAL
+        && (held.call().term() < serialTerm || sentBy < prefix.confirmedAt());
+  }
+
+  /** Drops the calls of the steps up to {@code step}: those it used, and all its refuted ones. */
+  public void retire(int step, List<ReadCall> used) {
+    offThreadEvals.forget(step);
+    pauses.forgetBefore(prefix.length());
+    while (!rooms.isEmpty() && rooms.firstKey() <= step) {
+      StepRoom room = rooms.pollFirstEntry().getValue();
+      room.retire();
+      // The step's output stays on the heap until it is committed.
+      context.pendingFacts.eventually(prefix.submission().key().namespace(), room::close);
+    }
+    if (prefix.submission().mode() == Mode.SERIAL) {
+      used.forEach(call -> serialTerm = Math.max(serialTerm, call.answeredInTerm()));
+    }
+    retire(call -> call.version().step() <= step || call.hasAttemptBefore(serialTerm), used);
+  }
+
+  public void retire(Predicate<ReadCall> isOver, List<ReadCall> used) {
+    var spent = new ArrayList<ReadAttempt>();
+    var needed = new HashSet<>(used);
+    for (Iterator<ReadCall> each = calls.values().iterator(); each.hasNext(); ) {
+      ReadCall call = each.next();
+      if (isOver.test(call)) {
+        each.remove();
+        for (ReadAttempt attempt : call.retire(needed.contains(call))) {
+          spent.add(attempt);
+          boolean wasted = !needed.contains(call) || !call.isWinner(attempt);
+          if (wasted && needed.contains(call)) {
+            spareAttempts.merge(call.version().step(), 1, Integer::sum);
+          }
+          if (wasted && discarded.size() < MAX_DISCARDS_KEPT) {
+            boolean refuted = attempt.guessed && !needed.contains(call);
+            discarded.add(
+                new Phase.Discarded(
+                    call.version().step(),
+                    attempt.sentAt,
+                    attempt.repliedAt,
+                    refuted ? owner.refuterOf(call.version()) : null));
+          }
+        }
+      }
+    }
+    if (!spent.isEmpty()) {
+      forgetOnceCommitted(spent); // Until then, a new leader may need these results again.
+    }
+  }
+
+  /**
+   * The step's turn has come, and shows which arguments are real. An open job with any others is
+   * dropped now, since it would have run to its end before the step is confirmed.
+   */
+  public void dropRefutedJobs(Step step, List<Invocation> real) {
+    if (prefix.tool(step).endpoint().job() != null) {
+      var wanted = real.stream().map(Invocation::args).collect(Collectors.toSet());
+      retire(
+          call ->
+              call.version().step() == step.index()
+                  && call.output() == null
+                  && !wanted.contains(call.version().args()),
+          List.of());
+    }
+  }
+
+  boolean isAtTool(CallId attempt) {
+    return attempts.isOpen(attempt);
+  }
+
+  void forget(ReadAttempt attempt) {
+    if (attempt.offering == null) {
+      attempts.forget(attempt.worker, attempt.id);
+    } else {
+      attempt.offering.whenOver(() -> forget(attempt));
+    }
+  }
+
+  /** The third format logs no early pause, so its worker keeps the refusal as long as it will. */
+  void forgetOnceLogged(ReadAttempt attempt) {
+    if (context.hasFormat(Formats.FOURTH)) {
+      refused.add(attempt);
+    }
+  }
+
+  public void logPauses(ProgressLog progressLog) {
+    List<RequestPause> running =
+        context.hasFormat(Formats.FOURTH) ? pauses.takeChanges(context.now()) : null;
+    if (running != null) {
+      progressLog.notePauses(running);
+    }
+    if (!refused.isEmpty()) {
+      forgetOnceCommitted(List.copyOf(refused));
+      refused.clear();
+    }
+  }
+
+  private void forgetOnceCommitted(List<ReadAttempt> spent) {
+    context.pendingFacts.eventually(
+        prefix.submission().key().namespace(), () -> spent.forEach(this::forget));
+  }
+
+  CallGate.Target target(Tool tool, Version version) {
+    return new CallGate.Target(
+        version.workflow().namespace(),
+        prefix.submission().runbook(),
+        tool,
+        version.args(),
+        Priority.of(prefix.submission().priority()));
+  }
+
+  Dialect dialect() {
+    return prefix.dialect();
+  }
+
+  /** How long a wait that no serial run would have made may last, if it begins now. */
+  long patientUntil() {
+    return Backoff.patientUntil(context.now(), prefix.deadline());
+  }
+
+  boolean hasDeadline() {
+    return prefix.runbook().deadlineMillis() > 0;
+  }
+
+  long startedAt() {
+    return prefix.submission().startedAt();
+  }
+
+  boolean isPrepared(long sentAt) {
+    return prefix.submission().isPrepared(sentAt);
+  }
+
+  long turnAt() {
+    return owner.turnAt();
+  }
+
+  void wake() {
+    owner.wake();
+  }
+
+  void wakeAt(long time) {
+    owner.wakeAt(time);
+  }
+
+  /** How many attempts at the calls that a step used were discarded. It answers once. */
+  public int takeSpareAttempts(int step) {
+    Integer count = spareAttempts.remove(step);
+    return count == null ? 0 : count;
+  }
+
+  public List<Phase.Discarded> discarded() {
+    return List.copyOf(discarded);
+  }
+
+  public int count() {
+    return calls.size();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.forkline.core.shard.requests;
+
+import dev.forkline.core.port.Workers;
+import dev.forkline.core.protocol.NextStep;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.turns.WriteInTurn;
+import dev.forkline.core.shard.workflow.Run;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Status;
+import dev.forkline.runbook.Step;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a person where a workflow's next step stands. */
+final class NextSteps {
+  private NextSteps() {}
+
+  /** Null if the leader is ahead of its log, or it would tell of steps not yet committed. */
+  static @Nullable NextStep of(Context context, @Nullable Run run, Progress committed) {
+    if (run == null
+        || run.isOver()
+        || run.prefix().isWhole()
+        || run.prefix().length() != committed.committed()
+        || run.progress().items().size() != committed.items().size()) {
+      return null;
+    }
+    Step step = run.prefix().next();
+    String tool = step.tool();
+    WriteInTurn write = run.write();
+    // After a restore, the key and the time that matter are the old cluster's, which are not known.
+    Doubt doubt = committed.doubt();
+    boolean restored = doubt != null && doubt.restored() != null;
+    boolean listed = write != null && write.items() != null;
+    return tool == null
+        ? null
+        : new NextStep(
+            step.id(),
+            tool,
+            committed.status() == Status.RUNNING ? obstacle(context.node.workers(), run) : null,
+            write != null && listed ? Integer.valueOf(write.rows()) : null,
+            write == null || restored ? null : write.sending(),
+            committed.status() == Status.IN_DOUBT && !committed.wasCancelled()
+                ? step.neededOutput(write == null ? committed.items().size() : write.row())
+                : List.of(),
+            write != null && listed ? Integer.valueOf(write.row()) : null);
+  }
+
+  private static NextStep.@Nullable Obstacle obstacle(Workers workers, Run run) {
+    if (workers.all().stream().noneMatch(workers::takesCalls)) {
+      return NextStep.Obstacle.NO_WORKER;
+    }
+    return run.claim() == null ? null : NextStep.Obstacle.SHARED_KEY;
+  }
+}

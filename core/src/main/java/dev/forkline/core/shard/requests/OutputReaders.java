@@ -1,0 +1,132 @@
+package dev.forkline.core.shard.requests;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.NextStep;
+import dev.forkline.core.shard.progress.ProgressLog;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.turns.WriteInTurn;
+import dev.forkline.core.shard.workflow.Run;
+import dev.forkline.core.shard.workflow.Runs;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.KeyShape;
+import dev.forkline.runbook.KeyedStep;
+import dev.forkline.runbook.OutputCheck;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.expression.WorkRation;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Those who go on to read the output of a write in doubt. They are gathered on the leader's turn,
+ * and can then judge an output on any thread.
+ */
+final class OutputReaders {
+  static final OutputReaders NONE = new OutputReaders(_ -> Optional.empty());
+
+  /** What compiling one byte of a runbook may cost of a {@link WorkRation}. */
+  private static final long COMPILING = 16;
+
+  /** Which definitions a workflow calls depends on when it began. */
+  private static final OutputCheck.Callee UNKNOWN_TOOLS = (_, _) -> null;
+
+  private final Function<Json, Optional<String>> judge;
+
+  private OutputReaders(Function<Json, Optional<String>> judge) {
+    this.judge = judge;
+  }
+
+  /** See {@link OutputCheck#flawOf}. It can take long. */
+  Optional<String> flawOf(Json output) {
+    return judge.apply(output);
+  }
+
+  OutputReaders and(OutputReaders others) {
+    return new OutputReaders(output -> flawOf(output).or(() -> others.flawOf(output)));
+  }
+
+  /**
+   * A live workflow that waits at the write. Past its deadline it still reads the output, in its
+   * notice and in a resume. Once cancelled, it reads nothing.
+   */
+  static OutputReaders waiting(Context context, Runs runs, WorkflowKey key) {
+    ProgressLog progressLog = requireNonNull(runs.progressLog(key));
+    if (progressLog.isCancelled()) {
+      return NONE;
+    }
+    Run run = runs.get(key);
+    WriteInTurn turn = run == null ? null : run.write();
+    if (turn != null) {
+      OutputCheck check = turn.outputCheck();
+      return new OutputReaders(output -> Optional.ofNullable(check.flawOf(output)));
+    }
+    // It is parked, so its values cannot be relied on to load.
+    Submission submission = requireNonNull(context.store.submission(key));
+    Program program = requireNonNull(context.store.program(submission.program()));
+    int index = progressLog.progress().committed();
+    return new OutputReaders(
+        output -> {
+          Runbook runbook = Runbook.of(program.runbook());
+          return Optional.ofNullable(
+              OutputCheck.ofAnyWorkflow(runbook, runbook.steps().get(index), UNKNOWN_TOOLS)
+                  .flawOf(output));
+        });
+  }
+
+  /** Every step of the namespace that may share the write's key, now or later in its window. */
+  static OutputReaders sharing(Context context, Runs runs, Write.Order write) {
+    KeyId key = write.sharedKey();
+    if (key == null) {
+      return NONE;
+    }
+    List<Json> callers = context.node.catalog().callers(key.namespace(), key.tool());
+    String text = keyText(runs, write);
+    return new OutputReaders(
+        output -> {
+          WorkRation.spendHere(COMPILING * callers.stream().mapToLong(Json::size).sum());
+          List<KeyedStep> steps = KeyedStep.in(callers.stream()).toList();
+          List<KeyShape> shapes =
+              text != null ? List.of(KeyShape.ofKey(text)) : shapesOf(write, steps);
+          return steps.stream()
+              .filter(it -> it.mayShare(key.tool(), shapes))
+              .map(it -> flawFor(it, output))
+              .filter(Objects::nonNull)
+              .findFirst();
+        });
+  }
+
+  /** Only a step that still waits for its write knows more of the key than a digest. */
+  private static @Nullable String keyText(Runs runs, Write.Order write) {
+    Run run = runs.get(write.id().workflow());
+    WriteInTurn turn = run != null && run.awaits(write.id()) ? run.write() : null;
+    NextStep.Sending sending = turn == null ? null : turn.sending();
+    return sending == null ? null : sending.sharedKey();
+  }
+
+  private static List<KeyShape> shapesOf(Write.Order write, List<KeyedStep> steps) {
+    List<KeyShape> own =
+        steps.stream()
+            .filter(it -> it.runbook().name().equals(write.runbook()))
+            .filter(it -> it.step().id().equals(write.id().step()))
+            .map(KeyedStep::key)
+            .toList();
+    return own.isEmpty() ? List.of(KeyShape.ANY) : own;
+  }
+
+  private static @Nullable String flawFor(KeyedStep sharer, Json output) {
+    String flaw =
+        OutputCheck.ofAnyWorkflow(sharer.runbook(), sharer.step(), UNKNOWN_TOOLS).flawOf(output);
+    return flaw == null
+        ? null
+        : "%s (in runbook \"%s\", which may share its key)"
+            .formatted(flaw, sharer.runbook().name());
+  }
+}

@@ -1,0 +1,124 @@
+package dev.forkline.core.shard.requests;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.history.AnswerPlan;
+import dev.forkline.core.history.StoredValues;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.shard.progress.ConfirmedValues;
+import dev.forkline.core.shard.progress.ResumeIds;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.workflow.ParkedRun;
+import dev.forkline.core.shard.workflow.RunParts;
+import dev.forkline.core.shard.writes.WriteDriver;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Priority;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a failed workflow again at its failed step. The new id follows from the old one, so
+ * however often that is asked, the remaining writes belong to one workflow.
+ */
+final class Resumption {
+  /** Within this time the new workflow's id is certain to be still taken. */
+  private static final long WITHIN_MILLIS = Program.RESUME_MILLIS;
+
+  private static final long MAX_INHERITED_BYTES = 16 << 20;
+
+  /** With the steps, they must fit one entry of the log. */
+  private static final long MAX_ITEMS_BYTES = 32 << 20;
+
+  private Resumption() {}
+
+  static Reply of(Request.Resume resume, RunParts parts, Watchers watchers) {
+    try {
+      return attempt(resume, parts, watchers.plan(resume.key(), 0, false));
+    } catch (StoredValues.GoneException e) {
+      return new Reply.Expired(Status.FAILED);
+    }
+  }
+
+  private static Reply attempt(Request.Resume resume, RunParts parts, @Nullable AnswerPlan plan) {
+    Context context = parts.context();
+    Reply state =
+        plan == null
+            ? Watchers.notFound(resume.key())
+            : plan.read(context.store, MAX_INHERITED_BYTES);
+    if (!(state instanceof Reply.Found(var from, var progress, var committed, _, _))) {
+      return state;
+    }
+    if (!(progress.phase() instanceof Phase.Ended ended) || ended.status() != Status.FAILED) {
+      return ClientRequests.conflict("Only a failed workflow can be resumed.");
+    }
+    Program program = context.store.program(from.program());
+    if (program == null || context.now() - ended.at() > WITHIN_MILLIS) {
+      return ClientRequests.conflict("It failed more than 23 hours ago. Start a new workflow.");
+    }
+
+    List<StepRecord> steps = committed.stream().takeWhile(step -> !step.endsWorkflow()).toList();
+    if (progress.stop() != null && !steps.isEmpty() && wasCutShort(steps.getLast())) {
+      return ClientRequests.conflict(
+          "Step \"%s\" has writes unsent, and no record of its items. Start a new workflow."
+              .formatted(steps.getLast().id()));
+    }
+    for (WriteDriver orphan : parts.writes().of(from.key())) {
+      String step = orphan.order().id().step();
+      if (!orphan.state().detached()
+          && orphan.mayBeApplied()
+          && steps.stream().noneMatch(kept -> kept.id().equals(step))) {
+        return ClientRequests.conflict(
+            "Step \"%s\" has sent a write that it does not show. Start a new workflow."
+                .formatted(step));
+      }
+    }
+    if (String.valueOf(ended.error()).endsWith(ParkedRun.UNRECORDED)) {
+      return ClientRequests.conflict(
+          "It may have sent a write that it does not show. Start a new workflow.");
+    }
+    if (steps.stream().mapToLong(StepRecord::bytes).sum() > MAX_INHERITED_BYTES) {
+      return ClientRequests.conflict("Its steps hold more than 16 MiB. Start a new workflow.");
+    }
+    if (progress.bytes() > MAX_ITEMS_BYTES) {
+      return ClientRequests.conflict(
+          "Its failed step holds more than 32 MiB. Start a new workflow.");
+    }
+    var values = new StoredValues(context.store, from);
+    Submission whole = values.load(from);
+    var submit =
+        new Request.Submit(
+                new WorkflowKey(from.key().namespace(), ResumeIds.next(from)),
+                from.runbook(),
+                whole.input(),
+                from.mode(),
+                from.dryRun(),
+                resume.by(),
+                from.traceParent())
+            .withPriority(Priority.of(from.priority()));
+
+    // The cluster of a backup may have resumed it too.
+    return new Reply.Elsewhere(
+        new Request.Inherit(
+            context.isCleared(progress.clearedFor()) ? submit : submit.asPossibleRepeat(),
+            whole,
+            program,
+            values.load(steps),
+            values.load(progress.items())),
+        null);
+  }
+
+  /** What the resumed workflow's expressions see as {@code workflow}; null below format 3. */
+  static Submission.@Nullable Origin origin(Context context, Submission from) {
+    return context.hasFormat(Formats.THIRD) ? ConfirmedValues.originOf(from) : null;
+  }
+
+  /** Release 0.1 carried on from a stopped {@code for_each}, and dropped its list of items. */
+  private static boolean wasCutShort(StepRecord step) {
+    return step.error() != null && step.error().endsWith(" items: it was stopped");
+  }
+}

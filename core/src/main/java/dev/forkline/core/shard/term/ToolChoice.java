@@ -1,0 +1,54 @@
+package dev.forkline.core.shard.term;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.core.port.Catalog;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.KeyOrder;
+import dev.forkline.runbook.RequestShape;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the definition by which a workflow calls a tool now. The effect is that with which it
+ * began. The request is that of the tool which stood beside its version of the runbook last, so no
+ * runbook meets a tool that it was not written for. The rest is current, so a mended url helps at
+ * once.
+ */
+public final class ToolChoice {
+  private ToolChoice() {}
+
+  /** {@code source} is the digest of the workflow's runbook, or null if that is not known. */
+  public static Tool of(
+      Catalog catalog, String namespace, String runbook, @Nullable String source, Tool pinned) {
+    Tool beside =
+        source == null ? null : catalog.toolBeside(namespace, runbook, source, pinned.name());
+    Tool shape = withEffectOf(pinned, beside);
+    return RequestShape.keep(shape, withEffectOf(shape, catalog.tool(namespace, pinned.name())));
+  }
+
+  /** The digest of the runbook that a notice is from, while the store has that. */
+  public static @Nullable String runbookOf(Context context, WriteId notice) {
+    Submission submission = context.store.submission(notice.workflow());
+    Program program =
+        submission == null || !submission.nonce().equals(notice.nonce())
+            ? null
+            : context.store.program(submission.program());
+    return program == null ? null : program.runbook().digest();
+  }
+
+  private static Tool withEffectOf(Tool older, @Nullable Tool newer) {
+    if (newer == null || newer.effect() == older.effect()) {
+      return newer == null ? older : newer;
+    }
+    // Between a read and a write, the other fields do not carry over.
+    if (newer.effect() == ToolEffect.WRITE || older.effect() == ToolEffect.WRITE) {
+      return older;
+    }
+    var source = (ObjectNode) newer.source().tree();
+    source.put("effect", older.effect().word()).remove("share_for"); // A live read is never shared.
+    return Tool.of(KeyOrder.ofDefinition(source));
+  }
+}

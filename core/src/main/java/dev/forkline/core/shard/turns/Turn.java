@@ -1,0 +1,93 @@
+package dev.forkline.core.shard.turns;
+
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.shard.reads.ReadCall;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Step;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work on the one step whose earlier steps are all confirmed. Its demand was evaluated on real
+ * values only, so it is exactly what the serial run would do.
+ */
+public interface Turn {
+  /** Does whatever is due, and says where the step stands. */
+  Verdict poll();
+
+  default Nature nature() {
+    return Nature.IMMEDIATE;
+  }
+
+  /** Like {@link #poll}, for a workflow that must stop. Only a write can delay that. */
+  default Verdict stop() {
+    return new Verdict.Abandoned();
+  }
+
+  /** The latest failure of a call that the step still waits for. */
+  default Reply.@Nullable Retrying retrying() {
+    return null;
+  }
+
+  /** Returns false if a client's request is not what the step waits for. */
+  default boolean take(Request request) {
+    return false;
+  }
+
+  /** The claim that the step waits on, until it is granted. */
+  default @Nullable KeyClaim claim() {
+    return null;
+  }
+
+  default @Nullable WriteInTurn write() {
+    return null;
+  }
+
+  /** What a turn spends its time on. */
+  enum Nature {
+    IMMEDIATE,
+    READS,
+    WRITES,
+    AWAITS_TIME,
+    AWAITS_WORD;
+
+    /** Whether it may be put off, or dropped half way, since it begins nothing that must end. */
+    public boolean canWait() {
+      return this == READS;
+    }
+
+    /** Whether no read can pass it, so that there is nothing to plan meanwhile. */
+    public boolean rests() {
+      return this == AWAITS_TIME || this == AWAITS_WORD;
+    }
+
+    /** Whether its verdict must be logged at once, since it could not be reached again. */
+    public boolean settlesOnce() {
+      return this == WRITES || this == AWAITS_WORD;
+    }
+  }
+
+  /** Where a step stands. */
+  sealed interface Verdict {
+    Pending RUNNING = new Pending(Phase.RUNNING);
+
+    /** Not settled yet. */
+    record Pending(Phase phase) implements Verdict {}
+
+    /** Settled, on the results of these calls. */
+    record Confirmed(StepRecord record, List<ReadCall> calls) implements Verdict {
+      Confirmed(StepRecord record) {
+        this(record, List.of());
+      }
+    }
+
+    /** A dry run has come to this write, and ends. */
+    record WouldWrite(Step step, Json args) implements Verdict {}
+
+    /** Given up, and it changed nothing. */
+    record Abandoned() implements Verdict {}
+  }
+}

@@ -1,0 +1,63 @@
+package dev.forkline.core.shard.turns;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.shard.progress.Prefix;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.term.ShardMail;
+import dev.forkline.core.shard.writes.Writes;
+import dev.forkline.core.state.Phase;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Step;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the kind of {@link Turn} for a workflow's next step. Nothing else names the kinds. */
+public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMail mail) {
+  /** What an earlier leader logged of a wait, an approval or a single write needs no evaluation. */
+  public @Nullable Demand loggedDemand() {
+    BegunStep logged = begunStep();
+    if (logged != null) {
+      return logged.needsNoEvaluation() ? logged.demand() : null;
+    }
+    return switch (host.progress().phase()) {
+      case Phase.Sleeping wait -> new Demand.Wait(wait.until() - wait.since());
+      case Phase.Approving approval -> new Demand.Approval(approval.message(), 0);
+      default -> null;
+    };
+  }
+
+  /** Whether the log has a write of the next step. */
+  public boolean hasLoggedWrite() {
+    return begunStep() != null;
+  }
+
+  private @Nullable BegunStep begunStep() {
+    return BegunStep.of(host.prefix(), host.progress().items(), writes);
+  }
+
+  /** {@code kept} has the calls of a read, and is null for any other step. */
+  public Turn turnFor(Demand demand, @Nullable KeptCalls kept) {
+    Prefix prefix = host.prefix();
+    var entry = new StepRecorder(context, prefix);
+    Step step = entry.step();
+    BegunStep logged = begunStep();
+    if (logged != null) {
+      return WriteTurn.goingOnWith(logged, host, entry, demand, writes, mail);
+    }
+    return switch (demand) {
+      case Demand.Skip() -> () -> new Turn.Verdict.Confirmed(entry.skipped());
+      case Demand.Invalid(String error) ->
+          () -> new Turn.Verdict.Confirmed(entry.failed(null, error, entry.timing()));
+      case Demand.Finish(Json output) ->
+          () -> new Turn.Verdict.Confirmed(entry.completed(null, output, entry.timing()));
+      case Demand.Wait wait -> new WaitTurn(host, entry, wait);
+      case Demand.Approval approval -> new ApprovalTurn(host, entry, approval);
+      case Demand.Calls calls when prefix.isRead(step) ->
+          new ReadTurn(host, entry, calls, requireNonNull(kept));
+      case Demand.Calls calls when prefix.submission().dryRun() && !calls.items().isEmpty() ->
+          () -> new Turn.Verdict.WouldWrite(step, calls.items().getFirst().args());
+      case Demand.Calls calls -> new WriteTurn(host, entry, calls, true, writes, mail);
+    };
+  }
+}

@@ -1,0 +1,139 @@
+package dev.forkline.core.shard.workflow;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.shard.progress.Prefix;
+import dev.forkline.core.shard.progress.ProgressLog;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.term.OffThreadEvals;
+import dev.forkline.core.shard.writes.LostNotices;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Progress.OwedNotice;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Evaluated;
+import dev.forkline.runbook.Notice;
+import dev.forkline.runbook.Scope;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells someone, through a runbook's own tool, that a workflow has failed or is in doubt. The batch
+ * of its cause logs the notice as a write of its own or, while that is being worked out, as owed.
+ */
+final class Notices {
+  private final ProgressLog progressLog;
+  private final OffThreadEvals offThreadEvals;
+  private final RunParts parts;
+  private final Context context;
+  private final Prefix prefix;
+
+  /** An inherited one may have been owed in a backup too, and sent by its cluster. */
+  private boolean owedHere;
+
+  /** {@code errands} wake the workflow. */
+  Notices(RunParts parts, Prefix prefix, ProgressLog progressLog, OffThreadEvals offThreadEvals) {
+    this.prefix = prefix;
+    this.progressLog = progressLog;
+    this.offThreadEvals = offThreadEvals;
+    this.parts = parts;
+    context = parts.context();
+  }
+
+  static boolean isSame(@Nullable Doubt noticed, Doubt doubt) {
+    return noticed != null
+        && noticed.write().equals(doubt.write())
+        && noticed.attempt() == doubt.attempt();
+  }
+
+  /**
+   * Its own write is in doubt for what this cluster did. Another's may have been told of before.
+   */
+  OwedNotice of(String step, Doubt doubt) {
+    boolean own = doubt.write().workflow().equals(prefix.submission().key());
+    return new OwedNotice(false, step, doubt.reason(), own || progressLog.isCleared());
+  }
+
+  /** Whether {@link #send} would be quick. If not, the workflow is woken once it would be. */
+  boolean isReady(OwedNotice news) {
+    Notice notice = noticeOf(news);
+    return notice == null || args(notice, news) != null;
+  }
+
+  /** Returns false if the notice is owed instead. The workflow is then woken to {@link #pay} it. */
+  boolean send(OwedNotice news) {
+    boolean mayOwe = progressLog.progress().owedNotice() == null;
+    if (mayOwe && !isReady(news)) {
+      owedHere = true;
+      progressLog.owe(news);
+      return false;
+    }
+    sendNow(news);
+    return true;
+  }
+
+  void sendNow(OwedNotice news) {
+    begin(news, news.cleared());
+  }
+
+  /** Sends the notice that is owed, if it has been worked out. */
+  boolean pay(OwedNotice news) {
+    boolean ready = isReady(news);
+    if (ready) {
+      payNow(news);
+    }
+    return ready;
+  }
+
+  /** The same, however long that holds the leader. */
+  void payNow(OwedNotice news) {
+    begin(news, progressLog.isCleared() || (owedHere && news.cleared()));
+    progressLog.owe(null);
+  }
+
+  private void begin(OwedNotice news, boolean cleared) {
+    Notice notice = noticeOf(news);
+    if (notice == null) {
+      return;
+    }
+    String name = WriteId.NOTICE_PREFIX + context.nextName();
+    Evaluated ready = args(notice, news);
+    Evaluated args =
+        ready != null ? ready : notice.args(prefix.scopeOfNotices(), news.step(), news.reason());
+    offThreadEvals.drop(Integer.MAX_VALUE, errand(notice, news));
+    if (args.value() == null) {
+      LostNotices.loseUnsent(
+          context, prefix.writeId(name, 0), notice.tool(), requireNonNull(args.error()));
+      return;
+    }
+    parts
+        .writes()
+        .begin(
+            prefix.order(name, 0, prefix.tool(notice.tool()), args.value(), null), true, cleared);
+  }
+
+  /** Whether its runbook would tell anybody of this. */
+  boolean isWanted(OwedNotice news) {
+    return noticeOf(news) != null;
+  }
+
+  private @Nullable Notice noticeOf(OwedNotice news) {
+    if (prefix.submission().dryRun()) {
+      return null;
+    }
+    return news.ofFailure() ? prefix.runbook().onFailure() : prefix.runbook().onDoubt();
+  }
+
+  private @Nullable Evaluated args(Notice notice, OwedNotice news) {
+    Scope scope = prefix.scopeOfNotices();
+    // A step that has failed reads as null, as one that was not reached does.
+    return offThreadEvals.get(
+        Integer.MAX_VALUE,
+        errand(notice, news),
+        Evaluated.class,
+        () -> notice.args(scope, news.step(), news.reason()));
+  }
+
+  private static Object errand(Notice notice, OwedNotice news) {
+    return List.of(notice, news.step(), news.reason());
+  }
+}

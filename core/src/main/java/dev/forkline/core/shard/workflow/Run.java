@@ -1,0 +1,623 @@
+package dev.forkline.core.shard.workflow;
+
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.core.shard.planning.RationedLookahead;
+import dev.forkline.core.shard.progress.Prefix;
+import dev.forkline.core.shard.progress.ProgressLog;
+import dev.forkline.core.shard.reads.ReadCall;
+import dev.forkline.core.shard.reads.ReadsOwner;
+import dev.forkline.core.shard.reads.WorkflowReads;
+import dev.forkline.core.shard.term.Alarms;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.term.TenantScheduler;
+import dev.forkline.core.shard.turns.KeptCalls;
+import dev.forkline.core.shard.turns.KeyClaim;
+import dev.forkline.core.shard.turns.Turn;
+import dev.forkline.core.shard.turns.TurnChoice;
+import dev.forkline.core.shard.turns.TurnHost;
+import dev.forkline.core.shard.turns.WriteInTurn;
+import dev.forkline.core.shard.writes.WriteDriver;
+import dev.forkline.core.speculation.Planner;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Evaluated;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Step;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One live workflow. It is the serial run: it evaluates the next step on the confirmed prefix,
+ * waits for that step's {@link Turn} to settle, logs it, and goes on. Speculation only means that a
+ * turn's results are often there already.
+ */
+public final class Run implements ReadsOwner, TurnHost {
+  static final String DEADLINE_PASSED = "its deadline passed";
+  private static final long MAX_HISTORY_BYTES = 192 << 20;
+
+  /** A move looks at every open call, so a wide step takes its replies in batches. */
+  private static final int CALLS_PER_REST_MILLI = 50;
+
+  private final RunParts parts;
+  private final Context context;
+  private final Prefix prefix;
+  private final ProgressLog progressLog;
+  private final WorkflowReads reads;
+  private final ConnectionWarming warming;
+  private final Notices notices;
+  private final TurnChoice turns;
+  private final Consumer<String> park;
+
+  private final TenantScheduler.Claimant claimant;
+  private final Alarms.Alarm alarm;
+  private final Runnable onEndCommitted;
+
+  /** Null until a plan is needed, and while it waits for a timer or a person. */
+  private Planner.@Nullable Lookahead lookahead;
+
+  private @Nullable Turn turn;
+
+  /** What the step whose turn it is asks for, if that is calls. */
+  private @Nullable KeptCalls kept;
+
+  private @Nullable Doubt noticed;
+
+  /** Set once one of its reads has met a bug. */
+  private @Nullable String readsBug;
+
+  /** The step whose turn it was when its latest move began. */
+  private int movingAt;
+
+  private long turnAt;
+  private long advancedAt;
+  private boolean awake;
+  private boolean queued;
+  private boolean begun;
+  private boolean planned;
+  private boolean plansClosed;
+
+  private boolean over;
+
+  Run(
+      RunParts parts,
+      Prefix prefix,
+      Progress progress,
+      @Nullable WorkflowReads prepared,
+      Consumer<String> park,
+      Runnable onEndCommitted) {
+    this.park = park;
+    movingAt = prefix.length();
+    this.parts = parts;
+    this.context = parts.context();
+    this.prefix = prefix;
+
+    this.onEndCommitted = onEndCommitted;
+    progressLog = parts.progressLog(prefix.submission(), progress, this::wake);
+    noticed = progress.doubt();
+
+    alarm = context.alarms.make(this::wake);
+    warming = new ConnectionWarming(context);
+    reads =
+        prepared != null
+            ? prepared.passTo(this, prefix)
+            : new WorkflowReads(this, parts.reads(), prefix);
+    if (progress.pauses() != null) {
+      reads.pauses.inherit(progress.pauses(), context.seat.skewMillis());
+    }
+    notices = new Notices(parts, prefix, progressLog, reads.offThreadEvals());
+
+    turns = new TurnChoice(context, this, parts.writes(), parts.mail());
+    claimant = parts.scheduler().enter(prefix.submission().key().namespace());
+  }
+
+  @Override
+  public void wake() {
+    if (!awake) {
+      awake = true;
+      context.soon(this::move);
+    }
+  }
+
+  /** What a person or a write has just settled is logged in the same event. Reads can wait. */
+  private void move() {
+    awake = false;
+    long restUntil = advancedAt + reads.count() / CALLS_PER_REST_MILLI;
+    if (over) {
+      return;
+    } else if (!isReading() || progress().stop() != null) {
+      claimant.insist(this::advance);
+    } else if (context.now() < restUntil) {
+      wakeAt(restUntil);
+    } else if (!queued) {
+      queued = true;
+      claimant.offer(
+          () -> {
+            queued = false;
+            advance();
+          });
+    }
+  }
+
+  private boolean isReading() {
+    return turn == null || turn.nature().canWait();
+  }
+
+  /** An earlier leader may have begun its turn, so news of that cannot wait for an evaluation. */
+  void catchUp() {
+    if (!begun && !isOver() && !prefix.isWhole()) {
+      blamed(this::beginNow);
+    }
+  }
+
+  private void beginNow() {
+    if (!parksAsSuspect() && !prefix.isRead(prefix.next())) {
+      Demand demand =
+          orPark(
+              () ->
+                  requireNonNullElseGet(
+                      turns.loggedDemand(), () -> prefix.next().evaluate(prefix.scope())));
+      if (demand != null) {
+        begin(demand);
+        claimant.insist(this::advance);
+      }
+    }
+  }
+
+  /** Half a move must never be committed, so an exception in one ends the leader's term. */
+  private void blamed(Runnable move) {
+    context.node.quarantine().blaming(prefix.submission().key(), null, move);
+  }
+
+  /** An evaluation between two turns changes nothing, so its exception need not end the term. */
+  private <T> @Nullable T orPark(Supplier<@Nullable T> evaluation) {
+    return context
+        .node
+        .quarantine()
+        .surviving(
+            prefix.submission().key(),
+            () -> Optional.ofNullable(evaluation.get()),
+            cause -> {
+              park.accept(cause);
+              return Optional.<T>empty();
+            })
+        .orElse(null);
+  }
+
+  private boolean parksAsSuspect() {
+    movingAt = prefix.length();
+    String cause =
+        readsBug != null
+            ? readsBug
+            : context.node.quarantine().against(prefix.submission(), movingAt);
+    if (cause != null) {
+      park.accept(cause);
+    }
+    return cause != null;
+  }
+
+  /** Any turn but a read's has logged what it began, and is first seen to its end. */
+  @Override
+  public void onBug(String cause) {
+    readsBug = cause;
+    if (!over && isReading()) {
+      park.accept(cause);
+    }
+  }
+
+  int movingAt() {
+    return movingAt;
+  }
+
+  @Override
+  public void wakeAt(long time) {
+    alarm.ringBy(time);
+  }
+
+  @Override
+  public boolean awaitCommit(int step) {
+    return progressLog.awaitCommit(step);
+  }
+
+  @Override
+  public @Nullable Integer refuterOf(Version version) {
+    return lookahead == null ? null : lookahead.refuterOf(version);
+  }
+
+  private void advance() {
+    blamed(this::takeTurns);
+  }
+
+  private void takeTurns() {
+    advancedAt = context.now();
+    alarm.clear();
+    while (!over && takeTurn()) {
+      context.pendingFacts.boundary();
+    }
+    if (!over) {
+      reads.logPauses(progressLog);
+    }
+    if (over || readsBug != null || progress().stop() != null || progress().owedNotice() != null) {
+      return;
+    }
+    if (turn != null && turn.nature().rests()) {
+      rest();
+    } else if (turn == null && kept != null) {
+      if (kept.waitsForRoom()) {
+        rest();
+      }
+    } else if (!parts.reads().attempts().isAdopting()) {
+      if (!planned && prefix.submission().preparedAt() != null) {
+        reads.dropAgingPrepared();
+      }
+      planned = true;
+      Planner.Plan plan = lookahead().plan(context.now());
+      plan.wants().forEach(reads::start);
+      if (turn != null && isReading() && !prefix.submission().dryRun()) {
+        warming.prepare(prefix);
+      }
+      wakeAt(Math.max(plan.againAt(), context.now() + 1));
+    }
+  }
+
+  /**
+   * No read can pass a timer, a person or a wait for room, so there is nothing to plan or to keep.
+   */
+  private void rest() {
+    dropPlans();
+    prefix.rest();
+  }
+
+  private Planner.Lookahead lookahead() {
+    if (lookahead == null) {
+      lookahead = new RationedLookahead(context, prefix, reads);
+    }
+    return lookahead;
+  }
+
+  private void dropPlans() {
+    if (lookahead != null && !plansClosed) {
+      plansClosed = true;
+      lookahead.close(context.now());
+    }
+    reads.retire(Integer.MAX_VALUE, List.of()); // It asks the planner what refuted each call.
+    lookahead = null;
+    plansClosed = false;
+  }
+
+  /** Whether this is the write of the item whose turn it is. */
+  public boolean awaits(WriteId write) {
+    return !prefix.isWhole()
+        && write.equals(prefix.writeId(prefix.next().id(), progress().items().size()));
+  }
+
+  /** Returns whether the workflow moved on. */
+  private boolean takeTurn() {
+    if ((turn == null && parksAsSuspect()) || !settleOwedNotice()) {
+      return false;
+    }
+    checkDeadline();
+    if (prefix.isWhole()) {
+      finish();
+      return false;
+    }
+    Turn current = turn != null ? turn : tryToBegin();
+    if (current == null) {
+      return false;
+    }
+    switch (progress().stop() == null ? current.poll() : current.stop()) {
+      case Turn.Verdict.Pending(Phase phase) -> progressLog.enter(phase);
+      case Turn.Verdict.Abandoned() -> endStopped();
+      case Turn.Verdict.WouldWrite(Step step, Json args) -> endDryRun(step, args);
+      case Turn.Verdict.Confirmed(StepRecord record, List<ReadCall> calls) -> {
+        if (!record.endsWorkflow() || mayFail(prefix.next().id(), failure(record))) {
+          confirm(record, calls);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether the workflow may go on. Only a turn that has begun does while a notice is owed,
+   * so that the notice sees the steps that its cause saw.
+   */
+  private boolean settleOwedNotice() {
+    Progress.OwedNotice owed = progress().owedNotice();
+    if (owed == null) {
+      return true;
+    }
+    if (isCancelled()) {
+      progressLog.owe(null);
+    } else if (!notices.pay(owed)) {
+      return !owed.ofFailure() && (turn != null || (!prefix.isWhole() && turns.hasLoggedWrite()));
+    }
+    if (owed.ofFailure()) {
+      endFailed(owed.reason());
+    }
+    return !over;
+  }
+
+  private @Nullable Turn tryToBegin() {
+    Demand demand = orPark(this::demand);
+    return demand == null ? null : begin(demand);
+  }
+
+  private @Nullable Demand demand() {
+    Demand logged = turns.loggedDemand();
+    if (logged != null) {
+      return logged;
+    }
+    Demand demand = kept != null ? kept.take() : evaluate();
+    if (kept == null && demand instanceof Demand.Calls calls && prefix.isRead(prefix.next())) {
+      demand = keep(calls, true).take();
+    }
+    return demand;
+  }
+
+  @Override
+  public @Nullable Demand evaluate() {
+    Step step = prefix.next();
+    Scope scope = prefix.scope();
+    Demand demand =
+        reads.offThreadEvals().get(step.index(), step, Demand.class, () -> step.evaluate(scope));
+    if (demand != null) {
+      reads.offThreadEvals().drop(step.index(), step);
+    }
+    return demand;
+  }
+
+  @Override
+  public KeptCalls keep(Demand.Calls calls, boolean evaluated) {
+    kept = new KeptCalls(this, context, parts.portions(), calls, evaluated);
+    return kept;
+  }
+
+  private void endTurn() {
+    turn = null;
+    if (kept != null) {
+      kept.close();
+      kept = null;
+    }
+  }
+
+  private Turn begin(Demand demand) {
+    begun = true;
+    turnAt = context.now();
+    turn = turns.turnFor(demand, kept);
+    return turn;
+  }
+
+  private void confirm(StepRecord record, List<ReadCall> calls) {
+    Step step = prefix.next();
+    boolean plain = calls.size() == 1 && Objects.equals(calls.getFirst().output(), record.output());
+    Planner.Lookahead planner = lookahead(); // It must have seen the step as unconfirmed.
+    prefix.extend(record, plain ? calls.getFirst().view() : null);
+    progressLog.addStep(step, record, () -> reads.takeSpareAttempts(step.index()));
+    endTurn();
+    if (record.result() != StepRecord.Result.SKIPPED) {
+      reads.onStepRan(step);
+    }
+    planner.confirmed(step, record, List.copyOf(calls), context.now());
+    reads.retire(step.index(), calls);
+    if (record.endsWorkflow() && isCancelled()) {
+      endStopped();
+    } else if (record.endsWorkflow()) {
+      fail(step.id(), failure(record));
+    } else if (prefix.bytes() > MAX_HISTORY_BYTES) {
+      fail(step.id(), "its steps hold more than " + MAX_HISTORY_BYTES + " bytes together");
+    }
+  }
+
+  private String failure(StepRecord record) {
+    String late = progress().stop() == null ? "" : ", and its deadline had passed";
+    return "step " + record.id() + " failed: " + record.error() + late;
+  }
+
+  /** A failure waits for its notice's arguments, unless its turn would not give it again. */
+  private boolean mayFail(String step, String error) {
+    return (turn != null && turn.nature().settlesOnce())
+        || isCancelled()
+        || notices.isReady(new Progress.OwedNotice(true, step, error, isCleared()));
+  }
+
+  private void failOnceReady(String step, String error) {
+    if (mayFail(step, error)) {
+      fail(step, error);
+    }
+  }
+
+  /** Releases no further write. The workflow ends once those already released are settled. */
+  public void stop(@Nullable String by) {
+    // A cancel outranks a deadline that has passed, since it stops the notices too.
+    if (!over && !isCancelled()) {
+      progressLog.stop(by);
+      for (WriteDriver delivery : parts.writes().of(prefix.submission().key())) {
+        if (by != null || !delivery.order().id().isNotice()) {
+          delivery.halt(by != null);
+        }
+      }
+      wake();
+    }
+  }
+
+  private void checkDeadline() {
+    long deadline = prefix.deadline();
+    if (deadline != Alarms.NEVER && progress().stop() == null && !prefix.isWhole()) {
+      if (context.now() >= deadline) {
+        stop(null);
+      } else {
+        wakeAt(deadline);
+      }
+    }
+  }
+
+  @Override
+  public void noticeDoubt(String step, Doubt doubt) {
+    if (!Notices.isSame(noticed, doubt) && !isCancelled()) {
+      noticed = doubt;
+      notices.send(notices.of(step, doubt));
+    }
+  }
+
+  @Override
+  public boolean isCleared() {
+    return progressLog.isCleared();
+  }
+
+  private boolean isCancelled() {
+    return progressLog.isCancelled();
+  }
+
+  private void finish() {
+    if (isCancelled()) {
+      endStopped();
+      return;
+    }
+    // Past its deadline it completes only if the write that it waited for took effect.
+    Step shortfall = progress().stop() == null ? null : prefix.lastShortfall();
+    if (shortfall != null) {
+      failOnceReady(shortfall.id(), DEADLINE_PASSED);
+      return;
+    }
+    Evaluated output = orPark(() -> prefix.output(reads.offThreadEvals()));
+    if (output == null) {
+      return;
+    }
+    if (output.value() == null) {
+      failOnceReady("output", "output failed: " + output.error());
+    } else {
+      end(Status.COMPLETED, output.value(), null);
+    }
+  }
+
+  private void endStopped() {
+    if (isCancelled()) {
+      end(Status.CANCELLED, null, null);
+    } else {
+      failOnceReady(prefix.next().id(), DEADLINE_PASSED);
+    }
+  }
+
+  private void endDryRun(Step step, Json args) {
+    var write =
+        JsonNodeFactory.instance.objectNode().put("step", step.id()).put("tool", step.tool());
+    end(Status.CANCELLED, Json.of(write.set("args", args.tree())), null);
+  }
+
+  private void fail(String step, String error) {
+    Progress.OwedNotice doubt = progress().owedNotice();
+    if (doubt != null) {
+      notices.payNow(doubt);
+    }
+    if (notices.send(new Progress.OwedNotice(true, step, error, isCleared()))) {
+      endFailed(error);
+    } else {
+      endTurn();
+    }
+  }
+
+  private void endFailed(String error) {
+    String caveat = isCleared() ? "" : " (after a restore; the old cluster may have got further)";
+    if (isCancelled()) {
+      endStopped();
+    } else {
+      end(Status.FAILED, null, error + caveat);
+    }
+  }
+
+  private void end(Status status, @Nullable Json output, @Nullable String error) {
+    letGo();
+    progressLog.end(
+        status, output, error, reads.discarded(), prefix.stopwatch().savedByGuessing(prefix::tool));
+    context.pendingFacts.eventually(prefix.submission().key().namespace(), onEndCommitted);
+  }
+
+  /**
+   * Gives up its calls and plans, because it has ended or its leader has. A repeat finishes what an
+   * exception has cut short.
+   */
+  void letGo() {
+    if (!over) {
+      over = true;
+      claimant.leave();
+      endTurn();
+      alarm.clear();
+    }
+    dropPlans();
+  }
+
+  /** Returns false if a client's request is not what its turn waits for. */
+  public boolean take(Request request) {
+    catchUp();
+    if (isOver()) {
+      return false;
+    }
+    checkDeadline(); // Its alarm may be late, and would drop a decision that we had accepted.
+    return progress().stop() == null && turn != null && turn.take(request);
+  }
+
+  public Reply.@Nullable Retrying retrying() {
+    return turn == null ? null : turn.retrying();
+  }
+
+  public @Nullable WriteInTurn write() {
+    return turn == null ? null : turn.write();
+  }
+
+  public @Nullable KeyClaim claim() {
+    return turn == null ? null : turn.claim();
+  }
+
+  @Override
+  public @Nullable WorkerId warmWorker() {
+    return warming.worker();
+  }
+
+  /** Whether it will take no further step. */
+  public boolean isOver() {
+    Progress.OwedNotice owed = progress().owedNotice();
+    return over || (owed != null && owed.ofFailure());
+  }
+
+  @Override
+  public long turnAt() {
+    return turnAt;
+  }
+
+  @Override
+  public Progress progress() {
+    return progressLog.progress();
+  }
+
+  @Override
+  public ProgressLog progressLog() {
+    return progressLog;
+  }
+
+  @Override
+  public Prefix prefix() {
+    return prefix;
+  }
+
+  @Override
+  public WorkflowReads reads() {
+    return reads;
+  }
+}

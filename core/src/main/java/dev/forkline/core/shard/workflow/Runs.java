@@ -1,0 +1,262 @@
+package dev.forkline.core.shard.workflow;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.shard.WorkflowBug;
+import dev.forkline.core.shard.progress.Prefix;
+import dev.forkline.core.shard.progress.ProgressLog;
+import dev.forkline.core.shard.reads.WorkflowReads;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.turns.KeyClaim;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Store;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's live workflows. One stays here until its end is committed. */
+public final class Runs {
+  private final RunParts parts;
+  private final Context context;
+  private final Map<WorkflowKey, Run> live = new LinkedHashMap<>();
+  private final Map<WorkflowKey, ParkedRun> parked = new HashMap<>();
+  private final Map<WorkflowKey, Runnable> programHolds = new HashMap<>();
+
+  /** When each namespace's programs were logged, oldest first. Stores drop one unless renewed. */
+  private final SequencedMap<String, Long> loggedAt = new LinkedHashMap<>();
+
+  /** Loads the workflows that earlier leaders left. */
+  public Runs(RunParts parts) {
+    this.parts = parts;
+    this.context = parts.context();
+    Store store = context.store;
+    var programs = new HashMap<String, Program>();
+    for (WorkflowKey key : store.live()) {
+      Submission submission = requireNonNull(store.submission(key));
+      Progress progress = requireNonNull(store.progress(key));
+      add(
+          submission,
+          progress,
+          () -> requireNonNull(programs.computeIfAbsent(submission.program(), store::program)),
+          program -> Prefix.stored(context, submission, program, progress.committed()),
+          null);
+    }
+  }
+
+  /**
+   * Starts a workflow. A resumed one begins with the steps and items that it inherits, and a
+   * prepared one with its preparation's calls.
+   */
+  public void start(
+      Submission submission,
+      Program program,
+      String request,
+      List<StepRecord> steps,
+      List<StepRecord> items,
+      boolean cleared,
+      @Nullable WorkflowReads prepared) {
+    String namespace = submission.key().namespace();
+    log(namespace, program);
+    context.pendingFacts.record(namespace, new Fact.Started(submission), submission.input().size());
+    for (int index = 0; index < steps.size(); index++) {
+      StepRecord step = steps.get(index);
+      context.pendingFacts.record(
+          namespace, new Fact.StepCommitted(submission.key(), index, step), step.bytes());
+    }
+    var progress = new Progress(request, steps.size(), Phase.RUNNING, items, null);
+    add(
+            submission,
+            progress.withClearedFor(cleared ? context.restoreId() : null),
+            () -> program,
+            _ -> {
+              var prefix = new Prefix(context, submission, program, steps);
+              prefix.onLogged();
+              return prefix;
+            },
+            prepared)
+        .begin();
+  }
+
+  private void log(String namespace, Program program) {
+    long stale = context.now() - Program.RELOG_MILLIS;
+    while (!loggedAt.isEmpty() && loggedAt.firstEntry().getValue() < stale) {
+      loggedAt.pollFirstEntry();
+    }
+    if (loggedAt.putIfAbsent(namespace + "/" + program.digest(), context.now()) == null) {
+      context.pendingFacts.record(namespace, new Fact.ProgramLogged(program), program.bytes());
+    }
+  }
+
+  private ProgressLog add(
+      Submission submission,
+      Progress progress,
+      Supplier<Program> program,
+      Function<Program, Prefix> load,
+      @Nullable WorkflowReads prepared) {
+    WorkflowKey key = submission.key();
+    Function<String, Optional<Prefix>> unloaded =
+        cause -> {
+          park(submission, progress, null, outline(submission, program), cause);
+          return Optional.empty();
+        };
+    Optional<Prefix> prefix =
+        context
+            .node
+            .quarantine()
+            .surviving(key, () -> Optional.of(load.apply(program.get())), unloaded);
+    prefix.ifPresent(
+        _ -> programHolds.put(key, context.node.programs().hold(key.namespace(), program.get())));
+    String cause = parts.writes().whyParked(submission);
+    if (prefix.isPresent() && cause != null) {
+      park(submission, progress, prefix.get(), UnloadedProgram.UNREADABLE, cause);
+    } else if (prefix.isPresent()) {
+      var run =
+          new Run(
+              parts, prefix.get(), progress, prepared, why -> park(key, why), () -> remove(key));
+      live.put(key, run);
+      run.wake();
+    } else if (prepared != null) {
+      prepared.retire(Integer.MAX_VALUE, List.of());
+    }
+    return requireNonNull(progressLog(key));
+  }
+
+  private UnloadedProgram outline(Submission submission, Supplier<Program> program) {
+    return context
+        .node
+        .quarantine()
+        .surviving(
+            submission.key(),
+            () -> UnloadedProgram.of(context, submission, program.get()),
+            _ -> UnloadedProgram.UNREADABLE);
+  }
+
+  private void park(WorkflowKey key, String cause) {
+    Run run = requireNonNull(live.get(key));
+    Prefix prefix = run.prefix();
+    // To end the term for this would gain nothing: the next leader would park it in the same way.
+    context.node.quarantine().finishing(key, run::letGo, run.reads()::count);
+    live.remove(key);
+    park(prefix.submission(), run.progress(), prefix, UnloadedProgram.UNREADABLE, cause);
+  }
+
+  private void park(
+      Submission submission,
+      Progress progress,
+      @Nullable Prefix prefix,
+      UnloadedProgram unloaded,
+      String cause) {
+    WorkflowKey key = submission.key();
+    parked.put(
+        key,
+        new ParkedRun(parts, submission, progress, prefix, unloaded, cause, () -> remove(key)));
+  }
+
+  /** Has this node's next leaders park whatever threw. */
+  public void blame(WorkflowBug bug) {
+    Run run = live.get(bug.workflow);
+    if (bug.write != null) {
+      context.node.quarantine().note(bug, bug.write);
+    }
+    // A write that was never committed is begun again by its step.
+    if (run != null) {
+      context.node.quarantine().note(bug, run.prefix().submission(), run.movingAt());
+    } else if (parked.containsKey(bug.workflow)) {
+      context.node.quarantine().noteNotices(bug);
+    }
+  }
+
+  private void remove(WorkflowKey key) {
+    live.remove(key);
+    parked.remove(key);
+    Optional.ofNullable(programHolds.remove(key)).ifPresent(Runnable::run);
+    parts.listener().onEndCommitted(key);
+  }
+
+  public @Nullable ParkedRun parked(WorkflowKey key) {
+    return parked.get(key);
+  }
+
+  /** Null unless the workflow is live, whether it runs or is parked. */
+  public @Nullable ProgressLog progressLog(WorkflowKey key) {
+    Run run = live.get(key);
+    ParkedRun aside = parked.get(key);
+    return run != null ? run.progressLog() : aside != null ? aside.progressLog() : null;
+  }
+
+  /** Null for one that is parked. */
+  public @Nullable Run get(WorkflowKey key) {
+    return live.get(key);
+  }
+
+  /** A workflow's progress with all that this leader has decided, committed or not. */
+  public @Nullable Progress progress(WorkflowKey key) {
+    ProgressLog progressLog = progressLog(key);
+    return progressLog != null ? progressLog.progress() : context.store.progress(key);
+  }
+
+  /** The workflow, with the turn begun that an earlier leader may have told others of. */
+  public @Nullable Run caughtUp(WorkflowKey key) {
+    Run run = live.get(key);
+    if (run != null) {
+      run.catchUp();
+    }
+    return live.get(key);
+  }
+
+  /** Whether a live workflow's turn may be at this write. */
+  public boolean awaits(WriteId write) {
+    Run run = live.get(write.workflow());
+    return run != null ? run.awaits(write) : parked.containsKey(write.workflow());
+  }
+
+  /** The claim that this write is waiting on now, unless that is for another key. */
+  public Optional<KeyClaim> claimOf(WriteId write, KeyId key) {
+    return Optional.ofNullable(caughtUp(write.workflow()))
+        .map(Run::claim)
+        .filter(claim -> claim.isOf(write, key));
+  }
+
+  /** Whether one of them reads its expressions by the rules of release 0.1. */
+  public boolean hasOlderWorkflows() {
+    return live.values().stream().anyMatch(run -> run.prefix().submission().rules() == null)
+        || parked.keySet().stream()
+            .map(context.store::submission)
+            .anyMatch(submission -> submission != null && submission.rules() == null);
+  }
+
+  public List<KeyClaim> claims() {
+    return live.values().stream().map(Run::claim).filter(Objects::nonNull).toList();
+  }
+
+  public void wakeAll() {
+    live.values().forEach(Run::wake);
+  }
+
+  public void resign() {
+    live.values().forEach(Run::letGo);
+  }
+
+  public int count() {
+    return live.size() + parked.size();
+  }
+
+  public int calls() {
+    return live.values().stream().mapToInt(run -> run.reads().count()).sum();
+  }
+}

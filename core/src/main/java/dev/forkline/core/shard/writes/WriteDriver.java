@@ -1,0 +1,749 @@
+package dev.forkline.core.shard.writes;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.port.Workers;
+import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.shard.Effect;
+import dev.forkline.core.shard.permits.GateQueue;
+import dev.forkline.core.shard.term.Alarms;
+import dev.forkline.core.shard.term.ArgsPortions;
+import dev.forkline.core.shard.term.Backoff;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.term.Seals;
+import dev.forkline.core.shard.term.ToolChoice;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Priority;
+import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.Uplink;
+import dev.forkline.runbook.CallLimits;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.UnusedArgs;
+import dev.forkline.runbook.expression.Dialect;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out what {@link WriteMachine} allows for one write, and logs each of its moves. */
+public final class WriteDriver {
+  private static final long SILENT_SENDER_MILLIS = 24 * 3_600_000L;
+
+  /** Long enough for a link to be dialled again. */
+  private static final long BOUND_WORKER_MILLIS = 10_000;
+
+  private final WriteParts parts;
+  private final Context context;
+  private final KeptOrder kept;
+  private final DigestWaits digestWaits;
+  private final Runnable onForgotten;
+  private final Alarms.Alarm alarm;
+
+  /** Another node's clock set an inherited pause, and a Retry-After must not be cut short. */
+  private final long notBefore;
+
+  // These two are shared with the threads that ask mayLeave.
+  private volatile Write.State state;
+  private volatile @Nullable CallId keptBack;
+  private Runnable onChange = () -> {};
+  private GateQueue.@Nullable Ticket ticket;
+  private @Nullable WorkerId preferred;
+  private Senders senders;
+
+  /** Null for a notice, and until its step's turn has taken it up. */
+  private @Nullable Step step;
+
+  /** The definition with which that step's workflow began. */
+  private @Nullable Tool pinnedTool;
+
+  private boolean hasDeadline;
+
+  /** The digest of a notice's runbook, once it has been looked up. */
+  private @Nullable String runbookOfNotice;
+
+  private Supplier<Tool> currentTool = this::toolInCatalog;
+  private long queuedAt;
+  private int lateAttempts;
+  private long boundWorkerDueBy = Alarms.NEVER;
+  private boolean reported;
+  private boolean held;
+  private boolean recorded;
+  private boolean forgotten;
+
+  WriteDriver(
+      WriteParts parts,
+      Write write,
+      boolean stored,
+      DigestWaits digestWaits,
+      Runnable onForgotten) {
+    this.digestWaits = digestWaits;
+    this.parts = parts;
+    context = parts.context();
+    this.onForgotten = onForgotten;
+    kept = new KeptOrder(context, parts.portions(), write.order(), stored);
+    state = write.state();
+    notBefore =
+        state.stage() instanceof Write.Stage.Due due ? context.endOf(state.firstAt(), due.at()) : 0;
+    alarm = context.alarms.make(() -> blamed(this::proceed));
+    senders = new Senders(context, parts.allowances(), order().id(), tool(), this::wake);
+    if (!isCleared()) {
+      change(WriteMachine::onRestored);
+    }
+    long within = machine().longestWithinMillis();
+    state.senders().forEach(attempt -> senders.inherit(attempt, within, target()));
+    wake();
+  }
+
+  /** Its arguments may be only a size; {@link #args} has them. */
+  public Write.Order order() {
+    return kept.brief();
+  }
+
+  public Json args() {
+    return kept.whole().args();
+  }
+
+  private Tool tool() {
+    return kept.tool();
+  }
+
+  public Write.State state() {
+    return state;
+  }
+
+  /** False once it is certain that it has taken no effect, and never will. */
+  public boolean mayBeApplied() {
+    return !WriteMachine.isSettled(state.stage()) || state.stage() instanceof Write.Stage.Applied;
+  }
+
+  public boolean isHeld() {
+    return held;
+  }
+
+  /** Without its arguments. */
+  public @Nullable Doubt doubt() {
+    Doubt doubt = new Write(order(), state).doubt(!isCleared());
+    return doubt == null ? null : doubt.withoutArgs();
+  }
+
+  /** False while the cluster of a backup may have made it, and no person has decided. */
+  private boolean isCleared() {
+    return context.isCleared(state.clearedFor());
+  }
+
+  /** Whether a cancel would have withdrawn it after a restore, were its key not shared. */
+  public boolean isInDoubtForItsKeyAlone() {
+    return order().sharedKey() != null && !isCleared() && !state.maybeApplied();
+  }
+
+  /** Names the worker to use for the first attempt, if it is still there. */
+  public void prefer(@Nullable WorkerId worker) {
+    preferred = worker;
+  }
+
+  /** Its step's turn has taken it up. Before that nobody knows whether the step still wants it. */
+  public void attach(
+      Step waiting, Tool pinned, long deadline, Supplier<Tool> definition, Runnable listener) {
+    hasDeadline = deadline != Alarms.NEVER;
+    step = waiting;
+    pinnedTool = pinned;
+    currentTool = definition;
+    onChange = listener;
+    wake();
+  }
+
+  /** For a parked workflow, which lets no attempt leave. */
+  public void watch(Runnable listener) {
+    onChange = listener;
+  }
+
+  /** Whether it is neither settled nor in doubt. */
+  public boolean isUnderWay() {
+    return !WriteMachine.isSettled(state.stage()) && doubt() == null;
+  }
+
+  void onOutcome(CallId call, Outcome outcome, long tookMillis, long ageMillis) {
+    if (outcome instanceof Outcome.NotSent && call.equals(keptBack)) {
+      withhold(call);
+      return;
+    }
+    if (state.senders().stream().anyMatch(sender -> sender.call().equals(call))) {
+      lateAttempts = outcome instanceof Outcome.NotSent ? lateAttempts + 1 : 0;
+    }
+    senders.onEnded(call, outcome, tookMillis);
+    // A shared key's window runs from the reply, which may have waited out an outage at its worker.
+    long at = context.now() - (outcome instanceof Outcome.Succeeded ? ageMillis : 0);
+    change(
+        machine -> {
+          machine.excuseDelay(call, tookMillis, context.now());
+          machine.onOutcome(call, outcome, at);
+        });
+  }
+
+  /** Once the log has it, any worker can make a resend, and so the original may leave. */
+  void onDigest(WorkerId worker, Uplink.Fingerprint told) {
+    Write.Attempt original = state.original();
+    if (original == null
+        || !original.call().equals(told.original())
+        || state.senders().stream().noneMatch(sender -> sender.worker().equals(worker))) {
+      return;
+    }
+    boolean waiting = original.equals(machine().awaitingGoAhead());
+    change(machine -> machine.onDigest(told.digest()));
+    if (waiting) {
+      context.pendingFacts.then(namespace(), () -> giveGoAhead(original));
+    }
+  }
+
+  private void giveGoAhead(Write.Attempt original) {
+    context.emit(new Effect.Advise(original.worker(), new Downlink.GoAhead(original.call())));
+    senders.onFreeToLeave(original.call());
+  }
+
+  Senders senders() {
+    return senders;
+  }
+
+  /** Only for one that has just begun. */
+  public void askWhetherItRepeats() {
+    change(machine -> machine.askPerson(Doubt.MAY_REPEAT));
+  }
+
+  public void halt(boolean byPerson) {
+    change(machine -> machine.halt(byPerson, order().sharedKey() != null, context.now()));
+  }
+
+  public void detach() {
+    onChange = () -> {};
+    change(machine -> machine.detach(context.now()));
+  }
+
+  public void resolve(Request.Resolve resolve) {
+    dateOlderDoubt();
+    change(m -> m.resolve(resolve.output(), resolve.force(), resolve.by(), context.now()));
+  }
+
+  void onRecorded() {
+    recorded = true;
+    wake();
+  }
+
+  private WriteMachine machine() {
+    return new WriteMachine(
+        tool(),
+        mayResend(),
+        state,
+        context.skewAt(state.firstAt()),
+        context.node.catalog().restore());
+  }
+
+  /** Only the same bytes may follow an attempt that may have been applied. */
+  private boolean mayResend() {
+    // A worker reads a secret anew for each attempt, and old rules allow a worker of any release.
+    return tool().deduplicatesMillis() > 0
+        && (!tool().hasSecretInBytes() || state.original() != null)
+        && !(order().rules() == null && tool().isSentDifferentlyByOlderWorkers());
+  }
+
+  private void change(Consumer<WriteMachine> move) {
+    var machine = machine();
+    blamed(() -> move.accept(machine));
+    if (!machine.state(state.revision()).equals(state)) {
+      boolean wasInDoubt = doubt() != null;
+      state = machine.state(state.revision() + 1);
+      log();
+      if (!wasInDoubt && doubt() != null && isNoticeKeptBack()) {
+        LostNotices.reportLost(context, order().id(), Write.RESTORED);
+      }
+      reported = false;
+      onChange.run();
+      wake();
+    }
+  }
+
+  void log() {
+    kept.log(
+        context.hasFormat(Formats.FOURTH) ? state : machine().stateWithoutDigest(state.revision()));
+  }
+
+  private void wake() {
+    context.soon(() -> blamed(this::proceed));
+  }
+
+  private void blamed(Runnable move) {
+    context.node.quarantine().blaming(order().id().workflow(), order().id(), move);
+  }
+
+  private void proceed() {
+    if (forgotten) {
+      return;
+    }
+    alarm.clear();
+    if (!WriteMachine.isSettled(state.stage())) {
+      checkOnSenders();
+      checkTimeout();
+      change(machine -> machine.review(context.now()));
+      dateOlderDoubt();
+    }
+    if (state.stage() instanceof Write.Stage.Due(long at, _)) {
+      releaseFrom(Math.max(at, notBefore));
+    } else if (!(state.stage() instanceof Write.Stage.Released)) {
+      leaveQueue();
+      kept.putDown();
+    }
+    if (order().sharedKey() != null && !reported) {
+      reportToKeyShard();
+    }
+    if (isSpent()) {
+      forget();
+    }
+  }
+
+  /** Its key's window must not run from a resolve, which may come days after the upgrade. */
+  private void dateOlderDoubt() {
+    if (order().sharedKey() == null || !machine().isUndatedDoubt()) {
+      return;
+    }
+    long leftAt = state.detached() ? CarriedOn.at(context.store, order().id()) : Alarms.NEVER;
+    change(machine -> machine.date(Math.min(leftAt, context.now())));
+  }
+
+  /**
+   * With no go-ahead it was not sent, and its digest may have been lost with a worker or leader.
+   */
+  private void takeBackStrandedOriginal() {
+    Write.Attempt original = machine().awaitingGoAhead();
+    if (original != null
+        && (original.call().term() != context.seat.term()
+            || !context.node.workers().takesCalls(original.worker()))) {
+      onOutcome(original.call(), new Outcome.NotSent(), 0, 0);
+    }
+  }
+
+  private void findUnloggedDigest() {
+    Write.Attempt original = state.original();
+    if (original != null && state.digest() == null) {
+      String digest = context.node.workers().unloggedDigest(original.call());
+      if (digest != null) {
+        change(machine -> machine.onDigest(digest));
+      }
+    }
+  }
+
+  private void checkOnSenders() {
+    takeBackStrandedOriginal();
+    findUnloggedDigest();
+    for (Write.Attempt sender : state.senders()) {
+      switch (senders.check(sender, alarm)) {
+        case ANSWERING -> {}
+        case STOPPED -> {
+          String reason = "worker " + sender.worker().name() + " died with the write in hand";
+          var unknown = new Outcome.Unknown(reason, 0);
+          change(
+              machine -> {
+                machine.excuseDelay(sender.call(), 0, context.now());
+                machine.onOutcome(sender.call(), unknown, context.now());
+              });
+        }
+        case SILENT -> {
+          if (state.stage() instanceof Write.Stage.Released r && r.attempt().equals(sender)) {
+            change(machine -> machine.onSilence(context.now()));
+          }
+        }
+      }
+    }
+  }
+
+  /** The worker waits on for the tool's own time-out, so a late reply still settles the write. */
+  private void checkTimeout() {
+    if (state.stage() instanceof Write.Stage.Released released) {
+      CallLimits limits = step == null ? limitsOfTool() : step.limits(tool());
+      if (senders.isOverdue(released.attempt().call(), limits, alarm)) {
+        change(machine -> machine.onOverdue(limits.timeoutReason(), context.now()));
+      }
+    }
+  }
+
+  private void releaseFrom(long at) {
+    boolean paused = context.node.catalog().pausesWrites();
+    boolean wasHeld = held;
+    held = context.holds(order(), tool());
+    if (held != wasHeld) {
+      onChange.run();
+    }
+    if (held || paused || context.now() < at) {
+      leaveQueue();
+      kept.putDown();
+      boundWorkerDueBy = Alarms.NEVER;
+      alarm.ringBy(held || paused ? context.now() + Backoff.RECHECK_MILLIS : at);
+      return;
+    }
+    if (!isCleared()) {
+      change(machine -> machine.askPerson(Write.RESTORED));
+      return;
+    }
+    if (step == null && !order().id().isNotice()) {
+      return; // Until it is attached.
+    }
+    if (machine().hasNeverLeft() && isRedefined()) {
+      if (!kept.takeUp(this::wake)) {
+        return;
+      }
+      rebind();
+      kept.putDown();
+    }
+    WorkerId bound = boundWorker();
+    if (bound != null && !context.node.workers().takesCalls(bound)) {
+      awaitBoundWorker();
+      return;
+    }
+    boundWorkerDueBy = Alarms.NEVER;
+    if (ticket == null) {
+      ticket = parts.queue().join(target(), order().workflowStartedAt(), this::wake);
+      queuedAt = context.now();
+    }
+    // Room comes last, or a write that queues at a limit would keep it from those that could go.
+    if (!ticket.isGranted()) {
+      kept.putDown();
+      limitWaitBehindItself(at);
+      return;
+    }
+    if (!kept.takeUp(this::wake)) {
+      return;
+    }
+    String dropped = machine().mayFail() ? droppedArgument() : null;
+    if (dropped != null) {
+      change(machine -> machine.refuse(dropped));
+      return;
+    }
+    Workers workers = context.node.workers();
+    boolean first = state.attempts() == 0;
+    WorkerId chosen =
+        first && preferred != null && workers.takesCalls(preferred) ? preferred : bound;
+    WorkerId worker = chosen != null ? chosen : workers.pick();
+    if (worker == null) {
+      leaveQueue();
+      alarm.ringBy(context.now() + Backoff.RECHECK_MILLIS);
+      return;
+    }
+    release(worker, ticket);
+  }
+
+  /** A resend that waits for the places of its own attempts would undo its step's time-out. */
+  private void limitWaitBehindItself(long dueAt) {
+    if (step == null || tool().maxConcurrency() == 0) {
+      return;
+    }
+    CallLimits ofStep = step.limits(tool());
+    long ownPlaces =
+        state.senders().stream()
+            .map(Write.Attempt::call)
+            .filter(call -> senders.isOverdue(call, ofStep, alarm))
+            .filter(call -> !senders.isOverdue(call, limitsOfTool(), alarm))
+            .count();
+    if (ownPlaces >= tool().maxConcurrency()) {
+      long endsAt = state.retryUntil() + Math.max(0, queuedAt - dueAt);
+      if (context.now() >= endsAt) {
+        change(WriteMachine::onOutOfRetryTime);
+      } else {
+        alarm.ringBy(endsAt);
+      }
+    }
+  }
+
+  private CallLimits limitsOfTool() {
+    return new CallLimits(tool(), tool().timeoutMillis(), tool().retryForMillis(), false);
+  }
+
+  /** A resend prefers its original's worker, since another may have a newer secret. */
+  private @Nullable WorkerId boundWorker() {
+    Write.Attempt original = machine().toEqual();
+    boolean comparable = state.digest() instanceof Write.OriginalDigest.Known;
+    return original == null || (comparable && !context.node.workers().takesCalls(original.worker()))
+        ? null
+        : original.worker();
+  }
+
+  private void awaitBoundWorker() {
+    leaveQueue();
+    kept.putDown();
+    if (boundWorkerDueBy == Alarms.NEVER || context.node.workers().isCutOff()) {
+      boundWorkerDueBy = context.now() + BOUND_WORKER_MILLIS;
+    }
+    if (context.now() >= boundWorkerDueBy) {
+      change(WriteMachine::onBoundWorkerGone);
+    } else {
+      alarm.ringBy(context.now() + Backoff.RECHECK_MILLIS);
+    }
+  }
+
+  private @Nullable String droppedArgument() {
+    Json args = order().args();
+    return step == null
+        ? UnusedArgs.ofNotice(tool(), args)
+        : UnusedArgs.ofWrite(
+            step, requireNonNull(pinnedTool), tool(), args, Dialect.of(order().rules()));
+  }
+
+  /** A notice has no step to say which definition it would use. */
+  private Tool toolInCatalog() {
+    if (runbookOfNotice == null) {
+      runbookOfNotice = ToolChoice.runbookOf(context, order().id());
+    }
+    return ToolChoice.of(
+        context.node.catalog(), namespace(), order().runbook(), runbookOfNotice, tool());
+  }
+
+  private boolean isRedefined() {
+    return !currentTool.get().source().equals(tool().source());
+  }
+
+  /** Its first attempt uses the definition of that moment, however long it has waited. */
+  private void rebind() {
+    leaveQueue();
+    kept.redefine(currentTool.get());
+    senders = new Senders(context, parts.allowances(), order().id(), tool(), this::wake);
+    change(WriteMachine::onRedefined);
+    log();
+  }
+
+  private void release(WorkerId worker, GateQueue.Ticket granted) {
+    long now = context.now();
+    long within = machine().sendWithinMillis(lateAttempts, now);
+    // The reading is an old one, so the deadline can only fall earlier than intended.
+    long deadline = context.node.workers().clockMillis(worker) + within;
+    boolean resend = machine().isResend();
+    Long forgottenAt = machine().forgottenAt();
+    var attempt =
+        new Write.Attempt(new Seals(context).nextWrite(worker, order().id()), worker, deadline);
+    boolean limited = tool().maxConcurrency() > 0 || tool().maxRate() > 0;
+    CallGate.Permit permit = granted.use();
+    long limitedMillis = limited ? Math.max(0, now - queuedAt - permit.guessWaitMillis()) : 0;
+    change(machine -> machine.release(attempt, limitedMillis, now));
+    ticket = null;
+    senders.expect(attempt, within, permit);
+    WriteId id = order().id();
+    Write.Attempt original = state.original();
+    var plain =
+        new ToolCall(
+                attempt.call(),
+                id.workflow(),
+                id.step(),
+                order().tool(),
+                order().args(),
+                false,
+                order().idempotencyKey(),
+                order().traceParent())
+            .withRules(order().rules())
+            .like(original == null ? null : original.call());
+    ToolCall timed = (order().sharedKey() != null ? plain.wantingAge() : plain).wantingTimes();
+    ToolCall marked = resend ? timed.asResend() : timed;
+    // The deadline only bounds its first byte, and a connection can stall.
+    ToolCall call =
+        forgottenAt == null ? marked : marked.cuttingAt(deadline - within + forgottenAt - now);
+    context.pendingFacts.then(
+        namespace(),
+        () -> blamed(() -> dispatch(worker, new ToWorker.Release(call, id, deadline))));
+  }
+
+  /**
+   * The one place where a write leaves: after its intent, and so every earlier step, is durable.
+   */
+  private void dispatch(WorkerId worker, ToWorker.Release release) {
+    CallId call = release.call().id();
+    // An earlier attempt's late success may have settled it while this intent was on its way.
+    if (WriteMachine.isSettled(state.stage())) {
+      senders.onEnded(call, new Outcome.NotSent(), 0);
+    } else if (mustWait() || !context.node.workers().takesCalls(worker)) {
+      // A commit can take seconds, in which a hold may have been answered, or its worker have died.
+      withhold(call);
+    } else if (machine().isFirstToLeave() && isRedefined()) {
+      withhold(call);
+    } else {
+      prepareForDigest(worker, release.call().original());
+      context.send(worker, release);
+      senders.onDispatched(call);
+      Write.Attempt waiting = machine().awaitingGoAhead();
+      if (waiting == null || !waiting.call().equals(call)) {
+        senders.onFreeToLeave(call);
+      }
+    }
+  }
+
+  private void prepareForDigest(WorkerId worker, @Nullable CallId original) {
+    if (original == null) {
+      return;
+    }
+    digestWaits.expect(order().id(), original);
+    if (state.digest() instanceof Write.OriginalDigest.Known(String value)) {
+      var compare = new Downlink.Compare(new Uplink.Fingerprint(original, value));
+      context.emit(new Effect.Advise(worker, compare));
+    }
+  }
+
+  /** The last look at a dispatched attempt, which any thread may take. */
+  public boolean mayLeave(CallId call) {
+    if (state.halted() || mustWait()) {
+      keptBack = call;
+      return false;
+    }
+    return true;
+  }
+
+  private boolean mustWait() {
+    return context.node.catalog().pausesWrites() || context.holds(order(), tool());
+  }
+
+  private void withhold(CallId call) {
+    senders.onEnded(call, new Outcome.NotSent(), 0);
+    change(machine -> machine.withhold(call, context.now()));
+  }
+
+  /** A restore forgets when it was last sent, and only a release by this cluster tells it again. */
+  private @Nullable Boolean madeBeforeRestore() {
+    boolean restored = context.node.catalog().restore() != null && state.lastSentAt() == null;
+    return restored ? true : null;
+  }
+
+  /** Null if the time of its receipt will do. It is 0 for a write that has never left. */
+  private @Nullable Long earliestAt() {
+    return context.hasFormat(Formats.FOURTH)
+        ? machine().earliestAppliedBy(order().rules() == null)
+        : null;
+  }
+
+  public void reportToKeyShard() {
+    KeyId key = requireNonNull(order().sharedKey());
+    Doubt doubt = doubt();
+    reported = true;
+    KeyMessage report =
+        switch (state.stage()) {
+          case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.InDoubt _ ->
+              new KeyMessage.Unsettled(key, order().id(), state.revision(), doubt);
+          case Write.Stage.Failed _, Write.Stage.Withdrawn _ ->
+              new KeyMessage.Settled(key, order().id(), null);
+          case Write.Stage.Applied(Json output, var error, _, long at) ->
+              new KeyMessage.Settled(
+                  key,
+                  order().id(),
+                  new SharedKey.Receipt(
+                      args(),
+                      output,
+                      error,
+                      state.resolved(),
+                      at,
+                      madeBeforeRestore(),
+                      earliestAt()));
+        };
+    int revision = state.revision();
+    context.pendingFacts.then(
+        namespace(),
+        () -> {
+          // A later state may have replaced this one in its batch, and has a report of its own.
+          if (revision == state.revision() || report instanceof KeyMessage.Settled) {
+            parts.mail().send(key.shard(context.seat.shards()), report);
+          }
+        });
+  }
+
+  /**
+   * Whether neither a step nor a shared key depends on it any more. Nor may a limit: only from the
+   * log can a new leader learn that a write is still at its tool.
+   */
+  private boolean isSpent() {
+    return state.detached()
+        && !senders.holdPlaces()
+        && switch (state.stage()) {
+          case Write.Stage.Due _, Write.Stage.Released _ -> false;
+          case Write.Stage.Failed _, Write.Stage.Withdrawn _ -> true;
+          case Write.Stage.InDoubt _ ->
+              order().sharedKey() == null && !isNoticeKeptBack() && !awaitsItsSender();
+          case Write.Stage.Applied _ -> order().sharedKey() == null || recorded;
+        };
+  }
+
+  /** A silent worker may yet say that it never sent a notice, which can then be sent. */
+  private boolean awaitsItsSender() {
+    return order().id().isNotice()
+        && !state.halted()
+        && !state.senders().isEmpty()
+        && context.now() < state.firstAt() + SILENT_SENDER_MILLIS;
+  }
+
+  boolean isNoticeKeptBack() {
+    return order().id().isNotice() && !isCleared();
+  }
+
+  private void forget() {
+    forgotten = true;
+    leaveQueue();
+    kept.putDown();
+    alarm.clear();
+    context.pendingFacts.record(
+        namespace(), order().id(), new Fact.WriteForgotten(order().id()), 0);
+    onForgotten.run();
+  }
+
+  void resign() {
+    leaveQueue();
+  }
+
+  private void leaveQueue() {
+    if (ticket != null) {
+      ticket.giveUp();
+      ticket = null;
+    }
+  }
+
+  private String namespace() {
+    return order().id().workflow().namespace();
+  }
+
+  private CallGate.Target target() {
+    return new CallGate.Target(
+        namespace(),
+        order().runbook(),
+        tool(),
+        ArgsPortions.bucketOf(tool(), this::args),
+        Priority.of(order().priority()),
+        patientUntil());
+  }
+
+  /**
+   * Nobody knows how much of the time to a deadline can be spared, so a write waits for no guess if
+   * one depends on it. A resend must leave while its tool remembers the key.
+   */
+  private long patientUntil() {
+    long now = context.now();
+    if (hasDeadline || mayHoldUpADeadline()) {
+      return now;
+    }
+    long safe = machine().lastSafeAt();
+    return safe == Alarms.NEVER ? safe : now + (safe - now) / 2;
+  }
+
+  /** Whether another workflow that has one may be waiting for its key or its place. */
+  private boolean mayHoldUpADeadline() {
+    boolean awaited =
+        order().sharedKey() != null
+            || tool().maxRate() > 0
+            || context.node.gate().countsExactly(tool());
+    return awaited
+        && context.node.catalog().shortestDeadlineMillis(namespace(), tool().name())
+            != Alarms.NEVER;
+  }
+}

@@ -1,0 +1,591 @@
+package dev.forkline.core.shard.writes;
+
+import static dev.forkline.core.Invariants.invariant;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.shard.term.Alarms;
+import dev.forkline.core.shard.term.Backoff;
+import dev.forkline.core.shard.term.Pause;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Resolution;
+import dev.forkline.core.state.Restore;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.worker.WorkerState;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules of one write: when it may be sent again, and when nobody can know.
+ *
+ * <pre>
+ * Due       -> Released   an attempt is logged
+ *           -> Withdrawn  halted, and certainly not applied
+ *           -> InDoubt    maybe applied, and halted, past the tool's deduplication window, or
+ *                         bound to a worker that is gone
+ * Released  -> Due        certainly not applied, or the tool deduplicates
+ *           -> Failed     refused or out of time, and never doubted
+ *           -> Withdrawn, InDoubt  as from Due
+ * InDoubt   -> Due, Withdrawn  a person, or the last silent sender, says it was not applied
+ *           -> InDoubt    a silent sender reports a refusal, which becomes the reason
+ * any three -> Applied    any attempt succeeded, or a person says so
+ * </pre>
+ *
+ * After a restore, a write that the old cluster may have made goes to InDoubt in place of Released.
+ * Only a person's resolve clears it, or a cancel if that frees no shared key. A write that may
+ * repeat one from before an upgrade begins in InDoubt.
+ */
+final class WriteMachine {
+  private static final String NOT_SENT = "its worker did not send it";
+  private static final String NOT_RESENT =
+      "an earlier attempt may have been applied, and the latest was not sent";
+
+  private static final String KEY_REUSED =
+      "its tool may have applied an earlier attempt, which had the same key and another secret";
+
+  /** Allows for a request's way to the tool. */
+  private static final long WINDOW_SLACK_MILLIS = 5000;
+
+  /** How long a worker may take to get and send an attempt. It doubles if that was too short. */
+  private static final long SEND_WITHIN_MILLIS = 4000;
+
+  private final Tool tool;
+  private final boolean mayResend;
+  private final long skewMillis;
+  private final @Nullable Restore restore;
+  private final List<Write.Attempt> senders;
+  private final int moves;
+  private Write.Stage stage;
+  private int attempts;
+  private boolean maybeApplied;
+  private boolean doubted;
+  private boolean halted;
+  private boolean detached;
+  private long firstAt;
+  private long retryUntil;
+  private @Nullable Resolution resolved;
+  private @Nullable String clearedFor;
+  private @Nullable Long lastSentAt;
+  private Write.@Nullable Attempt original;
+  private @Nullable Boolean firstToLeave;
+  private Write.@Nullable OriginalDigest digest;
+
+  /** {@code skewMillis} is how far this clock may be from the one that timed the first attempt. */
+  WriteMachine(
+      Tool tool, boolean mayResend, Write.State state, long skewMillis, @Nullable Restore restore) {
+    this.restore = restore;
+    this.tool = tool;
+    this.mayResend = mayResend;
+    this.skewMillis = skewMillis;
+    senders = new ArrayList<>(state.senders());
+    moves = state.revision();
+    stage = state.stage();
+    attempts = state.attempts();
+    maybeApplied = state.maybeApplied();
+    doubted = state.doubted();
+    halted = state.halted();
+    detached = state.detached();
+    firstAt = state.firstAt();
+    retryUntil = state.retryUntil();
+    resolved = state.resolved();
+    clearedFor = state.clearedFor();
+    lastSentAt = state.lastSentAt();
+    original = state.original();
+    firstToLeave = state.firstToLeave();
+    digest = state.digest();
+  }
+
+  static Write.State fresh(boolean detached, @Nullable String clearedFor) {
+    var due = new Write.Stage.Due(0, "");
+    return new Write.State(
+        due,
+        0,
+        List.of(),
+        false,
+        false,
+        false,
+        detached,
+        0,
+        0,
+        null,
+        0,
+        clearedFor,
+        null,
+        null,
+        null,
+        null);
+  }
+
+  Write.State state(int revision) {
+    return new Write.State(
+        stage,
+        attempts,
+        List.copyOf(senders),
+        maybeApplied,
+        doubted,
+        halted,
+        detached,
+        firstAt,
+        retryUntil,
+        resolved,
+        revision,
+        clearedFor,
+        lastSentAt,
+        original,
+        firstToLeave,
+        digest);
+  }
+
+  /** As the third format can store it. The next leader then has no proof either way. */
+  Write.State stateWithoutDigest(int revision) {
+    digest = null;
+    return state(revision);
+  }
+
+  static boolean isSettled(Write.Stage stage) {
+    return switch (stage) {
+      case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.InDoubt _ -> false;
+      case Write.Stage.Applied _, Write.Stage.Failed _, Write.Stage.Withdrawn _ -> true;
+    };
+  }
+
+  /** Whether the world may already have been changed, or may still be, by an earlier attempt. */
+  private boolean isUnsure() {
+    return maybeApplied || !senders.isEmpty();
+  }
+
+  /** Whether every attempt is known to have done nothing, with none written off by force. */
+  private boolean isRefuted() {
+    return !isUnsure() && isCleared() && (resolved == null || !resolved.forced());
+  }
+
+  private boolean isCleared() {
+    return Objects.equals(clearedFor, restoreId());
+  }
+
+  private @Nullable String restoreId() {
+    return restore == null ? null : restore.id();
+  }
+
+  /** The senders were the old cluster's workers, which are gone, with whatever they knew. */
+  void onRestored() {
+    lastSentAt = null; // The old cluster may have sent it again at any time.
+    if (!senders.isEmpty() && !isSettled(stage)) {
+      senders.clear();
+      maybeApplied = true;
+      doubted = true;
+      stage = new Write.Stage.InDoubt(Write.RESTORED);
+    }
+  }
+
+  /** An attempt that may have been made elsewhere gets a number for the person's word to name. */
+  void askPerson(String reason) {
+    if (wasOnlyWithheld()) {
+      firstAt = 0; // As if none was released, so that it may still follow its tool's definition.
+    }
+    attempts++;
+    stage = new Write.Stage.InDoubt(reason);
+  }
+
+  /** The last moment at which another attempt may be sent without risking a second effect. */
+  long lastSafeAt() {
+    if (!isUnsure()) {
+      return Alarms.NEVER;
+    }
+    return mayResend ? firstAt + usableWindowMillis() - skewMillis : 0;
+  }
+
+  private long usableWindowMillis() {
+    long window = tool.deduplicatesMillis();
+    return window - Math.min(window / 4, tool.timeoutMillis() + WINDOW_SLACK_MILLIS);
+  }
+
+  /**
+   * When the tool may forget an earlier attempt that it has applied, or null if it can have none.
+   */
+  @Nullable Long forgottenAt() {
+    return isUnsure() ? firstAt + tool.deduplicatesMillis() - skewMillis : null;
+  }
+
+  private static long patienceMillis(int lateAttempts) {
+    return SEND_WITHIN_MILLIS << Math.min(lateAttempts, 4);
+  }
+
+  /** The longest that any attempt so far can have been given to leave its worker. */
+  long longestWithinMillis() {
+    return patienceMillis(Math.max(0, attempts - 1));
+  }
+
+  /** How long the next attempt stays valid, after so many in a row that came too late. */
+  long sendWithinMillis(int lateAttempts, long now) {
+    long patience = patienceMillis(lateAttempts);
+    if (isUnsure()) {
+      return Math.min(patience, lastSafeAt() - now);
+    }
+    if (tool.deduplicatesMillis() == 0) {
+      return patience;
+    }
+    // If its worker falls silent, a resend may be applied first, so this one too must leave within
+    // the window. A shorter window than this is over before a worker counts as silent.
+    return Math.min(patience, Math.max(usableWindowMillis(), SEND_WITHIN_MILLIS));
+  }
+
+  /** Whether no byte of it can have left: none was released, or only those that were not sent. */
+  boolean hasNeverLeft() {
+    return isCleared() && stage instanceof Write.Stage.Due && (firstAt == 0 || wasOnlyWithheld());
+  }
+
+  private boolean wasOnlyWithheld() {
+    return isFirstToLeave()
+        && stage instanceof Write.Stage.Due(_, String reason)
+        && reason.equals(NOT_SENT);
+  }
+
+  /** Whether no attempt before its latest has left. */
+  boolean isFirstToLeave() {
+    return attempts == 1 || firstToLeave != null;
+  }
+
+  /** The retry time was the old definition's, and no attempt has used any of it. */
+  void onRedefined() {
+    retryUntil = 0;
+  }
+
+  /** Whether it could still fail, since no outcome of it was ever unknown. */
+  boolean mayFail() {
+    return !doubted && !isUnsure();
+  }
+
+  /** Fails a write that must not be sent. */
+  void refuse(String reason) {
+    invariant(stage instanceof Write.Stage.Due && mayFail(), "a doubted write never fails", reason);
+    stage = new Write.Stage.Failed(reason);
+  }
+
+  /**
+   * Of the time since it was due, only {@code limitedMillis} at its tool's own limits use up its
+   * retry time.
+   */
+  void release(Write.Attempt attempt, long limitedMillis, long now) {
+    invariant(stage instanceof Write.Stage.Due && !halted, "only a due write leaves", attempt);
+    invariant(isCleared(), "after a restore, a person decides first", attempt);
+    invariant(now < lastSafeAt(), "a write that may be applied is not sent again", attempt);
+    firstToLeave = (attempts > 0 && hasNeverLeft()) ? true : null;
+    if (mayFail()) {
+      firstAt = now;
+    }
+    if (retryUntil == 0) {
+      retryUntil = now + tool.retryForMillis();
+    } else if (stage instanceof Write.Stage.Due due) {
+      retryUntil += Math.max(0, now - due.at() - limitedMillis);
+    }
+    if (!isUnsure()) {
+      original = tool.deduplicatesMillis() > 0 && tool.hasSecretInBytes() ? attempt : null;
+      digest = original == null ? null : new Write.OriginalDigest.Awaited();
+    }
+    lastSentAt = now;
+    attempts++;
+    senders.add(attempt);
+    stage = new Write.Stage.Released(attempt, now);
+  }
+
+  /** The attempt whose bytes the next must be known to have, or null if any worker may send it. */
+  Write.@Nullable Attempt toEqual() {
+    return isUnsure() ? original : null;
+  }
+
+  /** The original, while it is open and certainly has had no go-ahead. */
+  Write.@Nullable Attempt awaitingGoAhead() {
+    return digest instanceof Write.OriginalDigest.Awaited && senders.contains(original)
+        ? original
+        : null;
+  }
+
+  /** A resend tells it again, since the key of the earlier one may be on its way out. */
+  void onDigest(String value) {
+    digest = new Write.OriginalDigest.Known(value);
+  }
+
+  void onOutOfRetryTime() {
+    if (stage instanceof Write.Stage.Due(_, String reason)) {
+      giveUp(reason);
+    }
+  }
+
+  void onBoundWorkerGone() {
+    if (stage instanceof Write.Stage.Due(_, String reason)) {
+      giveUp(
+          reason
+              + "; its request holds a secret, and no other worker can tell if its own is the same");
+    }
+  }
+
+  /** Only the tool's own time uses up its retry time, and not an attempt's way there or back. */
+  void excuseDelay(CallId call, long toolMillis, long now) {
+    if (stage instanceof Write.Stage.Released(var attempt, long at)
+        && attempt.call().equals(call)) {
+      retryUntil += Math.max(0, now - at - toolMillis);
+    } else if (stage instanceof Write.Stage.InDoubt
+        && lastSentAt != null
+        && senders.stream().anyMatch(sender -> sender.call().equals(call))) {
+      retryUntil += Math.max(0, now - lastSentAt - toolMillis);
+    }
+  }
+
+  void onOutcome(CallId call, Outcome outcome, long now) {
+    // Until a person has spoken, any attempt was the old cluster's, maybe with other arguments.
+    if (isSettled(stage) || !isCleared()) {
+      return;
+    }
+    boolean current = stage instanceof Write.Stage.Released r && r.attempt().call().equals(call);
+    // Only an attempt's first report counts, except that a success may follow a time-out. Once it
+    // is acknowledged its worker forgets it, and would answer a late inquiry with "not sent".
+    boolean first = senders.removeIf(sender -> sender.call().equals(call));
+    boolean decides = first && (current || stage instanceof Write.Stage.InDoubt);
+    switch (outcome) {
+      case Outcome.Succeeded(var output, var error) -> {
+        long sentAt = stage instanceof Write.Stage.Released r ? r.at() : firstAt;
+        stage = new Write.Stage.Applied(output, error, sentAt, Math.max(sentAt, now));
+      }
+      case Outcome.Unknown(var reason, long pause) when first -> {
+        maybeApplied = true;
+        doubted = true;
+        if (current) {
+          retry(call, reason, pause, now);
+        } else if (hasOneUnknownAttempt() && stage instanceof Write.Stage.InDoubt) {
+          stage = new Write.Stage.InDoubt(reason);
+        }
+      }
+      // A refusal after the time-out.
+      case Outcome.Unknown(var reason, _)
+          when hasOneUnknownAttempt() && stage instanceof Write.Stage.InDoubt ->
+          stage = new Write.Stage.InDoubt(reason);
+      case Outcome.NotApplied(var reason, long pause, _) when decides ->
+          retry(call, refusal(reason, current), pause, now);
+      // Our own delay never uses up the tool's retry time.
+      case Outcome.NotSent() when decides -> sendAt(now, isUnsure() ? NOT_RESENT : NOT_SENT);
+      case Outcome.Rejected(var reason, boolean conflict) when decides -> {
+        boolean suspect = mayBeAboutOtherBytes(reason, conflict);
+        doubted |= suspect;
+        // No attempt of a backup's cluster is still running, so a retry would be refused alike.
+        if (conflict && isResend() && !(suspect && restore != null)) {
+          retry(call, refusal(reason, current), 0, now);
+        } else if (suspect) {
+          maybeApplied = true;
+          giveUp(reason + "; " + KEY_REUSED);
+        } else {
+          giveUp(refusal(current ? reason : "its tool's refusal came late: " + reason, current));
+        }
+      }
+      case Outcome.Unknown _, Outcome.NotApplied _, Outcome.NotSent _, Outcome.Rejected _ -> {}
+    }
+    if (first) {
+      heedPause(call, outcome, current, now);
+    }
+  }
+
+  /**
+   * An attempt that a person wrote off had the same key, and maybe a secret that has been rotated
+   * since. These are the statuses by which a tool says that it knows the key for another request.
+   */
+  private boolean mayBeAboutOtherBytes(String reason, boolean conflict) {
+    return resolved != null
+        && tool.hasSecretInBytes()
+        && (conflict || reason.startsWith("HTTP 422"));
+  }
+
+  /** Alone, one attempt's refusal would read as proof that the write was not applied. */
+  private String refusal(String reason, boolean ofLatest) {
+    String other = ofLatest ? "an earlier" : "another";
+    return isUnsure() ? reason + "; " + other + " attempt may have been applied" : reason;
+  }
+
+  /** A resend may have fallen due while the attempt that got this refusal was open. */
+  private void heedPause(CallId call, Outcome outcome, boolean current, long now) {
+    Pause pause = Pause.in(outcome);
+    if (pause != null && stage instanceof Write.Stage.Due due && due.at() < pause.endsAt(now)) {
+      retryUntil += Math.max(0, now - due.at()); // The wait for this report was the cluster's.
+      boolean refused = outcome instanceof Outcome.NotApplied;
+      retry(call, refused ? refusal(pause.reason(), current) : pause.reason(), pause.millis(), now);
+    }
+  }
+
+  /**
+   * Whether a 409 may mean that the tool is working on an earlier attempt, even one that a person
+   * wrote off.
+   */
+  boolean isResend() {
+    return tool.deduplicatesMillis() > 0 && (isUnsure() || doubted || resolved != null);
+  }
+
+  /** Of several, a person could not tell whose refusal they are shown. */
+  private boolean hasOneUnknownAttempt() {
+    return attempts == 1 || (tool.deduplicatesMillis() == 0 && resolved == null);
+  }
+
+  /** Takes back an attempt that was logged, but never handed to its worker. */
+  void withhold(CallId call, long now) {
+    if (isFirstToLeave()) {
+      retryUntil = 0; // A hold can last longer than the tool's retry time, which has not begun.
+    }
+    onOutcome(call, new Outcome.NotSent(), now);
+  }
+
+  /** The worker of the released attempt does not answer. It may yet, so it stays a sender. */
+  void onSilence(long now) {
+    if (stage instanceof Write.Stage.Released released) {
+      excuseDelay(released.attempt().call(), 0, now);
+      doubted = true;
+      sendAt(now, "worker " + released.attempt().worker().name() + " cannot be reached");
+    }
+  }
+
+  /** Its step waits no longer for the released attempt. That is still open, so stays a sender. */
+  void onOverdue(String reason, long now) {
+    if (stage instanceof Write.Stage.Released released) {
+      doubted = true;
+      retry(released.attempt().call(), reason, 0, now);
+    }
+  }
+
+  private void retry(CallId failed, String reason, long retryAfterMillis, long now) {
+    long at = Backoff.retryAt(failed, attempts, retryAfterMillis, now, retryUntil);
+    if (at == Alarms.NEVER && !halted) {
+      giveUp(reason);
+    } else {
+      sendAt(at, reason);
+    }
+  }
+
+  private void giveUp(String reason) {
+    stage =
+        doubted || isUnsure() ? new Write.Stage.InDoubt(reason) : new Write.Stage.Failed(reason);
+  }
+
+  private void sendAt(long at, String reason) {
+    if (halted) {
+      stage = isUnsure() ? new Write.Stage.InDoubt(reason) : new Write.Stage.Withdrawn();
+    } else {
+      stage = at < lastSafeAt() ? new Write.Stage.Due(at, reason) : new Write.Stage.InDoubt(reason);
+    }
+  }
+
+  /**
+   * Looks again at a write that has not moved. A queue or a hold may have outlasted the tool's
+   * window, and a workflow that must stop need not wait for a person if every attempt was refused.
+   */
+  void review(long now) {
+    if (stage instanceof Write.Stage.Due && halted && !isCleared()) {
+      askPerson(
+          Write.RESTORED); // To withdraw it would say that it was not applied, and free its key.
+    } else if (stage instanceof Write.Stage.Due(long at, String reason)
+        && (halted || now >= lastSafeAt())) {
+      sendAt(Math.max(at, now), reason);
+    } else if (stage instanceof Write.Stage.InDoubt && halted && !detached && isRefuted()) {
+      stage = new Write.Stage.Withdrawn();
+    }
+  }
+
+  /**
+   * A person's cancel does not say whether the cluster of a backup made the write. Nothing turns on
+   * that, unless others share its key: they must not be told that it was not applied. Nor does it
+   * settle a step's write that the backup itself shows may have been applied.
+   */
+  void halt(boolean byPerson, boolean keyed, long now) {
+    boolean decides = byPerson && !keyed && (detached || !isUnsure());
+    clearedFor = decides ? restoreId() : clearedFor;
+    halted = true;
+    review(now);
+  }
+
+  /** Its step has moved on, so sending it now would put it out of order. */
+  void detach(long now) {
+    detached = true;
+    halt(false, false, now);
+  }
+
+  /**
+   * The last moment at which any attempt can have taken effect. A shared key's window runs from
+   * then, and not from a person's word, which may come days later.
+   */
+  private long appliedBy() {
+    long sentBy = sentBy();
+    return sentBy == Alarms.NEVER ? Alarms.NEVER : sentBy + longestArrivalMillis();
+  }
+
+  private long longestArrivalMillis() {
+    return longestWithinMillis() + tool.timeoutMillis() + WorkerState.LATE_REPLY_MILLIS;
+  }
+
+  /**
+   * The earliest that {@link #appliedBy} can really have been, if a person has called it applied
+   * and nothing tells. Release 0.1, which began an {@code older} write, dated only a first attempt.
+   */
+  @Nullable Long earliestAppliedBy(boolean older) {
+    if (resolved == null
+        || !resolved.applied()
+        || !(stage instanceof Write.Stage.Applied applied)) {
+      return null;
+    }
+    if (firstAt == 0) {
+      return 0L;
+    }
+    long earliest = firstAt + longestArrivalMillis();
+    return older && attempts > 1 && earliest < applied.at() ? Long.valueOf(earliest) : null;
+  }
+
+  /** A moment after which none of its attempts was released, as far as its state tells. */
+  private long sentBy() {
+    if (lastSentAt != null) {
+      return lastSentAt;
+    }
+    // Once a person has cleared it, this cluster may have sent it again.
+    if (restore != null && firstAt <= restore.at() && (resolved == null || !isCleared())) {
+      return restore.at();
+    }
+    if (firstAt == 0 || (attempts > 1 && mayHaveLeftUndated())) {
+      return Alarms.NEVER;
+    }
+    return attempts == 1 ? firstAt : firstAt + usableWindowMillis();
+  }
+
+  /**
+   * An earlier format dates each attempt in {@code firstAt}, or resends it within the tool's window
+   * from then, unless a doubt about the one before was lifted. That takes a resolve, or a report
+   * after a silence. The report is one move more than the two of each attempt and that of a halt.
+   */
+  private boolean mayHaveLeftUndated() {
+    return resolved != null || moves > 2 * attempts + (halted ? 1 : 0);
+  }
+
+  /** Whether it is in doubt about attempts that an earlier format released. */
+  boolean isUndatedDoubt() {
+    return stage instanceof Write.Stage.InDoubt && lastSentAt == null && isCleared();
+  }
+
+  /** Stores the earlier of two bounds for their time: its own, and this one. */
+  void date(long noneAfter) {
+    lastSentAt = Math.min(sentBy(), noneAfter);
+  }
+
+  void resolve(@Nullable Json output, boolean force, String by, long now) {
+    invariant(stage instanceof Write.Stage.InDoubt, "only a doubt is resolved", by);
+    boolean forced = output == null && !senders.isEmpty();
+    invariant(force || !forced, "a sender that may still send needs force", by);
+    long at = Math.min(now, appliedBy());
+    resolved = new Resolution(by, now, output != null, forced);
+    clearedFor = restoreId();
+    if (output != null) {
+      stage = new Write.Stage.Applied(output, null, firstAt == 0 ? at : firstAt, at);
+      return;
+    }
+    senders.clear();
+    maybeApplied = false;
+    doubted = forced;
+    retryUntil = 0;
+    sendAt(now, "resolved as not applied");
+  }
+}

@@ -1,0 +1,224 @@
+package dev.forkline.core.shard.writes;
+
+import static dev.forkline.core.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.shard.Quarantine;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Postscript;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.core.worker.Uplink;
+import dev.forkline.runbook.Tool;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's writes that are not forgotten yet, and the way to each for a worker's reports. */
+public final class Writes {
+  private final WriteParts parts;
+  private final Context context;
+  private final Map<WriteId, WriteDriver> deliveries = new LinkedHashMap<>();
+  private final DigestWaits digestWaits = new DigestWaits();
+  private final Map<WorkflowKey, List<WriteDriver>> byWorkflow = new HashMap<>();
+
+  /**
+   * Those that throw, and why. They stay as the log has them, and their workers keep their news.
+   */
+  private final Map<WriteId, Parked> parked = new LinkedHashMap<>();
+
+  private record Parked(String cause, Write.State state) {}
+
+  public Writes(WriteParts parts) {
+    this.parts = parts;
+    context = parts.context();
+    context.store.writes().forEach(this::load);
+  }
+
+  private void load(Write write) {
+    WriteId id = write.order().id();
+    Quarantine quarantine = context.node.quarantine();
+    Optional.ofNullable(quarantine.against(id))
+        .or(() -> quarantine.surviving(id.workflow(), () -> compileTool(write), Optional::of))
+        .ifPresentOrElse(
+            cause -> parked.put(id, new Parked(cause, write.state())), () -> add(write, true));
+  }
+
+  private static Optional<String> compileTool(Write write) {
+    Tool.of(write.order().tool());
+    return Optional.empty();
+  }
+
+  public boolean isParked(WriteId write) {
+    return parked.containsKey(write);
+  }
+
+  /** Null unless a write of one of its steps is parked, and so the workflow must be. */
+  public @Nullable String whyParked(Submission workflow) {
+    return parkedOf(workflow).map(Parked::cause).findFirst().orElse(null);
+  }
+
+  /** Whether a parked write of one of its steps may be at its tool, or is in doubt. */
+  public boolean hasParkedUnknown(Submission workflow) {
+    return parkedOf(workflow).map(Parked::state).anyMatch(this::isUnknown);
+  }
+
+  private boolean isUnknown(Write.State state) {
+    return !WriteMachine.isSettled(state.stage())
+        && (!(state.stage() instanceof Write.Stage.Due)
+            || state.doubted()
+            || !context.isCleared(state.clearedFor()));
+  }
+
+  private Stream<Parked> parkedOf(Submission workflow) {
+    return parked.entrySet().stream()
+        .filter(it -> !it.getKey().isNotice() && it.getKey().nonce().equals(workflow.nonce()))
+        .map(Map.Entry::getValue);
+  }
+
+  /**
+   * Starts a write. A notice has no step that waits for it.
+   *
+   * @param cleared false if the cluster of a backup may have made it
+   */
+  public WriteDriver begin(Write.Order order, boolean notice, boolean cleared) {
+    invariant(!deliveries.containsKey(order.id()), "a write begins once", order.id());
+    WriteDriver delivery =
+        add(
+            new Write(order, WriteMachine.fresh(notice, cleared ? context.restoreId() : null)),
+            false);
+    delivery.log();
+    return delivery;
+  }
+
+  private WriteDriver add(Write write, boolean stored) {
+    WriteId id = write.order().id();
+    var delivery = new WriteDriver(parts, write, stored, digestWaits, () -> onForgotten(id));
+    deliveries.put(id, delivery);
+    byWorkflow.computeIfAbsent(id.workflow(), _ -> new ArrayList<>(1)).add(delivery);
+    return delivery;
+  }
+
+  private void onForgotten(WriteId id) {
+    WriteDriver forgotten = requireNonNull(deliveries.remove(id));
+    digestWaits.forget(id);
+    byWorkflow.computeIfPresent(
+        id.workflow(), (_, its) -> its.remove(forgotten) && its.isEmpty() ? null : its);
+    Postscript.Undelivered lost = Postscripts.ofNotice(forgotten);
+    if (lost != null) {
+      LostNotices.lose(context, id, lost);
+    }
+  }
+
+  public @Nullable WriteDriver get(WriteId id) {
+    return deliveries.get(id);
+  }
+
+  public List<WriteDriver> of(WorkflowKey workflow) {
+    return List.copyOf(byWorkflow.getOrDefault(workflow, List.of()));
+  }
+
+  /** Those that the log says a step waits for. */
+  public List<WriteDriver> attached() {
+    return deliveries.values().stream().filter(write -> !write.state().detached()).toList();
+  }
+
+  public List<WriteDriver> unhaltedNotices() {
+    return deliveries.values().stream()
+        .filter(write -> write.order().id().isNotice() && !write.state().halted())
+        .toList();
+  }
+
+  /** The notices of a workflow that a restore keeps back until a person decides. */
+  public List<WriteDriver> unclearedNotices(WorkflowKey workflow) {
+    return context.restoreId() == null
+        ? List.of()
+        : of(workflow).stream().filter(WriteDriver::isNoticeKeptBack).toList();
+  }
+
+  /** One whose doubt outlives its step. */
+  public @Nullable WriteDriver leftInDoubt(WorkflowKey workflow) {
+    return of(workflow).stream()
+        .filter(write -> write.order().id().isNotice() || write.order().sharedKey() != null)
+        .filter(write -> write.doubt() != null)
+        .findFirst()
+        .orElse(null);
+  }
+
+  public void onEnded(WorkerId worker, FromWorker.WriteEnded ended) {
+    if (isParked(ended.write())) {
+      return;
+    }
+    WriteDriver delivery = deliveries.get(ended.write());
+    if (delivery != null) {
+      delivery.onOutcome(
+          ended.call(),
+          ended.outcome(),
+          ended.tookMillis(),
+          requireNonNullElse(ended.ageMillis(), 0L));
+    }
+    acknowledge(worker, ended);
+  }
+
+  /** Until this, the worker is the only one who knows, and a new leader will ask it. */
+  public void acknowledge(WorkerId worker, FromWorker.WriteEnded ended) {
+    var ack = new ToWorker.Acknowledge(ended.call(), ended.outcome() instanceof Outcome.Succeeded);
+    String namespace = ended.write().workflow().namespace();
+    context.pendingFacts.eventually(namespace, () -> context.send(worker, ack));
+  }
+
+  public void onOpen(FromWorker.WriteOpen open) {
+    WriteDriver delivery = deliveries.get(open.write());
+    if (delivery != null) {
+      delivery.senders().onOpen(open.call(), open.toolMillis());
+    }
+  }
+
+  public void onDigest(WorkerId worker, Uplink.Fingerprint told) {
+    WriteDriver delivery = deliveries.get(digestWaits.writeOf(told.original()));
+    if (delivery != null) {
+      delivery.onDigest(worker, told);
+    }
+  }
+
+  public void onRecorded(WriteId holder) {
+    WriteDriver delivery = deliveries.get(holder);
+    if (delivery != null) {
+      delivery.onRecorded();
+    }
+  }
+
+  public void onNewLeader(int shard) {
+    for (WriteDriver delivery : deliveries.values()) {
+      KeyId key = delivery.order().sharedKey();
+      if (key != null && key.shard(context.seat.shards()) == shard) {
+        delivery.reportToKeyShard();
+      }
+    }
+  }
+
+  public void onLost(WorkerId worker) {
+    deliveries.values().forEach(delivery -> delivery.senders().onLost(worker));
+  }
+
+  public void resign() {
+    deliveries.values().forEach(WriteDriver::resign);
+  }
+
+  public int count() {
+    return deliveries.size();
+  }
+}
