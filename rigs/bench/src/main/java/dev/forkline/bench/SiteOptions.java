@@ -54,6 +54,12 @@ final class SiteOptions {
   Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(
+      names = "--launcher",
+      paramLabel = "FILE",
+      description = "The bin/forkline that starts its own cluster, such as another release's.")
+  @Nullable String launcher;
+
+  @Option(
       names = "--tools",
       split = ",",
       paramLabel = "URL",
@@ -81,7 +87,7 @@ final class SiteOptions {
         .allMatch(url -> url.matches("https?://[^/\\s]+/?"))) {
       throw new IllegalArgumentException("--api and --tools take addresses like http://host:7400");
     }
-    var own = new Site.Own(coordinators, workers, port, scratch);
+    var own = new Site.Own(coordinators, workers, port, scratch, launcher);
     int processes = toolProcesses > 0 ? toolProcesses : plan.toolProcesses();
     return new Site(cluster(), own, toolServers, processes, namespace);
   }
@@ -93,6 +99,6 @@ final class SiteOptions {
     if (dir != null || token == null) {
       throw new IllegalArgumentException("--api needs --token, and cannot go with --dir");
     }
-    return new Cluster(apis, token, List.of());
+    return new Cluster(apis, token, List.of(), null);
   }
 }

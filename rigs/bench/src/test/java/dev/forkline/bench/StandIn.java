@@ -2,6 +2,7 @@ package dev.forkline.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.bench.oracle.Circumstances;
 import dev.forkline.bench.oracle.Oracle;
 import dev.forkline.bench.oracle.SerialRun;
 import dev.forkline.bench.workload.Arrival;
@@ -20,6 +21,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -152,13 +154,14 @@ final class StandIn implements AutoCloseable {
       entries.add(entry);
       if (entry.get("shared_from") instanceof String sender) {
         shared.put(
-            spec.id(), new Call(sender, spec.tool(), object(requireNonNull(entry.get("args")))));
-        plan = oracle.run(arrival, shared, Map.of());
+            spec.id(),
+            new Call(sender, step.call().tool(), object(requireNonNull(entry.get("args")))));
+        plan = oracle.run(arrival, new Circumstances(Instant.EPOCH, shared, Map.of()));
       }
     }
     return flaw == Flaw.NEVER_COMMITS
         ? Map.of("status", "waiting", "steps", List.of())
-        : Map.of("status", "completed", "steps", entries, "output", plan.output());
+        : Map.of("status", "completed", "steps", entries, "output", requireNonNull(plan.output()));
   }
 
   private @Nullable Map<String, Object> enter(

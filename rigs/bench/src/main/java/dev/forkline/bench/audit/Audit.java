@@ -3,52 +3,62 @@ package dev.forkline.bench.audit;
 import dev.forkline.bench.cluster.WorkflowState;
 import dev.forkline.bench.oracle.SerialRun;
 import dev.forkline.bench.tools.CallRecord;
+import dev.forkline.bench.tools.Micros;
 import dev.forkline.bench.workload.Arrival;
+import dev.forkline.bench.workload.Call;
 import dev.forkline.bench.workload.Draw;
 import dev.forkline.bench.workload.Stamp;
-import dev.forkline.bench.workload.World;
+import dev.forkline.bench.workload.Workload;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The audit of one workflow that has ended, is in doubt or has taken too long. */
 final class Audit {
-  private final World world;
+  private final Workload workload;
+  private final double timeScale;
   private final Arrival arrival;
   private final SerialRun expected;
   private final List<CallRecord> calls;
-  private final Map<String, SerialRun.Step> expectedById = new HashMap<>();
-  private final List<CallRecord> committed = new ArrayList<>();
+  private final CallOrder order;
   private final List<String> problems = new ArrayList<>();
   private int sharedReads;
 
-  Audit(World world, Arrival arrival, SerialRun expected, List<CallRecord> calls) {
-    this.world = world;
+  private record Write(String step, String tool, long argsHash) {}
+
+  Audit(
+      Workload workload,
+      double timeScale,
+      Arrival arrival,
+      long due,
+      SerialRun expected,
+      List<CallRecord> calls) {
+    this.workload = workload;
+    this.timeScale = timeScale;
     this.arrival = arrival;
     this.expected = expected;
     this.calls = calls;
-    expected.calls().forEach(step -> expectedById.put(step.id(), step));
+    order = new CallOrder(workload, due);
   }
 
   Verdict check(WorkflowState state) {
-    var steps = arrival.runbook().steps();
-    int reached = Math.min(steps.size(), state.steps().size());
+    var turns = expected.turns();
+    int reached = Math.min(turns.size(), state.steps().size());
     for (int i = 0; i < reached; i++) {
-      checkEntry(steps.get(i).id(), state.steps().get(i));
+      checkEntry(turns.get(i), state.steps().get(i));
     }
-    var allowed = new ArrayList<>(state.steps().stream().map(WorkflowState.Entry::id).toList());
-    if (state.inDoubt() && reached < steps.size()) {
-      allowed.add(checkDoubt(steps.get(reached).id()));
+    if (state.inDoubt() && reached < turns.size()) {
+      reached = checkDoubt(reached);
     } else {
       checkEnd(state);
     }
     // One that is still running has failed the check above, and its next writes may be on their
     // way.
-    checkWrites(state.open() ? expectedById.keySet() : allowed);
+    checkWrites(state.open() ? turns : turns.subList(0, reached));
     int shared = (int) expected.calls().stream().filter(step -> !isOwn(step)).count();
-    return new Verdict(expected, committed, shared, sharedReads, problems);
+    return new Verdict(expected, order.committed(), shared, sharedReads, problems);
   }
 
   void report(String step, String problem) {
@@ -59,33 +69,56 @@ final class Audit {
     problems.add(problem);
   }
 
-  private void checkEntry(String id, WorkflowState.Entry entry) {
-    var step = expectedById.get(id);
-    var status = step == null ? "skipped" : "completed";
-    if (!entry.id().equals(id) || !entry.status().equals(status)) {
+  private void checkEntry(SerialRun.Turn turn, WorkflowState.Entry entry) {
+    var spec = turn.spec();
+    var status = turn.skipped() ? "skipped" : "completed";
+    if (!entry.id().equals(spec.id()) || !entry.status().equals(status)) {
       var error = entry.error() == null ? "" : " (" + entry.error() + ")";
       report(
-          id, "should be %s, but %s is %s%s".formatted(status, entry.id(), entry.status(), error));
-    } else if (step != null) {
-      checkCall(step, entry);
+          spec.id(),
+          "should be %s, but %s is %s%s".formatted(status, entry.id(), entry.status(), error));
+    } else if (!turn.skipped()) {
+      if (spec.forEach() != null) {
+        checkItems(turn.shown(), entry);
+      } else {
+        turn.shown().forEach(step -> checkCall(step, entry.args(), entry.output(), entry.shared()));
+      }
+      if (spec.holdsAllBack()) {
+        order.addBarrier(spec.id(), Micros.of(spec.pause() * timeScale));
+      }
     }
   }
 
-  private void checkCall(SerialRun.Step step, WorkflowState.Entry entry) {
+  private void checkItems(List<SerialRun.Step> items, WorkflowState.Entry entry) {
+    if (entry.args() instanceof List<?> args
+        && entry.output() instanceof List<?> outputs
+        && args.size() == items.size()
+        && outputs.size() == items.size()) {
+      for (int i = 0; i < items.size(); i++) {
+        checkCall(items.get(i), args.get(i), outputs.get(i), entry.shared());
+      }
+    } else {
+      report(entry.id(), "it should have " + items.size() + " items");
+    }
+  }
+
+  private void checkCall(
+      SerialRun.Step step, @Nullable Object args, @Nullable Object output, boolean shared) {
     var call = step.call();
-    var stamp = Stamp.in(entry.output());
-    if (!call.args().equals(entry.args())) {
-      report(step.id(), "the arguments are " + entry.args() + ", not " + call.args());
-    } else if (stamp == null && world.workload().changes() > 0) {
+    var stamp = Stamp.in(output);
+    var requestId = String.valueOf(step.reply().get("request_id"));
+    if (!call.args().equals(args)) {
+      report(step.id(), "the arguments are " + args + ", not " + call.args());
+    } else if (stamp == null && workload.changes() > 0) {
       report(step.id(), "the output has no stamp, so no tool gave it");
-    } else if (!world.reply(call, step.answer(), entry.requestId(), stamp).equals(entry.output())) {
+    } else if (!step.reply().equals(output)) {
       report(step.id(), "the output is not the serial run's, which has " + step.answer());
-    } else if (entry.shared() && stamp != null && !step.tool().writes()) {
+    } else if (shared && stamp != null && !step.tool().writes()) {
       sharedReads++;
-      checkOrder(step, CallRecord.shared(step.id(), call, stamp, entry.requestId()));
+      checkOrder(step, CallRecord.shared(step.id(), call, stamp, requestId));
     } else if (isOwn(step)) {
       calls.stream()
-          .filter(record -> record.requestId().equals(entry.requestId()) && matches(record, step))
+          .filter(record -> record.requestId().equals(requestId) && matches(record, call))
           .findFirst()
           .ifPresentOrElse(
               record -> checkOrder(step, record),
@@ -94,45 +127,56 @@ final class Audit {
   }
 
   private void checkOrder(SerialRun.Step step, CallRecord record) {
-    for (var earlier : committed) {
-      boolean mustFollow =
-          step.tool().writes() || world.workload().tool(earlier.tool()).holdsBack(record.tool());
-      if (mustFollow && record.arrived() < earlier.ended()) {
-        report(step.id(), "it reached the tool before step " + earlier.step() + " was answered");
-      }
+    var problem = order.add(step, record);
+    if (problem != null) {
+      report(step.id(), problem);
     }
-    committed.add(record);
   }
 
-  private String checkDoubt(String id) {
-    var step = expectedById.get(id);
-    if (step == null || !step.tool().writes()) {
-      report(id, "it is in doubt, but the serial run makes no write here");
+  /** Returns how many turns may have written: the next, and the rest of its group. */
+  private int checkDoubt(int next) {
+    var turns = expected.turns();
+    int end = 0;
+    for (var steps = arrival.runbook().steps().iterator(); end <= next; ) {
+      end += steps.next().members().size();
     }
-    return id;
+    if (turns.subList(next, end).stream()
+        .flatMap(turn -> turn.calls().stream())
+        .noneMatch(step -> step.tool().writes())) {
+      report(turns.get(next).spec().id(), "it is in doubt, but the serial run makes no write here");
+    }
+    return end;
   }
 
   private void checkEnd(WorkflowState state) {
-    int steps = arrival.runbook().steps().size();
+    int steps = expected.turns().size();
     if (!state.status().equals("completed") || state.steps().size() != steps) {
       problems.add(
           "it is %s with %d of %d steps".formatted(state.status(), state.steps().size(), steps));
-    } else if (!expected.output().equals(state.output())) {
+    } else if (!Objects.equals(expected.output(), state.output())) {
       problems.add("its output is " + state.output() + ", not " + expected.output());
     }
   }
 
   /** That each committed write was made at all is known by now, from its request id. */
-  private void checkWrites(Collection<String> allowedSteps) {
-    var effects = new HashMap<String, Integer>();
+  private void checkWrites(List<SerialRun.Turn> allowed) {
+    var effectsLeft = new HashMap<Write, Integer>();
+    for (var turn : allowed) {
+      for (var step : turn.calls()) {
+        if (step.tool().writes() && isOwn(step)) {
+          var write = new Write(step.id(), step.call().tool(), Draw.hash(step.call().args()));
+          effectsLeft.merge(write, 1, Integer::sum);
+        }
+      }
+    }
     for (var record : calls) {
-      if (!world.workload().tool(record.tool()).writes()) {
+      if (!workload.tool(record.tool()).writes()) {
         continue;
       }
-      var step = allowedSteps.contains(record.step()) ? expectedById.get(record.step()) : null;
-      if (step == null || !isOwn(step) || !matches(record, step) || record.speculative()) {
+      var write = new Write(record.step(), record.tool(), record.argsHash());
+      if (!effectsLeft.containsKey(write) || record.speculative()) {
         report(record.step(), record.tool() + " got a write that the serial run does not make");
-      } else if (record.applied() && effects.merge(record.step(), 1, Integer::sum) == 2) {
+      } else if (record.applied() && effectsLeft.merge(write, -1, Integer::sum) == -1) {
         report(record.step(), "the write took effect more than once");
       }
     }
@@ -142,8 +186,7 @@ final class Audit {
     return step.call().workflow().equals(arrival.id());
   }
 
-  private static boolean matches(CallRecord record, SerialRun.Step step) {
-    return record.tool().equals(step.call().tool())
-        && record.argsHash() == Draw.hash(step.call().args());
+  private static boolean matches(CallRecord record, Call call) {
+    return record.tool().equals(call.tool()) && record.argsHash() == Draw.hash(call.args());
   }
 }

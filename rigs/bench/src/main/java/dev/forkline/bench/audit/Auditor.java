@@ -1,12 +1,14 @@
 package dev.forkline.bench.audit;
 
 import dev.forkline.bench.cluster.WorkflowState;
+import dev.forkline.bench.oracle.Circumstances;
 import dev.forkline.bench.oracle.Oracle;
 import dev.forkline.bench.tools.CallRecord;
 import dev.forkline.bench.tools.Micros;
 import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Call;
-import dev.forkline.bench.workload.Stamp;
+import dev.forkline.bench.workload.Documents;
+import dev.forkline.bench.workload.StepSpec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,12 @@ public final class Auditor {
   private record Sending(Call call, String requestId) {}
 
   public Auditor(Oracle oracle, double timeScale) {
-    stampRules = new StampRules(oracle.world(), timeScale, SLACK_SECONDS);
+    this(oracle, timeScale, SLACK_SECONDS);
+  }
+
+  /** {@code slackSeconds} is how long a reply may take from its tool to the cluster. */
+  public Auditor(Oracle oracle, double timeScale, double slackSeconds) {
+    stampRules = new StampRules(oracle.world(), timeScale, slackSeconds);
     this.oracle = oracle;
     var bursts = oracle.world().workload().bursts();
     sharedTool = bursts == null ? null : bursts.shared();
@@ -45,11 +52,12 @@ public final class Auditor {
             byOthers.put(step, sending.call());
           }
         });
-    var stamps = new HashMap<String, Stamp>();
-    state.steps().forEach(entry -> stamps.compute(entry.id(), (_, _) -> Stamp.in(entry.output())));
-    var expected = oracle.run(arrival, byOthers, stamps);
-    var audit = new Audit(oracle.world(), arrival, expected, calls);
-    stampRules.check(expected, stamps, due - preparedAhead(state)).forEach(audit::report);
+    var outputs = new HashMap<String, Object>();
+    state.steps().forEach(entry -> outputs.compute(entry.id(), (_, _) -> entry.output()));
+    var expected = oracle.run(arrival, new Circumstances(state.pinnedAt(), byOthers, outputs));
+    var audit =
+        new Audit(oracle.world().workload(), stampRules.timeScale(), arrival, due, expected, calls);
+    stampRules.check(expected, due - preparedAhead(state)).forEach(audit::report);
     sendings.forEach(
         (step, sending) -> {
           var key = arrival.group() + "/" + step;
@@ -83,14 +91,18 @@ public final class Auditor {
 
   private Map<String, Sending> sendings(Arrival arrival, WorkflowState state) {
     var sendings = new HashMap<String, Sending>();
-    var steps = arrival.runbook().steps();
+    var steps = sharedTool == null ? List.<StepSpec>of() : arrival.runbook().entries();
     for (int i = 0; i < Math.min(steps.size(), state.steps().size()); i++) {
       var entry = state.steps().get(i);
       var tool = steps.get(i).tool();
-      if (tool.equals(sharedTool) && entry.status().equals("completed") && entry.args() != null) {
+      if (tool != null
+          && tool.equals(sharedTool)
+          && entry.status().equals("completed")
+          && entry.args() != null) {
         var sender = entry.sharedFrom() == null ? arrival.id() : entry.sharedFrom();
         sendings.put(
-            entry.id(), new Sending(new Call(sender, tool, entry.args()), entry.requestId()));
+            entry.id(),
+            new Sending(new Call(sender, tool, Documents.object(entry.args())), entry.requestId()));
       }
     }
     return sendings;

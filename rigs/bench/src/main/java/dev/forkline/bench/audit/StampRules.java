@@ -7,7 +7,6 @@ import dev.forkline.bench.workload.Stamp;
 import dev.forkline.bench.workload.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,16 +18,19 @@ import org.jspecify.annotations.Nullable;
 public record StampRules(World world, double timeScale, double slackSeconds) {
   private static final double FRESH_FOR_SECONDS = 60;
 
+  /** How far the load generator's clock may be from the tools'. */
+  private static final long CLOCK_SLACK_MICROS = 20_000;
+
   /**
-   * What is wrong. {@code stamps} is by step, and has none for the steps that are not committed.
+   * What is wrong with the replies that have a stamp.
    *
    * @param wantedFrom when the workflow was submitted or prepared, on the tools' clock
    */
-  public List<String> check(SerialRun run, Map<String, Stamp> stamps, long wantedFrom) {
+  public List<String> check(SerialRun run, long wantedFrom) {
     var problems = new ArrayList<String>();
     var earlier = new ArrayList<Reply>();
     for (var step : run.calls()) {
-      var stamp = stamps.get(step.id());
+      var stamp = Stamp.in(step.reply());
       if (stamp != null) {
         var problem =
             step.tool().writes() ? null : problem(step.call(), stamp, earlier, wantedFrom);
@@ -51,6 +53,9 @@ public record StampRules(World world, double timeScale, double slackSeconds) {
     var shareFor = world.workload().shareFor(wanted.tool());
     if (shareFor == null && !made.equals(wanted)) {
       return "it has another workflow's reply, and its tool has no share_for";
+    }
+    if (world.workload().shareFresh() && wantedFrom - stamp.asked() > CLOCK_SLACK_MICROS) {
+      return "it was asked before the workflow began";
     }
     double reach = shareFor == null ? 0 : shareFor * timeScale;
     if (wantedFrom - stamp.answered() > Micros.of(reach + slackSeconds)) {

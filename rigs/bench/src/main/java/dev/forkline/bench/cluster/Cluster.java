@@ -6,9 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Where a cluster is. {@code nodes} is empty when its processes are not on this machine. */
-public record Cluster(List<String> apis, String token, List<Node> nodes) {
+/**
+ * Where a cluster is.
+ *
+ * @param nodes empty when its processes are not on this machine
+ * @param dir its directory, if {@code up} started it here
+ */
+public record Cluster(List<String> apis, String token, List<Node> nodes, @Nullable Path dir) {
   public record Node(String role, long pid) {}
 
   /** Reads the {@code cluster.json} that {@code up} wrote. */
@@ -26,7 +32,16 @@ public record Cluster(List<String> apis, String token, List<Node> nodes) {
         apis.add(node.path("api").asText());
       }
     }
-    return new Cluster(apis, tree.path("token").asText(), nodes);
+    return new Cluster(apis, tree.path("token").asText(), nodes, dir);
+  }
+
+  /** Gives all its workers a secret. */
+  public void putSecret(String namespace, String name, String value) throws IOException {
+    if (dir == null) {
+      throw new IOException("a secured workload gives the workers secrets, so it cannot use --api");
+    }
+    var secrets = Files.createDirectories(dir.resolve("config/secrets").resolve(namespace));
+    Files.writeString(secrets.resolve(name), value);
   }
 
   public String describe() {

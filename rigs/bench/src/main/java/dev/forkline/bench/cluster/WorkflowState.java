@@ -1,6 +1,7 @@
 package dev.forkline.bench.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -8,13 +9,17 @@ import org.jspecify.annotations.Nullable;
 /** The parts of the API's answer about a workflow that the benchmark checks. */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record WorkflowState(
-    String status, List<Entry> steps, @Nullable Object output, @Nullable Object preparedAt) {
+    String status,
+    List<Entry> steps,
+    @Nullable Object output,
+    @Nullable String startedAt,
+    @Nullable String preparedAt) {
 
   @JsonIgnoreProperties(ignoreUnknown = true)
   public record Entry(
       String id,
       String status,
-      @Nullable Map<String, Object> args,
+      @Nullable Object args,
       @Nullable Object output,
       @Nullable Object error,
       @Nullable String sharedFrom,
@@ -24,6 +29,12 @@ public record WorkflowState(
     public String requestId() {
       return output instanceof Map<?, ?> reply ? String.valueOf(reply.get("request_id")) : "";
     }
+  }
+
+  /** What its expressions see as {@code workflow.started_at}. */
+  public Instant pinnedAt() {
+    var time = preparedAt == null ? startedAt : preparedAt;
+    return time == null ? Instant.EPOCH : Instant.parse(time);
   }
 
   public boolean open() {

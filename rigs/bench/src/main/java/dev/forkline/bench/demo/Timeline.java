@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.forkline.bench.report.Outcome;
 import dev.forkline.bench.tools.CallRecord;
-import dev.forkline.bench.workload.RunbookSpec;
+import dev.forkline.bench.workload.StepSpec;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
@@ -41,7 +41,7 @@ record Timeline(Outcome outcome, double timeScale) {
 
   String draw() {
     var arrival = outcome.arrival();
-    var steps = arrival.runbook().steps().stream().map(RunbookSpec.Step::id).toList();
+    var steps = arrival.runbook().entries().stream().map(StepSpec::id).toList();
     var rows =
         outcome.calls().stream()
             .sorted(

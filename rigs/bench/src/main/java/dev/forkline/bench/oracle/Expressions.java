@@ -5,6 +5,7 @@ import dev.cel.bundle.CelFactory;
 import dev.cel.common.CelException;
 import dev.cel.common.CelOptions;
 import dev.cel.common.types.SimpleType;
+import dev.cel.common.values.NullValue;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelRuntime;
 import java.util.LinkedHashMap;
@@ -13,8 +14,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Evaluates a runbook's conditions and templates on {@code input} and {@code steps}. */
+/** Evaluates a runbook's conditions and templates. */
 final class Expressions {
   private static final Pattern PLACEHOLDER = Pattern.compile("\\$\\{\\{(.*?)}}");
   private static final Cel CEL =
@@ -23,6 +25,9 @@ final class Expressions {
           .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
           .addVar("input", SimpleType.DYN)
           .addVar("steps", SimpleType.DYN)
+          .addVar("workflow", SimpleType.DYN)
+          .addVar("item", SimpleType.DYN)
+          .addVar("output", SimpleType.DYN)
           .build();
 
   private final Map<String, CelRuntime.Program> programs = new ConcurrentHashMap<>();
@@ -41,7 +46,7 @@ final class Expressions {
     return filled;
   }
 
-  private Object fillValue(Object template, Map<String, Object> scope) {
+  private @Nullable Object fillValue(Object template, Map<String, Object> scope) {
     return switch (template) {
       case String text -> fillText(text, scope);
       case Map<?, ?> object -> fill(object, scope);
@@ -50,13 +55,21 @@ final class Expressions {
     };
   }
 
-  private Object fillText(String text, Map<String, Object> scope) {
+  private @Nullable Object fillText(String text, Map<String, Object> scope) {
     var placeholder = PLACEHOLDER.matcher(text);
     if (placeholder.lookingAt() && placeholder.end() == text.length()) {
-      return evaluate(placeholder.group(1), scope);
+      return asJson(evaluate(placeholder.group(1), scope));
     }
     return placeholder.replaceAll(
         found -> Matcher.quoteReplacement(evaluate(found.group(1), scope).toString()));
+  }
+
+  private static @Nullable Object asJson(Object value) {
+    return switch (value) {
+      case NullValue _ -> null;
+      case List<?> items -> items.stream().map(Expressions::asJson).toList();
+      default -> value;
+    };
   }
 
   private static CelRuntime.Program compile(String expression) {

@@ -66,9 +66,10 @@ final class Counts {
     var expected = outcome.verdict().expected();
     int position = expected.firstWrite();
     for (var call : outcome.verdict().committed()) {
-      if (position >= 0 && call.step().equals(expected.calls().get(position).id())) {
+      if (position >= 0 && call.step().equals(expected.turns().get(position).spec().id())) {
         firstWrite.recordValue(Math.max(0, call.arrived() - outcome.due()));
         ceilingFirstWrite.recordValue(Micros.of(expected.ceilingSeconds(position) * timeScale));
+        return;
       }
     }
   }

@@ -38,13 +38,14 @@ public record Report(Settings settings, List<ModeReport> modes, @Nullable Probes
       Spread idleGaps, long held, double bytesPerHeldWorkflow, List<Checks> checks) {}
 
   /** How many times shorter a wait is than another, and how many times the calls it took. */
-  public record Ratio(double p50, double p99, double firstWriteP50, double calls) {
+  public record Ratio(double p50, double p99, double firstWriteP50, double calls, double toolTime) {
     public static Ratio of(Figures mode, Figures other) {
       return new Ratio(
           other.waits().p50() / mode.waits().p50(),
           other.waits().p99() / mode.waits().p99(),
           other.firstWrite().p50() / mode.firstWrite().p50(),
-          mode.callsPerWorkflow() / other.callsPerWorkflow());
+          mode.callsPerWorkflow() / other.callsPerWorkflow(),
+          mode.toolSecondsPerWorkflow() / other.toolSecondsPerWorkflow());
     }
   }
 

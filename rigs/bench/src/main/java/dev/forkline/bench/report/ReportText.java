@@ -194,7 +194,10 @@ public final class ReportText {
         format(
             " mode=%s p50=%.3f p99=%.3f of_ceiling=%.3f",
             last.mode(), figures.waits().p50(), figures.waits().p99(), shareOfCeiling()));
-    line.append(format(" calls=%.3f", figures.callsPerWorkflow()));
+    line.append(
+        format(
+            " calls=%.3f tool_s=%.3f",
+            figures.callsPerWorkflow(), figures.toolSecondsPerWorkflow()));
     for (var part : parts()) {
       var waits = part.figures().apply(last).waits();
       line.append(
@@ -206,8 +209,8 @@ public final class ReportText {
             (other, ratio) ->
                 line.append(
                     format(
-                        " %1$s_p50=%2$.3f %1$s_p99=%3$.3f %1$s_calls=%4$.3f",
-                        "vs_" + other, ratio.p50(), ratio.p99(), ratio.calls())));
+                        " %1$s_p50=%2$.3f %1$s_p99=%3$.3f %1$s_calls=%4$.3f %1$s_tool_time=%5$.3f",
+                        "vs_" + other, ratio.p50(), ratio.p99(), ratio.calls(), ratio.toolTime())));
     line.append(
         format(
             " steps_per_s=%.0f gap_p99_ms=%.1f cpu_ms=%.3f",

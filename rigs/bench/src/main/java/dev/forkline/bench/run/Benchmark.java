@@ -65,7 +65,12 @@ public final class Benchmark {
   // Each round gets its own, so that no mode inherits another's heap or history.
   private void runOnFreshCluster(List<String> modes, Cleanup cleanup) throws IOException {
     var own = site.own();
-    var local = cleanup.start(() -> new LocalCluster(own.scratch()));
+    var local =
+        cleanup.start(
+            () ->
+                own.launcher() == null
+                    ? new LocalCluster(own.scratch())
+                    : new LocalCluster(own.scratch(), own.launcher()));
     log.println("Starting a cluster in " + local.dir());
     runRound(modes, local.up(own.coordinators(), own.workers(), own.port()), cleanup);
     if (reports.stream().anyMatch(report -> !report.checks().passed())) {

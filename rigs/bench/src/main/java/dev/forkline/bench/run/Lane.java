@@ -2,6 +2,7 @@ package dev.forkline.bench.run;
 
 import dev.forkline.bench.audit.Auditor;
 import dev.forkline.bench.cluster.Api;
+import dev.forkline.bench.cluster.Cluster;
 import dev.forkline.bench.cluster.WorkflowState;
 import dev.forkline.bench.tools.Micros;
 import dev.forkline.bench.tools.RemoteTools;
@@ -18,19 +19,29 @@ record Lane(Api api, String namespace, RemoteTools tools, Auditor auditor) {
   private static final double SETUP_SECONDS = 30;
 
   /** Starts the tools, and tells the cluster about them and the runbooks. */
-  void prepare(Plan plan, Setup setup) throws IOException {
+  void prepare(Plan plan, Setup setup, Cluster cluster) throws IOException {
     tools.start(setup);
     if (!namespace.equals("default")) {
       put("", Map.of());
     }
     var workload = plan.workload();
+    var tls = workload.secured() ? tools.openTls() : null;
+    if (tls != null) {
+      cluster.putSecret(namespace, "TOOLS_CA", tls.certificate());
+      cluster.putSecret(namespace, "TOOLS_TOKEN", setup.token());
+    }
     for (var name : workload.tools().keySet()) {
-      var url = tools.url(name) + workload.pathOf(namespace);
+      var url = (tls == null ? tools.url(name) : tools.url(name, tls)) + workload.pathOf(namespace);
       int slots = setup.slots().getOrDefault(name, 0);
-      put("/tools/" + name, workload.toolDocument(name, url, slots, plan.timeScale()));
+      var document = workload.toolDocument(name, url, slots, plan.timeScale());
+      if (tls != null) {
+        document.put("tls", Map.of("ca", "TOOLS_CA"));
+        document.put("headers", Map.of("Authorization", "Bearer ${{ secrets.TOOLS_TOKEN }}"));
+      }
+      put("/tools/" + name, document);
     }
     for (var runbook : workload.runbooks()) {
-      put("/runbooks/" + runbook.name(), runbook.document(workload));
+      put("/runbooks/" + runbook.name(), runbook.document(workload, plan.timeScale()));
     }
     if (plan.guessing() != null) {
       put("/guessing", plan.guessing());

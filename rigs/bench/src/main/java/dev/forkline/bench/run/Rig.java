@@ -47,7 +47,7 @@ public final class Rig {
               ? shared
               : new RemoteTools(http, toolServers.get(i % toolServers.size()), namespace);
       var lane = new Lane(api, namespace, tools, new Auditor(oracle, plan.timeScale()));
-      lane.prepare(plan, setup);
+      lane.prepare(plan, setup, cluster);
       lanes.add(lane);
     }
     return new Trial(plan, mode, lanes, observer);

@@ -19,5 +19,7 @@ public record Site(
     int toolProcesses,
     @Nullable String namespace) {
 
-  public record Own(int coordinators, int workers, int port, Path scratch) {}
+  /** With no {@code launcher}, the cluster is of this build. */
+  public record Own(
+      int coordinators, int workers, int port, Path scratch, @Nullable String launcher) {}
 }

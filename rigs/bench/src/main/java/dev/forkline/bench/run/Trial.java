@@ -61,7 +61,9 @@ public final class Trial {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       var prepares = plan.workload().prepares();
       if (prepares != null && !mode.equals("serial")) {
-        for (var alerts : List.of(plan.schedule(), plan.arrivals().falseAlarms(plan.rate()))) {
+        for (var alerts :
+            List.of(
+                plan.arrivals().pending(plan.rate()), plan.arrivals().falseAlarms(plan.rate()))) {
           threads.execute(() -> announce(alerts, start, prepares.ahead(), tally));
         }
       }

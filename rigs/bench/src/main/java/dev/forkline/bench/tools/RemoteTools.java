@@ -5,6 +5,7 @@ import dev.forkline.bench.http.Http;
 import dev.forkline.bench.workload.Documents;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +18,30 @@ public final class RemoteTools {
       new TypeReference<>() {};
 
   private final Http http;
+  private final URI server;
   private final String base;
 
   public RemoteTools(Http http, String serverUrl, String name) {
     this.http = http;
     this.base = serverUrl.replaceAll("/+$", "") + "/simulations/" + name;
+    server = URI.create(base);
   }
 
   public void start(Setup setup) throws IOException {
     ask(HttpMethod.PUT, "", setup, ONCE);
+  }
+
+  public TlsPort openTls() throws IOException {
+    var answer =
+        send(HttpMethod.GET, server.resolve("/tls/" + server.getHost()).toString(), null, ONCE);
+    if (!answer.ok()) {
+      throw new IOException("the tool server opened no port for TLS: " + answer.describe());
+    }
+    return Documents.JSON.readValue(answer.body(), TlsPort.class);
+  }
+
+  public String url(String tool, TlsPort tls) {
+    return "https://" + server.getHost() + ":" + tls.port() + server.getPath() + "/tools/" + tool;
   }
 
   public String url(String tool) {

@@ -1,5 +1,6 @@
 package dev.forkline.bench.tools;
 
+import dev.forkline.bench.workload.Draw;
 import dev.forkline.bench.workload.Workload;
 import java.util.Map;
 
@@ -17,4 +18,11 @@ public record Setup(
     double timeScale,
     Map<String, Integer> slots,
     double holdSeconds,
-    boolean keepsArgs) {}
+    boolean keepsArgs) {
+
+  /** What the tools of a secured workload ask for. It guards nothing. */
+  public String token() {
+    var draw = new Draw(seed).and("token");
+    return draw.hex(16) + draw.and(1).hex(16);
+  }
+}

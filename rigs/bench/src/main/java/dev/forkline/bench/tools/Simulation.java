@@ -6,6 +6,7 @@ import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Attempt;
 import dev.forkline.bench.workload.Call;
 import dev.forkline.bench.workload.Draw;
+import dev.forkline.bench.workload.OwnWrites;
 import dev.forkline.bench.workload.ReadMoment;
 import dev.forkline.bench.workload.ServiceWrites;
 import dev.forkline.bench.workload.World;
@@ -48,7 +49,7 @@ final class Simulation {
   private final class History {
     final long number = historiesBegun.incrementAndGet();
     final List<CallRecord> calls = new ArrayList<>();
-    final List<String> finishedWrites = new ArrayList<>(0);
+    final Map<String, Double> writesEndedAt = new HashMap<>(0);
     int forgotten;
     boolean removed;
   }
@@ -92,15 +93,20 @@ final class Simulation {
       history.calls.add(record);
       // A read sees the world as it was on arrival, so one sent too early gives itself away.
       var moment = services.moment(call, workloadMillis(call, now));
-      var answer = world.answer(call, history.finishedWrites, moment);
+      var answer = world.answer(call, new OwnWrites(history.writesEndedAt, seconds(now)), moment);
       return new Work(
           record, answer, moment, outcome.stay().end(), () -> finish(call, history, position));
     }
   }
 
-  Map<String, Object> reply(Call call, Work work) {
+  byte[] reply(Call call, Work work) {
     var stamp = world.stamp(call, work.record().arrived(), Micros.now(), work.moment());
-    return world.reply(call, work.answer(), work.record().requestId(), stamp);
+    return world.body(call, world.reply(call, work.answer(), work.record().requestId(), stamp));
+  }
+
+  /** The same time in the workload's seconds, from no origin in particular. */
+  private double seconds(long micros) {
+    return micros / 1e6 / setup.timeScale();
   }
 
   private long workloadMillis(Call call, long now) {
@@ -203,10 +209,11 @@ final class Simulation {
   private void finish(Call call, History history, int position) {
     synchronized (history) {
       var record = history.calls.get(position);
-      history.calls.set(position, record.endedAt(Micros.now()));
+      long now = Micros.now();
+      history.calls.set(position, record.endedAt(now));
       if (record.applied()) {
         services.wrote(call);
-        history.finishedWrites.add(call.tool());
+        history.writesEndedAt.put(call.tool(), seconds(now));
       }
     }
   }

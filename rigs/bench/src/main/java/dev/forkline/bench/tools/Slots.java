@@ -26,9 +26,14 @@ public final class Slots {
     }
   }
 
+  /** It has {@code count} slots between these times after its first call. */
+  private record Spell(long from, long until, int count) {
+    static final Spell NONE = new Spell(0, 0, 0);
+  }
+
   private final Full full;
-  private final long shrinksAfter;
-  private final int shrunkCount;
+  private final int usualCount;
+  private final Spell shrunk;
   private int count;
   private long firstAt = -1;
 
@@ -40,11 +45,11 @@ public final class Slots {
 
   private double workedAt;
 
-  private Slots(int count, Full full, long shrinksAfter, int shrunkCount) {
+  private Slots(int count, Full full, Spell shrunk) {
     this.count = count;
     this.full = full;
-    this.shrinksAfter = shrinksAfter;
-    this.shrunkCount = shrunkCount;
+    this.shrunk = shrunk;
+    usualCount = count;
   }
 
   /** The servers of the tools that have a limit: one in {@code own}, or the workload's server. */
@@ -54,17 +59,30 @@ public final class Slots {
     own.forEach(
         (tool, count) -> {
           Full full = workload.tool(tool).refuses() ? Full.THROTTLES : Full.QUEUES;
-          servers.put(tool, new Slots(count, full, 0, count));
+          servers.put(tool, new Slots(count, full, outage(workload, tool, count, timeScale)));
         });
     ServerSpec spec = workload.server();
     if (spec != null) {
-      var shrinks =
-          spec.shrinks() == null ? new ServerSpec.Shrinks(0, spec.slots()) : spec.shrinks();
-      var shared =
-          new Slots(spec.slots(), spec.full(), Micros.of(shrinks.at() * timeScale), shrinks.to());
+      var shrinks = spec.shrinks();
+      var spell =
+          shrinks == null
+              ? Spell.NONE
+              : new Spell(Micros.of(shrinks.at() * timeScale), Long.MAX_VALUE, shrinks.to());
+      var shared = new Slots(spec.slots(), spec.full(), spell);
       spec.tools().forEach(tool -> servers.put(tool, shared));
     }
     return servers;
+  }
+
+  private static Spell outage(Workload workload, String tool, int count, double timeScale) {
+    var outage = workload.outage();
+    if (outage == null) {
+      return Spell.NONE;
+    }
+    double from = workload.warmup() + outage.at();
+    int left = (int) Math.ceil(count * (1 - outage.loses().getOrDefault(tool, 0.0)));
+    return new Spell(
+        Micros.of(from * timeScale), Micros.of((from + outage.lasts()) * timeScale), left);
   }
 
   public Full full() {
@@ -74,7 +92,8 @@ public final class Slots {
   /** Takes a call, unless the server is full and keeps no queue. */
   public synchronized @Nullable Stay take(long now, long length) {
     firstAt = firstAt < 0 ? now : firstAt;
-    count = now - firstAt >= shrinksAfter ? shrunkCount : count;
+    long age = now - firstAt;
+    count = age >= shrunk.from() && age < shrunk.until() ? shrunk.count() : usualCount;
     if (full == Full.SHARES) {
       work(now);
       double doneAt = worked + length;

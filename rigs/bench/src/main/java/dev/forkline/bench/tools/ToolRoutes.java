@@ -105,6 +105,13 @@ final class ToolRoutes {
       refuse(response, 400, "a call needs a known tool, an object, and a Forkline-Workflow header");
       return;
     }
+    var setup = simulation.setup();
+    if (setup.workload().secured()
+        && !(request.isSSL()
+            && ("Bearer " + setup.token()).equals(request.getHeader("Authorization")))) {
+      refuse(response, 401, "this workload's tools need TLS and their token");
+      return;
+    }
     var call = new Call(workflow, tool, args);
     var work =
         simulation.accept(
@@ -114,7 +121,6 @@ final class ToolRoutes {
                 "true".equals(request.getHeader("Forkline-Speculative")),
                 request.getHeader("Idempotency-Key")),
             Micros.now());
-    var setup = simulation.setup();
     long trip = Micros.of(setup.workload().tool(tool).job() * setup.timeScale());
     if (trip > 0 && work.record().status() == 200) {
       atEnd(work, jobs.start(work, () -> simulation.reply(call, work), trip, response));
@@ -156,6 +162,6 @@ final class ToolRoutes {
     response
         .setStatusCode(status)
         .putHeader("Content-Type", "application/json")
-        .end(Buffer.buffer(Documents.write(body)));
+        .end(Buffer.buffer(body instanceof byte[] json ? json : Documents.write(body)));
   }
 }

@@ -6,7 +6,8 @@ import java.util.Map;
  * One workflow to submit. Its id ends in its arrival time, which is how a tool knows what period
  * the workflow belongs to without any answer depending on a clock.
  *
- * @param group the alert group, which other workflows share only in a burst
+ * @param service what the alert is about: a service, or what its runbook takes as its input
+ * @param group the alert group, which other workflows share only in a burst or an incident
  * @param twice whether the submission is sent twice
  * @param high whether its priority is high
  */
@@ -38,6 +39,8 @@ public record Arrival(
   }
 
   public Map<String, Object> input() {
-    return Map.of("service", service, "group", group);
+    return runbook.input() == null
+        ? Map.of("service", service, "group", group)
+        : Map.of(runbook.input(), service);
   }
 }

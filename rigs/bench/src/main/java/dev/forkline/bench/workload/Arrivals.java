@@ -1,9 +1,9 @@
 package dev.forkline.bench.workload;
 
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Who arrives when. Generators with different prefixes draw independent arrivals. */
 public final class Arrivals {
@@ -12,22 +12,24 @@ public final class Arrivals {
   private final Workload workload;
   private final String prefix;
   private final Draw seed;
-  private final double[] zipfTotals;
+  private final Zipf services;
+  private final @Nullable Alerts alerts;
 
   public Arrivals(Workload workload, long seed, String prefix) {
     this.workload = workload;
     this.prefix = prefix;
     this.seed = new Draw(seed).and(prefix);
-    zipfTotals = IntStream.rangeClosed(1, workload.services()).mapToDouble(n -> 1.0 / n).toArray();
-    for (int i = 1; i < zipfTotals.length; i++) {
-      zipfTotals[i] += zipfTotals[i - 1];
-    }
+    services = new Zipf(workload.services(), 1);
+    var incidents = workload.incidents();
+    alerts = incidents == null ? null : new Alerts(workload, incidents, seed, prefix);
   }
 
   /** The whole run in order of time, at {@code rate} workflows a second outside bursts. */
   public Stream<Arrival> schedule(double rate) {
     if (workload.learning() != null) {
       return trials(workload.learning());
+    } else if (alerts != null) {
+      return alerts.schedule(rate).takeWhile(alert -> alert.seconds() < workload.end());
     }
     return Stream.concat(
         Stream.iterate(
@@ -38,13 +40,21 @@ public final class Arrivals {
             .mapToObj(index -> ordinary(FIRST_OF_RUSH + index, workload.end())));
   }
 
+  /** The arrivals that are prepared before their time. */
+  public Stream<Arrival> pending(double rate) {
+    var prepares = workload.prepares();
+    return prepares == null
+        ? Stream.empty()
+        : schedule(rate).filter(alert -> seed.and(alert.id()).fraction() < prepares.share());
+  }
+
   /** Alerts that are prepared and never fire, each with the time at which it would have. */
   public Stream<Arrival> falseAlarms(double rate) {
     var prepares = workload.prepares();
     return prepares == null || prepares.fire() == 1
         ? Stream.empty()
         : new Arrivals(workload, seed.bits(), prefix + "-false")
-            .schedule(rate * (1 - prepares.fire()) / prepares.fire());
+            .schedule(rate * prepares.share() * (1 - prepares.fire()) / prepares.fire());
   }
 
   /** Ordinary workflows, each so long after the last that it meets other answers. */
@@ -66,7 +76,7 @@ public final class Arrivals {
     double factor = bursts == null ? 1 : bursts.factor();
     double seconds = previous;
     for (var draw = seed.and(index).and("gap"); ; draw = draw.and("again")) {
-      seconds -= Math.log(1 - draw.fraction()) / (rate * factor);
+      seconds += draw.exponential() / (rate * factor);
       if (bursts == null || draw.and("kind").fraction() * factor < 1) {
         return ordinary(index, seconds);
       }
@@ -81,9 +91,10 @@ public final class Arrivals {
   }
 
   private Arrival ordinary(long index, double seconds) {
-    double point = seed.and(index).and("service").fraction() * zipfTotals[zipfTotals.length - 1];
-    int found = Arrays.binarySearch(zipfTotals, point);
-    var service = "svc-" + (found < 0 ? -found - 1 : found);
+    if (alerts != null) {
+      return alerts.first(index, seconds);
+    }
+    var service = "svc-" + services.rank(seed.and(index).and("service"));
     return new Arrival(
         Arrival.id(prefix, index, seconds),
         index,

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
 
 /** How the benchmark reads and writes JSON: snake-case names, and every integer a {@code Long}. */
 public final class Documents {
@@ -16,6 +17,16 @@ public final class Documents {
           .build();
 
   private Documents() {}
+
+  static String duration(double seconds) {
+    return Math.round(seconds * 1_000) + "ms";
+  }
+
+  /** A parsed value that is known to be an object. */
+  @SuppressWarnings("unchecked") // A JSON object's keys are strings.
+  public static Map<String, Object> object(Object parsed) {
+    return (Map<String, Object>) parsed;
+  }
 
   public static byte[] write(Object value) {
     try {

@@ -1,5 +1,6 @@
 package dev.forkline.bench.workload;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,31 @@ public record Draw(long bits) {
 
   public int below(int bound) {
     return (int) (fraction() * bound);
+  }
+
+  /** 0 with the first of these odds, 1 with the second, and so on; their count with the rest. */
+  int rank(double... odds) {
+    double point = fraction();
+    int rank = 0;
+    for (; rank < odds.length && point >= odds[rank]; rank++) {
+      point -= odds[rank];
+    }
+    return rank;
+  }
+
+  /** Up to 16 hexadecimal digits. */
+  public String hex(int digits) {
+    return HexFormat.of().toHexDigits(bits, digits);
+  }
+
+  /** With a mean of 1. */
+  double exponential() {
+    return -Math.log(1 - fraction());
+  }
+
+  /** Log-uniform: most are small, and a few are large. */
+  int size(int least, int most) {
+    return (int) (least * Math.pow((double) most / least, fraction()));
   }
 
   /** Standard normal, by the Box-Muller transform. */

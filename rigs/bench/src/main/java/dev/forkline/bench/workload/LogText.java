@@ -15,9 +15,8 @@ final class LogText {
 
   private LogText() {}
 
-  /** A size between the two bounds, log-uniform: most replies are small, and a few are large. */
   static String cut(Draw draw, int leastBytes, int mostBytes) {
-    int size = (int) (leastBytes * Math.pow((double) mostBytes / leastBytes, draw.fraction()));
+    int size = draw.size(leastBytes, mostBytes);
     int start = draw.and("start").below(LINES.length() - size);
     return LINES.substring(start, start + size);
   }

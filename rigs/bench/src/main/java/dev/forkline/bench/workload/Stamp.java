@@ -17,7 +17,7 @@ public record Stamp(String by, long asked, long answered, ReadMoment moment, lon
 
   /** The stamp in a step's output, if it has one. */
   public static @Nullable Stamp in(@Nullable Object output) {
-    return output instanceof Map<?, ?> reply
+    return output instanceof Map<?, ?> reply && reply.containsKey(FIELD)
         ? Documents.JSON.convertValue(reply.get(FIELD), Stamp.class)
         : null;
   }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param alike the share of a latency's variance that all attempts at one call have in common
  * @param stalls the share of attempts that stall, whatever the other attempts at their call do
  * @param job if not 0, each call is a job, and each request about it takes this many seconds
+ * @param envelope the real server whose replies its own are shaped like
+ * @param blank the share of calls that find nothing, for a tool that gives hints
  */
 public record ToolSpec(
     String effect,
@@ -30,7 +32,9 @@ public record ToolSpec(
     int timeout,
     Double alike,
     double stalls,
-    double job) {
+    double job,
+    @Nullable Envelope envelope,
+    double blank) {
 
   private static final Map<String, Object> JOB =
       Map.of(
@@ -71,6 +75,9 @@ public record ToolSpec(
     }
     if (affects != null) {
       document.put("affects", affects);
+    }
+    if (envelope != null) {
+      document.put("output", envelope.output());
     }
     if (job > 0) {
       document.put("job", JOB);

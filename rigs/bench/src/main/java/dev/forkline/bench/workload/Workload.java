@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param drift how long a drifting field keeps its usual answer; 0 for ever
  * @param changes if not 0, a read's answer is the same for all who ask, and lasts this long
  * @param shareFor the {@code share_for} of the read tools
+ * @param shareFresh whether the read tools have {@code share_for: fresh} instead
+ * @param secured whether tools are called over TLS, with a secret
  * @param high the share of submissions whose priority is high
  * @param topOdds if not 0, replaces the odds of every field's usual answer
  * @param deadline the seconds that a workflow may take; 0 for no limit
@@ -33,6 +37,8 @@ public record Workload(
     double drift,
     double changes,
     @Nullable Double shareFor,
+    boolean shareFresh,
+    boolean secured,
     double high,
     double topOdds,
     int deadline,
@@ -41,6 +47,7 @@ public record Workload(
     List<RunbookSpec> runbooks,
     Pace pace,
     @Nullable ServerSpec server,
+    @Nullable Incidents incidents,
     @Nullable Capacity capacity,
     @Nullable Outage outage,
     @Nullable Bursts bursts,
@@ -52,6 +59,7 @@ public record Workload(
   public static final int WINDOW_SECONDS = 30;
 
   public Workload {
+    shareFor = shareFresh ? Double.valueOf(0) : shareFor;
     pace = pace == null ? new Pace(false, 0) : pace;
     require(runbooks != null && !runbooks.isEmpty(), "it has no runbooks");
     require(tools != null && answers != null && modes != null, "it needs tools, answers and modes");
@@ -73,6 +81,12 @@ public record Workload(
     require(
         shareFor == null || (shareFor >= 0 && changes > 0),
         "share_for must be 0 or more, and needs a workload with changes, such as incident-moment");
+    require(
+        incidents == null || (changes == 0 && bursts == null && outage == null && learning == null),
+        "incidents go with none of changes, bursts, outage and learning");
+    require(
+        outage == null || outage.loses().isEmpty() || capacity != null,
+        "outage.loses needs a capacity");
     require(high >= 0 && high <= 1, "high must be from 0 to 1");
     require(services > 0, "services must be 1 or more");
     require(topOdds >= 0 && topOdds <= 1, "top_odds must be from 0 to 1");
@@ -82,9 +96,11 @@ public record Workload(
             && modes.stream().distinct().count() == modes.size(),
         "modes must be some of serial, parallel and speculative, each once");
     for (var runbook : runbooks) {
-      for (var step : runbook.steps()) {
+      for (var step : runbook.entries()) {
         require(
-            tools.containsKey(step.tool()),
+            Stream.of(step.tool(), step.hint())
+                .filter(Objects::nonNull)
+                .allMatch(tools::containsKey),
             "step %s of %s calls an unknown tool".formatted(step.id(), runbook.name()));
       }
     }
@@ -98,6 +114,18 @@ public record Workload(
    */
   public record Pace(boolean even, int rush) {}
 
+  /**
+   * Arrivals are the alerts of incidents, and answers follow those.
+   *
+   * @param lone the share of incidents that fire one alert; the others fire two to seven
+   * @param newServices whether each is about services that nobody has seen before
+   */
+  public record Incidents(double lone, boolean newServices) {
+    public Incidents {
+      require(lone >= 0 && lone <= 1, "incidents.lone must be from 0 to 1");
+    }
+  }
+
   /** Each tool has {@code factor} times the slots that the serial run keeps busy on average. */
   public record Capacity(double factor, boolean declared) {
     public Capacity {
@@ -107,8 +135,18 @@ public record Workload(
 
   /**
    * Other odds and slower tools for the arrivals from {@code at}, counted from the warm-up's end.
+   *
+   * @param loses by tool, the share of its slots that it lacks meanwhile, whatever it declares
    */
-  public record Outage(double at, double lasts, List<Double> odds, double slowdown) {}
+  public record Outage(
+      double at, double lasts, List<Double> odds, double slowdown, Map<String, Double> loses) {
+    public Outage {
+      loses = loses == null ? Map.of() : loses;
+      require(
+          loses.values().stream().allMatch(it -> it >= 0 && it < 1),
+          "a tool loses 0 or more of its slots, and less than 1");
+    }
+  }
 
   /**
    * Spells of {@code factor} times the rate, one of them {@code at} after the warm-up's end.
@@ -130,9 +168,16 @@ public record Workload(
     }
   }
 
-  /** Each alert is prepared {@code ahead} of its time, and the share {@code fire} then arrives. */
-  public record Prepares(double ahead, double fire) {
+  /**
+   * Alerts are prepared {@code ahead} of their time, and the share {@code fire} of those arrives.
+   *
+   * @param share the share of arrivals that were prepared
+   * @param all whether the runbooks have {@code prepare: all}
+   */
+  public record Prepares(double ahead, double fire, Double share, boolean all) {
     public Prepares {
+      share = share == null ? 1 : share;
+      require(share > 0 && share <= 1, "prepares.share must be more than 0, and up to 1");
       require(ahead > 0 && fire > 0 && fire <= 1, "prepares needs ahead, and fire up to 1");
     }
   }
@@ -169,7 +214,7 @@ public record Workload(
     var document = tool(tool).document(tool, url, declaredLimit(tool, ownSlots));
     var seconds = shareFor(tool);
     if (seconds != null) {
-      document.put("share_for", Math.round(seconds * timeScale * 1_000) + "ms");
+      document.put("share_for", shareFresh ? "fresh" : Documents.duration(seconds * timeScale));
     }
     return document;
   }

@@ -17,13 +17,29 @@ import java.util.stream.Collectors;
 public final class WorkloadFiles {
   public static final List<String> BUILT_IN =
       List.of(
+          "triage",
+          "triage-tls",
+          "triage-advised",
+          "triage-prepared",
+          "remedy",
+          "remedy-advised",
+          "remedy-prepared",
+          "agent",
+          "unseen",
+          "aftermath",
+          "declare",
+          "declare-advised",
           "chain",
           "rejoin",
           "incident",
+          "incident-prepared",
           "outage",
+          "brownout",
           "storm",
           "incident-moment",
           "storm-moment",
+          "storm-fresh",
+          "storm-prepared",
           "storm-wide",
           "public",
           "searches",
@@ -56,6 +72,7 @@ public final class WorkloadFiles {
       for (var override : overrides.entrySet()) {
         merge(tree, nest(override.getKey(), YAML.readTree(override.getValue())));
       }
+      OptIns.strip(tree);
       DecidingReads.separate(tree);
       return Documents.JSON.treeToValue(tree, Workload.class);
     } catch (JsonMappingException e) {

@@ -1,11 +1,11 @@
 package dev.forkline.bench.workload;
 
-import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,11 +18,24 @@ public final class World {
 
   private final Workload workload;
   private final Draw seed;
+  private final @Nullable Estate estate;
+  private final boolean pads;
   private final Map<Draw, List<Integer>> shuffles = new ConcurrentHashMap<>();
 
   public World(Workload workload, long seed) {
+    this(workload, seed, true);
+  }
+
+  private World(Workload workload, long seed, boolean pads) {
     this.workload = workload;
     this.seed = new Draw(seed);
+    this.pads = pads;
+    estate = workload.incidents() == null ? null : new Estate(workload.incidents(), seed);
+  }
+
+  /** One whose replies lack the text that no step uses. */
+  public static World unpadded(Workload workload, long seed) {
+    return new World(workload, seed, false);
   }
 
   public Workload workload() {
@@ -58,21 +71,27 @@ public final class World {
   }
 
   /**
-   * The fields that steps may use, once the workflow has called the write tools in {@code made}. A
-   * read of a workload with {@code changes} goes by {@code moment} instead.
+   * The fields that steps may use, once the workflow has {@code made} these writes. A read of a
+   * workload with {@code changes} goes by {@code moment} instead.
    */
-  public Map<String, Object> answer(Call call, Collection<String> made, ReadMoment moment) {
+  public Map<String, Object> answer(Call call, OwnWrites made, ReadMoment moment) {
+    double blank = workload.tool(call.tool()).blank();
+    if (blank > 0 && draw(call).and("blank").fraction() < blank) {
+      return Map.of();
+    } else if (estate != null) {
+      return new TreeMap<>(new EstateQuery(estate, seed, call, made).answer(workload.topOdds()));
+    }
     return followsMoment(call) ? commonAnswer(call, moment) : ownAnswer(call, made);
   }
 
-  private Map<String, Object> ownAnswer(Call call, Collection<String> made) {
+  private Map<String, Object> ownAnswer(Call call, OwnWrites made) {
     var draw = draw(call);
     double seconds = Arrival.secondsOf(call.workflow());
     var answer = new LinkedHashMap<String, Object>();
     for (var entry : fields(call).entrySet()) {
       var field = entry.getValue();
       var own = draw.and(entry.getKey());
-      while (field.after() != null && made.contains(field.after().write())) {
+      while (field.after() != null && made.has(field.after().write())) {
         field = field.after().then();
         own = own.and("after");
       }
@@ -110,12 +129,21 @@ public final class World {
     var reply = new LinkedHashMap<>(answer);
     var sizes = workload.textBytes();
     reply.put("request_id", requestId);
-    var draw = followsMoment(call) ? commonDraw(call) : draw(call);
-    reply.put("text", LogText.cut(draw.and("text"), sizes.getFirst(), sizes.getLast()));
+    if (pads) {
+      var draw = followsMoment(call) ? commonDraw(call) : draw(call);
+      reply.put("text", LogText.cut(draw.and("text"), sizes.getFirst(), sizes.getLast()));
+    }
     if (workload.changes() > 0 && stamp != null) {
       reply.put(Stamp.FIELD, stamp.value());
     }
     return reply;
+  }
+
+  /** The bytes in which a tool sends this reply. */
+  public byte[] body(Call call, Map<String, Object> reply) {
+    var envelope = workload.tool(call.tool()).envelope();
+    var bytes = Documents.write(reply);
+    return envelope == null ? bytes : envelope.around(bytes, draw(call).and("rows"));
   }
 
   /** How the reply to this call is drawn. */
@@ -207,7 +235,8 @@ public final class World {
   }
 
   private Draw draw(Call call) {
-    return seed.and(call.workflow()).and(call.tool()).and(call.args());
+    var args = estate == null ? call.args() : EstateQuery.gist(call.args());
+    return seed.and(call.workflow()).and(call.tool()).and(args);
   }
 
   private Draw commonDraw(Call call) {

@@ -1,5 +1,6 @@
 package dev.forkline.bench.audit;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.bench.cluster.WorkflowState;
@@ -9,6 +10,7 @@ import dev.forkline.bench.tools.Micros;
 import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Call;
 import dev.forkline.bench.workload.Draw;
+import dev.forkline.bench.workload.OwnWrites;
 import dev.forkline.bench.workload.ReadMoment;
 import dev.forkline.bench.workload.WorkloadFiles;
 import dev.forkline.bench.workload.World;
@@ -42,6 +44,18 @@ class SharedReadsTest {
   }
 
   @Test
+  void aFreshReplyWasAskedForAfterTheSubmission() {
+    world =
+        new World(
+            WorkloadFiles.load(
+                "incident-moment", Map.of("share_fresh", "true", "runbooks", RUNBOOKS)),
+            1);
+    assertThat(audit(read("before", 100.1, 101), read("after", 103.1, 104))).isEmpty();
+    assertThat(audit(read("before", 99.9, 101), read("after", 103.1, 104)))
+        .containsExactly("step before: it was asked before the workflow began");
+  }
+
+  @Test
   void aCallThatWasOpenDuringTheWorkflowsWriteFails() {
     assertThat(audit(read("before", 99, 101), read("after", 102.9, 104)))
         .contains("step after: it was asked before step scale was answered");
@@ -69,13 +83,17 @@ class SharedReadsTest {
 
   @Test
   void anAnswerFollowsTheMomentAndTheWritesButNotWhoAsks() {
-    var answer = world.answer(NEIGHBOURS, List.of(), new ReadMoment(5_000, 0));
+    var answer = world.answer(NEIGHBOURS, OwnWrites.NONE, new ReadMoment(5_000, 0));
     assertThat(
             world.answer(
-                new Call("me", "metrics", ARGS), List.of("scale"), new ReadMoment(5_000, 0)))
+                new Call("me", "metrics", ARGS),
+                new OwnWrites(Map.of("scale", 0.0), 1),
+                new ReadMoment(5_000, 0)))
         .isEqualTo(answer);
-    assertThat(world.answer(NEIGHBOURS, List.of(), new ReadMoment(35_000, 0))).isNotEqualTo(answer);
-    assertThat(world.answer(NEIGHBOURS, List.of(), new ReadMoment(5_000, 1))).isNotEqualTo(answer);
+    assertThat(world.answer(NEIGHBOURS, OwnWrites.NONE, new ReadMoment(35_000, 0)))
+        .isNotEqualTo(answer);
+    assertThat(world.answer(NEIGHBOURS, OwnWrites.NONE, new ReadMoment(5_000, 1)))
+        .isNotEqualTo(answer);
   }
 
   @Test
@@ -83,7 +101,7 @@ class SharedReadsTest {
     var workload =
         WorkloadFiles.load("storm-moment", Map.of("share_for", "10", "remediation", "scale"));
     assertThat(workload.runbooks().get(1).steps())
-        .filteredOn(step -> workload.shareFor(step.tool()) != null)
+        .filteredOn(step -> workload.shareFor(requireNonNull(step.tool())) != null)
         .extracting(step -> step.id())
         .containsExactly("latency", "pauses", "owner", "recheck");
   }
@@ -107,7 +125,7 @@ class SharedReadsTest {
       boolean shared) {
     var moment = new ReadMoment(Math.round(asked * 1e3), 0);
     var stamp = world.stamp(call, Micros.of(asked), Micros.of(answered), moment);
-    var reply = world.reply(call, world.answer(call, List.of(), moment), step, stamp);
+    var reply = world.reply(call, world.answer(call, OwnWrites.NONE, moment), step, stamp);
     return new WorkflowState.Entry(step, "completed", shown, reply, null, null, shared);
   }
 
@@ -134,7 +152,7 @@ class SharedReadsTest {
         .audit(
             arrival,
             Micros.of(100),
-            new WorkflowState("completed", steps, Map.of(), null),
+            new WorkflowState("completed", steps, Map.of(), null, null),
             List.of(record))
         .problems();
   }

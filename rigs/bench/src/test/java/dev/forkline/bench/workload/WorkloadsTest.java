@@ -1,5 +1,6 @@
 package dev.forkline.bench.workload;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -93,10 +95,13 @@ class WorkloadsTest {
     var odds =
         world.workload().runbooks().stream()
             .flatMap(runbook -> runbook.steps().stream())
-            .filter(step -> !world.workload().tool(step.tool()).writes())
+            .filter(step -> !world.workload().tool(requireNonNull(step.tool())).writes())
             .mapToDouble(
                 step ->
-                    world.fields(new Call("w", step.tool(), step.args())).values().stream()
+                    world
+                        .fields(new Call("w", requireNonNull(step.tool()), step.args()))
+                        .values()
+                        .stream()
                         .mapToDouble(field -> field.odds().getFirst())
                         .reduce(1, (a, b) -> a * b))
             .summaryStatistics();
@@ -119,6 +124,38 @@ class WorkloadsTest {
   }
 
   @Test
+  void anIncidentFiresOneAlertOrUpToSevenAndTheyComeInOrder() {
+    var workload = WorkloadFiles.load("triage-prepared", Map.of("warmup", "0", "measure", "20000"));
+    var arrivals = new Arrivals(workload, 1, "w");
+    var alerts = arrivals.schedule(1).toList();
+    assertThat(alerts)
+        .hasSizeBetween(19_000, 21_000)
+        .isSortedAccordingTo(Comparator.comparingDouble(Arrival::seconds));
+    var sizes = alerts.stream().collect(groupingBy(Arrival::group, counting())).values();
+    assertThat(Collections.max(sizes)).isEqualTo(7);
+    assertThat((double) Collections.frequency(sizes, 1L) / sizes.size())
+        .isCloseTo(0.4, within(0.02));
+    assertThat((double) arrivals.pending(1).count() / alerts.size()).isCloseTo(0.9, within(0.01));
+    assertThat((double) arrivals.falseAlarms(1).count() / alerts.size())
+        .isCloseTo(0.1, within(0.015));
+  }
+
+  @Test
+  void aHintIsRightNineTimesInTenAndOtherwiseEmpty() {
+    var world = world("triage");
+    Map<String, Object> args = Map.of("query", "top-error", "service", "cart-api");
+    int empty = 0;
+    for (int i = 0; i < DRAWS; i++) {
+      var moment = new ReadMoment(0, 0);
+      var hint = world.answer(new Call("w" + i, "peek", args), OwnWrites.NONE, moment);
+      assertThat(hint)
+          .isIn(Map.of(), world.answer(new Call("w" + i, "logs", args), OwnWrites.NONE, moment));
+      empty += hint.isEmpty() ? 1 : 0;
+    }
+    assertThat((double) empty / DRAWS).isCloseTo(0.1, within(0.015));
+  }
+
+  @Test
   void aFileWithAByteOrderMarkAndCarriageReturnsExtendsABuiltIn(@TempDir Path dir)
       throws IOException {
     var file = dir.resolve("my load.yaml");
@@ -132,7 +169,7 @@ class WorkloadsTest {
   void aMistakeIsNamedByItsPath() {
     assertThatThrownBy(() -> WorkloadFiles.load("chain", Map.of("tools.logs.median", "-1")))
         .hasMessageStartingWith("chain: tools.logs: median must be more than 0");
-    assertThatThrownBy(() -> WorkloadFiles.load("chian")).hasMessageContaining("Built in: chain");
+    assertThatThrownBy(() -> WorkloadFiles.load("chian")).hasMessageContaining("Built in: triage");
   }
 
   private static World world(String name) {
@@ -146,7 +183,7 @@ class WorkloadsTest {
             i ->
                 world.answer(
                     new Call(Arrival.id("w", i, at), "logs", args),
-                    List.of(),
+                    OwnWrites.NONE,
                     new ReadMoment(0, 0)))
         .collect(groupingBy(Object::toString, counting()));
   }

@@ -30,9 +30,10 @@ public record Figures(
         serial / quantile(samples, Sample::waited, 0.5),
         quantile(samples, Sample::serial, 0.99) / quantile(samples, Sample::waited, 0.99),
         serial / quantile(samples, Sample::ceiling, 0.5),
-        calls / sum(samples, Sample::serialCalls),
+        calls / sum(samples, sample -> sample.needed().calls()),
         sum(samples, Sample::serial) / sum(samples, Sample::waited),
-        sum(samples, sample -> sample.used().seconds()) / sum(samples, Sample::serial),
+        sum(samples, sample -> sample.used().seconds())
+            / sum(samples, sample -> sample.needed().seconds()),
         sum(samples, sample -> sample.used().hedges()) / calls);
   }
 

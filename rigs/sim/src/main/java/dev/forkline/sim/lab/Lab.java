@@ -3,6 +3,7 @@ package dev.forkline.sim.lab;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.bench.oracle.SerialRun;
+import dev.forkline.bench.tools.CallRecord;
 import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Arrivals;
 import dev.forkline.bench.workload.World;
@@ -13,6 +14,7 @@ import dev.forkline.core.sharing.SharedReads;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.sim.world.Agenda;
 import dev.forkline.sim.world.VirtualCourier;
@@ -40,7 +42,7 @@ public final class Lab {
   private Lab(Setup setup, Congestion congestion) {
     this.setup = setup;
     this.congestion = congestion;
-    var world = new World(setup.workload(), setup.seed());
+    var world = World.unpadded(setup.workload(), setup.seed());
     audit = new LabAudit(world);
     tools = new LabTools(setup, world, agenda, congestion);
     var catalog = new LabCatalog(setup);
@@ -149,12 +151,13 @@ public final class Lab {
       audit.onCommitted(workflow.key().id(), step);
     } else if (effect instanceof Effect.Observe(var workflow, Effect.Observation.Entered(var phase))
         && (phase instanceof Phase.Ended || phase instanceof Phase.Doubting)) {
-      finish(requireNonNull(live.remove(workflow.key().id())), phase);
+      finish(requireNonNull(live.remove(workflow.key().id())), workflow, phase);
     }
   }
 
-  private void finish(Arrival arrival, Phase phase) {
+  private void finish(Arrival arrival, Submission workflow, Phase phase) {
     awaited--;
+    List<CallRecord> calls = tools.recordOf(arrival.id());
     Usage used = tools.takeUsage(arrival.id());
     if (!(phase instanceof Phase.Ended ended) || ended.status() != Status.COMPLETED) {
       if (setup.workload().server() == null) {
@@ -164,7 +167,7 @@ public final class Lab {
       congestion.doubts += phase instanceof Phase.Doubting ? 1 : 0;
       return;
     }
-    SerialRun serial = audit.check(arrival, millis(arrival), requireNonNull(ended.output()));
+    SerialRun serial = audit.check(arrival, millis(arrival), workflow, ended.output(), calls);
     if (arrival.seconds() < setup.workload().warmup()) {
       return;
     }
@@ -176,7 +179,7 @@ public final class Lab {
             serial.seconds(),
             serial.ceilingSeconds(),
             used,
-            serial.calls().size(),
+            new Usage(serial.calls().size(), 0, serial.toolSeconds()),
             arrival.high()));
   }
 }

@@ -1,59 +1,74 @@
 package dev.forkline.sim.lab;
 
-import dev.forkline.bench.audit.StampRules;
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.bench.audit.Auditor;
+import dev.forkline.bench.cluster.WorkflowState;
 import dev.forkline.bench.oracle.Oracle;
 import dev.forkline.bench.oracle.SerialRun;
+import dev.forkline.bench.tools.CallRecord;
 import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Documents;
-import dev.forkline.bench.workload.Stamp;
 import dev.forkline.bench.workload.World;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Json;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Checks each completed workflow against its serial run, and stops the lab if it differs. */
+/** Audits each completed workflow as the benchmark does, and stops the lab at a mismatch. */
 final class LabAudit {
   /** Messages between the lab's nodes take a few milliseconds at most. */
   private static final double SLACK_SECONDS = 0.05;
 
-  private final World world;
-  private final Oracle oracle;
-  private final Map<String, Map<String, Stamp>> stampsByWorkflow = new HashMap<>();
+  private final Auditor auditor;
+  private final Map<String, List<WorkflowState.Entry>> entries = new HashMap<>();
 
   LabAudit(World world) {
-    this.world = world;
-    oracle = new Oracle(world);
+    auditor = new Auditor(new Oracle(world), 1, SLACK_SECONDS);
   }
 
   void onCommitted(String workflow, StepRecord step) {
-    Json output = step.output();
-    if (world.workload().changes() > 0 && output != null) {
-      stampsByWorkflow
-          .computeIfAbsent(workflow, _ -> new HashMap<>())
-          .compute(step.id(), (_, _) -> Stamp.in(Documents.read(output.bytes(), Object.class)));
-    }
+    var entry =
+        new WorkflowState.Entry(
+            step.id(),
+            step.result().name().toLowerCase(Locale.ROOT),
+            parse(step.args()),
+            parse(step.output()),
+            step.error(),
+            step.sharedFrom(),
+            step.timing().isShared());
+    entries.computeIfAbsent(workflow, _ -> new ArrayList<>()).add(entry);
   }
 
   /** Returns the serial run. {@code arrivedAt} is in the agenda's milliseconds. */
-  SerialRun check(Arrival arrival, long arrivedAt, Json output) {
-    var stamps =
-        Objects.requireNonNullElse(stampsByWorkflow.remove(arrival.id()), Map.<String, Stamp>of());
-    SerialRun serial = oracle.run(arrival, Map.of(), stamps);
-    var prepares = world.workload().prepares();
-    long wantedFrom = arrivedAt - (prepares == null ? 0 : Math.round(prepares.ahead() * 1_000));
-    var problems =
-        new StampRules(world, 1, SLACK_SECONDS).check(serial, stamps, wantedFrom * 1_000);
-    if (!problems.isEmpty()) {
-      throw new IllegalStateException(arrival.id() + ", " + problems.getFirst());
+  SerialRun check(
+      Arrival arrival,
+      long arrivedAt,
+      Submission workflow,
+      @Nullable Json output,
+      List<CallRecord> calls) {
+    var pinnedAt = Instant.ofEpochMilli(workflow.pinnedAt()).toString();
+    var state =
+        new WorkflowState(
+            "completed",
+            requireNonNull(entries.remove(arrival.id())),
+            parse(output),
+            pinnedAt,
+            workflow.preparedAt() == null ? null : pinnedAt);
+    var verdict = auditor.audit(arrival, arrivedAt * 1_000, state, calls);
+    if (!verdict.problems().isEmpty()) {
+      throw new IllegalStateException(arrival.id() + ", " + verdict.problems().getFirst());
     }
-    // A shared page's reply is another workflow's, which the oracle alone cannot know.
-    var bursts = world.workload().bursts();
-    if ((bursts == null || bursts.shared() == null)
-        && !LabCatalog.json(serial.output()).sameValue(output)) {
-      throw new IllegalStateException(arrival.id() + " differs from its serial run");
-    }
-    return serial;
+    return verdict.expected();
+  }
+
+  private static @Nullable Object parse(@Nullable Json value) {
+    return value == null ? null : Documents.read(value.bytes(), Object.class);
   }
 }

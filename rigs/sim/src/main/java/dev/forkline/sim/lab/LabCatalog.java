@@ -38,7 +38,8 @@ final class LabCatalog implements Catalog {
     }
     sources.forEach((name, source) -> defined.tools.put(name, Tool.of(source)));
     for (var runbook : workload.runbooks()) {
-      defined.programs.put(runbook.name(), Program.of(json(runbook.document(workload)), sources));
+      defined.programs.put(
+          runbook.name(), Program.of(json(runbook.document(workload, 1)), sources));
     }
     return defined;
   }

@@ -43,8 +43,8 @@ public final class LabCommand implements Runnable {
   @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
   long seed = 1;
 
-  @Option(names = "--share", description = "The share of peak load. Default: ${DEFAULT-VALUE}.")
-  double share = 0.1;
+  @Option(names = "--share", description = "The share of peak load. Default: the workload's rate.")
+  @Nullable Double share;
 
   @Option(names = "--parallel", description = "Runs the parallel mode, with no guesses.")
   boolean parallel;
@@ -75,7 +75,7 @@ public final class LabCommand implements Runnable {
 
   @Override
   public void run() {
-    if (share <= 0 || width < 1 || coordinators < 1 || everySeconds < 1) {
+    if ((share != null && share <= 0) || width < 1 || coordinators < 1 || everySeconds < 1) {
       throw new ParameterException(
           spec.commandLine(), "--share, --width, --coordinators and --every must be more than 0.");
     }
@@ -102,7 +102,7 @@ public final class LabCommand implements Runnable {
     return new Setup(
         workload,
         seed,
-        workload.server() == null ? share * load.peakRate() : load.rate(workload),
+        share != null && workload.server() == null ? share * load.peakRate() : load.rate(workload),
         parallel ? Mode.PARALLEL : Mode.SPECULATIVE,
         new Guessing(true, budget, unlimited),
         new Tactics(width, !noHedges, !noDelays),

@@ -2,11 +2,14 @@ package dev.forkline.sim.lab;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.bench.tools.CallRecord;
 import dev.forkline.bench.tools.Slots;
 import dev.forkline.bench.tools.Slots.Stay;
 import dev.forkline.bench.workload.Attempt;
 import dev.forkline.bench.workload.Call;
 import dev.forkline.bench.workload.Documents;
+import dev.forkline.bench.workload.Draw;
+import dev.forkline.bench.workload.OwnWrites;
 import dev.forkline.bench.workload.ServerSpec.Full;
 import dev.forkline.bench.workload.ServiceWrites;
 import dev.forkline.bench.workload.Stamp;
@@ -18,7 +21,6 @@ import dev.forkline.runbook.ToolEffect;
 import dev.forkline.sim.world.Agenda;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -29,7 +31,8 @@ final class LabTools {
   /** What the tools have seen of one workflow. */
   private static final class History {
     final Map<Call, Integer> attempts = new HashMap<>();
-    final List<String> writes = new ArrayList<>();
+    final Map<String, Double> writesEndedAt = new HashMap<>();
+    final List<CallRecord> answered = new ArrayList<>();
     final Map<Call, Integer> open = new HashMap<>();
     int refusals;
     int hedges;
@@ -57,8 +60,7 @@ final class LabTools {
 
   /** Makes one attempt, and hands over its outcome when the tool has finished. */
   void call(ToolCall request, Consumer<Outcome> onEnd) {
-    @SuppressWarnings("unchecked") // A JSON object's keys are strings.
-    Map<String, Object> args = Documents.read(request.args().bytes(), Map.class);
+    var args = Documents.object(Documents.read(request.args().bytes(), Map.class));
     Tool tool = Tool.of(request.tool());
     var call = new Call(request.workflow().id(), tool.name(), args);
     History history = histories.computeIfAbsent(call.workflow(), _ -> new History());
@@ -87,7 +89,7 @@ final class LabTools {
     await(
         stay,
         patient ? Long.MAX_VALUE : now + tool.timeoutMillis(),
-        outcome(call, attempt.fate(), history),
+        outcome(request, call, attempt.fate(), history),
         outcome -> {
           history.open.merge(call, -1, Integer::sum);
           onEnd.accept(outcome);
@@ -116,7 +118,8 @@ final class LabTools {
   /**
    * The answer is of the time at which the call arrives, and its stamp of the time that it ends.
    */
-  private Supplier<Outcome> outcome(Call call, Attempt.Fate fate, History history) {
+  private Supplier<Outcome> outcome(
+      ToolCall request, Call call, Attempt.Fate fate, History history) {
     boolean writes = world.workload().tool(call.tool()).writes();
     // No operator is here to resolve a doubt, so a write's outcome is always known.
     if (writes && fate == Attempt.Fate.FAILED) {
@@ -127,21 +130,36 @@ final class LabTools {
     }
     long asked = agenda.now();
     var moment = services.moment(call, asked - Agenda.START);
-    var reply = new LinkedHashMap<>(world.answer(call, history.writes, moment));
-    reply.put("request_id", "r" + requests++);
-    if (writes) {
-      history.writes.add(call.tool());
-    }
+    var answer = world.answer(call, new OwnWrites(history.writesEndedAt, asked / 1e3), moment);
+    String requestId = "r" + requests++;
     return () -> {
       if (writes) {
         services.wrote(call);
+        history.writesEndedAt.put(call.tool(), agenda.now() / 1e3);
       }
-      if (world.workload().changes() > 0) {
-        reply.put(
-            Stamp.FIELD, world.stamp(call, asked * MICROS, agenda.now() * MICROS, moment).value());
-      }
-      return new Outcome.Succeeded(LabCatalog.json(reply), null);
+      Stamp stamp = world.stamp(call, asked * MICROS, agenda.now() * MICROS, moment);
+      history.answered.add(
+          new CallRecord(
+              request.step(),
+              call.tool(),
+              Draw.hash(call.args()),
+              null,
+              request.speculative(),
+              stamp.asked(),
+              stamp.asked(),
+              stamp.answered(),
+              200,
+              writes,
+              requestId));
+      return new Outcome.Succeeded(
+          LabCatalog.json(world.reply(call, answer, requestId, stamp)), null);
     };
+  }
+
+  /** The calls of a workflow that were answered. */
+  List<CallRecord> recordOf(String workflow) {
+    History history = histories.get(workflow);
+    return history == null ? List.of() : history.answered;
   }
 
   /** Forgets a workflow that has ended, and returns what it took. */

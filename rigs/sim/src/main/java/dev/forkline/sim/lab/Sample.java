@@ -5,6 +5,7 @@ package dev.forkline.sim.lab;
  *
  * @param serial its wait, one step at a time and with no overhead
  * @param ceiling its wait with every guess right and no overhead
+ * @param needed what its serial run takes of the tools
  * @param high whether its priority is high
  */
 public record Sample(
@@ -13,7 +14,7 @@ public record Sample(
     double serial,
     double ceiling,
     Usage used,
-    int serialCalls,
+    Usage needed,
     boolean high) {
 
   Sample plus(Usage more) {
@@ -22,6 +23,6 @@ public record Sample(
             used.calls() + more.calls(),
             used.hedges() + more.hedges(),
             used.seconds() + more.seconds());
-    return new Sample(arrival, waited, serial, ceiling, sum, serialCalls, high);
+    return new Sample(arrival, waited, serial, ceiling, sum, needed, high);
   }
 }

@@ -27,6 +27,14 @@ class LabTest {
   }
 
   @Test
+  void loopsPollsWaitsAndEndsTakeAsLongAsTheOracleSays() {
+    Figures serial = Figures.of(run("remedy", Mode.SERIAL));
+
+    assertThat(serial.mean()).isCloseTo(1, within(0.01));
+    assertThat(serial.calls()).isCloseTo(1, within(0.005));
+  }
+
+  @Test
   void guessingBeatsTheParallelModeAndRepeatsExactly() {
     List<Sample> guessed = run("incident", Mode.SPECULATIVE);
 

@@ -1,0 +1,3 @@
+# As incident. Every alert is pending for 30 s first, and a tenth of pending ones never fire.
+extends: incident
+prepares: {ahead: 30, fire: 0.9, all: true}
