@@ -3,12 +3,15 @@ package dev.forkline.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Codec;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
@@ -48,7 +51,7 @@ final class Database implements AutoCloseable {
 
   /** Whether any key continues {@code prefix}. */
   boolean hasAny(Key prefix) throws RocksDBException {
-    return visit(prefix, prefix.end(), 1, _ -> {}) > 0;
+    return visit(prefix, prefix.end(), 1, _ -> true) > 0;
   }
 
   /** Every record whose key continues {@code prefix}. */
@@ -58,26 +61,62 @@ final class Database implements AutoCloseable {
 
   /** The first records from {@code from} up to, but without, {@code to}, as of one moment. */
   <T> List<T> range(Key from, Key to, int limit, Class<T> type) throws RocksDBException {
-    var found = new ArrayList<T>();
-    scan(from, to, limit, type, found::add);
-    return found;
+    return range(from, to, limit, type, _ -> true);
   }
 
   /** The same records, one at a time. */
   <T> void scan(Key from, Key to, int limit, Class<T> type, Consumer<T> reader)
       throws RocksDBException {
-    visit(from, to, limit, row -> reader.accept(Codec.decode(row.value(), type)));
+    visit(
+        from,
+        to,
+        limit,
+        row -> {
+          reader.accept(Codec.decode(row.value(), type));
+          return true;
+        });
   }
 
-  private int visit(Key from, Key to, int limit, Consumer<RocksIterator> visitor)
+  /** The same, each with the number that ends its key. */
+  <T> void scanNumbered(Key from, Key to, int limit, Class<T> type, ObjLongConsumer<T> reader)
+      throws RocksDBException {
+    visit(
+        from,
+        to,
+        limit,
+        row -> {
+          byte[] key = row.key();
+          reader.accept(
+              Codec.decode(row.value(), type),
+              ByteBuffer.wrap(key).getLong(key.length - Long.BYTES));
+          return true;
+        });
+  }
+
+  /** The first of those records that are wanted. */
+  <T> List<T> range(Key from, Key to, int limit, Class<T> type, Predicate<T> wanted)
+      throws RocksDBException {
+    var found = new ArrayList<T>();
+    visit(
+        from,
+        to,
+        limit,
+        row -> {
+          T value = Codec.decode(row.value(), type);
+          return wanted.test(value) && found.add(value);
+        });
+    return found;
+  }
+
+  /** The visitor says whether a row counts towards the limit. */
+  private int visit(Key from, Key to, int limit, Predicate<RocksIterator> visitor)
       throws RocksDBException {
     int count = 0;
     try (var bound = new Slice(to.bytes());
         var options = new ReadOptions().setIterateUpperBound(bound);
         RocksIterator rows = rocks.newIterator(handle(from.family()), options)) {
       for (rows.seek(from.bytes()); rows.isValid() && count < limit; rows.next()) {
-        visitor.accept(rows);
-        count++;
+        count += visitor.test(rows) ? 1 : 0;
       }
       rows.status(); // Without this, a damaged block looks like the end of the range.
     }

@@ -2,6 +2,7 @@ package dev.forkline.store;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ final class EndedRows {
 
   private final Database database;
   private final Marks marks;
+  private final Remit remit;
   private final Span span;
   private final Predicate<String> listed;
 
@@ -29,6 +31,7 @@ final class EndedRows {
   EndedRows(Tables tables, Span span, Predicate<String> listed) {
     database = tables.database;
     marks = tables.marks;
+    remit = tables.remit;
     this.span = span;
     this.listed = listed;
   }
@@ -95,7 +98,7 @@ final class EndedRows {
             ? Keys.row(listing, after).end()
             : Keys.row(listing, new Cursor(query.before() - 1, ""));
     Key to = Keys.row(listing, new Cursor(Math.max(query.since(), 0) - 1, ""));
-    return database.range(from, to, query.limit(), Summary.class);
+    return database.range(from, to, query.limit(), Summary.class, this::isOwn);
   }
 
   /** Null unless the latest endings reach back to before the page's last start. */
@@ -107,11 +110,15 @@ final class EndedRows {
       }
       Key from = Keys.ending(Math.max(marks.history(), to - CHUNK));
       List<Summary> rows = database.range(from, Keys.ending(to), CHUNK, Summary.class);
-      page = span.merge(List.of(page, span.matching(rows.stream(), listed)));
+      page = span.merge(List.of(page, span.matching(rows.stream().filter(this::isOwn), listed)));
       if (!rows.isEmpty() && rows.getFirst().endedAt() + SKEW_MILLIS < since(page)) {
         break;
       }
     }
     return page;
+  }
+
+  private boolean isOwn(Summary row) {
+    return remit.shows(row.key());
   }
 }

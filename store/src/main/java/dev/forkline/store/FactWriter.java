@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Postscript;
+import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
@@ -40,12 +41,19 @@ final class FactWriter {
   /** All the postscripts of the workflows to which this batch adds some. */
   private final Map<WorkflowKey, List<Postscript>> postscripts = new HashMap<>();
 
+  /** The live workflows that this batch gives up. */
+  private final Set<WorkflowKey> left = new HashSet<>();
+
+  private Remit remit;
+  private long firstWithHistory;
   private long nextEnding;
 
   private FactWriter(Tables tables, Change change) {
     this.tables = tables;
     this.change = change;
     this.nextEnding = tables.marks.next();
+    firstWithHistory = tables.marks.history();
+    remit = tables.remit;
   }
 
   static void apply(Tables tables, Batch batch) throws RocksDBException {
@@ -82,7 +90,21 @@ final class FactWriter {
         }
       }
       case Fact.Advanced last -> advance(last);
-      case Fact.ItemsChanged _, Fact.OldClaimsEnded _ -> {}
+      case Fact.ItemsChanged _, Fact.OldClaimsEnded _, Fact.Emptied _ -> {}
+      case Fact.RemitChanged changed -> {
+        change.put(Keys.REMIT, changed);
+        remit = changed.remit();
+      }
+      case Fact.WorkflowLeft(var key) -> giveUp(key);
+      case Fact.IdKept(var key, var runbook, long startedAt, var end) -> {
+        dropEarlier(key);
+        firstWithHistory += firstWithHistory == nextEnding ? 1 : 0;
+        takeId(new Fact.Advanced(key, runbook, startedAt, end));
+      }
+      case Fact.ProgramKept(var program, long at) -> {
+        change.put(Keys.program(program.digest()), program);
+        Programs.keep(change, program.digest(), at);
+      }
       case Fact.WriteChanged(var write) -> {
         change.put(Keys.write(write.order().id()), write);
         change.delete(Keys.move(write.order().id()));
@@ -111,7 +133,9 @@ final class FactWriter {
       case Fact.Refills refills when refills.fullAt().isEmpty() ->
           change.delete(Keys.refills(refills));
       case Fact.Refills refills -> change.put(Keys.refills(refills), refills);
-      case Fact.PostscriptsAdded more -> addPostscripts(more);
+      case Fact.PostscriptsAdded more -> addPostscripts(more, false);
+      case Fact.PostscriptsKept(var key, var nonce, var all) ->
+          addPostscripts(new Fact.PostscriptsAdded(key, nonce, all), true);
       case Fact.KeyChanged(var key) -> store(key);
       case Fact.FiringChanged(var firing) -> {
         change.put(Keys.firing(firing.alert()), firing);
@@ -126,8 +150,7 @@ final class FactWriter {
     }
   }
 
-  private void start(Submission submission) throws RocksDBException {
-    WorkflowKey key = submission.key();
+  private void dropEarlier(WorkflowKey key) throws RocksDBException {
     // The leader has expired this id, but this replica may not have. If it kept the old ending in
     // its queue, that would expire later and take the new workflow's id with it.
     Ending earlier = tables.database.get(Keys.id(key), Ending.class);
@@ -136,6 +159,20 @@ final class FactWriter {
       Expiry.dropHistory(change, requireNonNull(row));
       Expiry.dropId(change, key, earlier.number());
     }
+  }
+
+  private void giveUp(WorkflowKey key) throws RocksDBException {
+    Live live = tables.live.get(key);
+    if (live != null) {
+      Expiry.dropHistory(change, Summary.of(live.last()));
+      change.delete(Keys.live(key));
+      left.add(key);
+    }
+  }
+
+  private void start(Submission submission) throws RocksDBException {
+    WorkflowKey key = submission.key();
+    dropEarlier(key);
     programs.add(submission.program());
     if (undated.remove(submission.program())) {
       tables.programs.logged(change, submission.program(), programs, submission.startedAt());
@@ -153,17 +190,24 @@ final class FactWriter {
     }
   }
 
-  private void end(Fact.Advanced fact) throws RocksDBException {
+  private Summary takeId(Fact.Advanced fact) throws RocksDBException {
     WorkflowKey key = fact.key();
     Summary row = Summary.of(fact);
     long number = nextEnding++;
     String request = fact.progress().request();
-    change.delete(Keys.live(key));
-    change.put(slot(key, Keys.END_SLOT), fact.progress());
+
     change.put(
         Keys.id(key),
         new Ending(number, request, row.status(), row.committed(), row.startedAt(), row.endedAt()));
     change.put(Keys.ending(number), row);
+    return row;
+  }
+
+  private void end(Fact.Advanced fact) throws RocksDBException {
+    WorkflowKey key = fact.key();
+    change.delete(Keys.live(key));
+    change.put(slot(key, Keys.END_SLOT), fact.progress());
+    Summary row = takeId(fact);
     if (row.status() == Status.FAILED) {
       Submission submission = started.containsKey(key) ? started.get(key) : tables.submission(key);
       Programs.keep(change, requireNonNull(submission).program(), row.endedAt());
@@ -173,14 +217,18 @@ final class FactWriter {
     }
   }
 
-  private void addPostscripts(Fact.PostscriptsAdded more) throws RocksDBException {
+  private void addPostscripts(Fact.PostscriptsAdded more, boolean replacing)
+      throws RocksDBException {
     WorkflowKey key = more.key();
     Submission its = started.containsKey(key) ? started.get(key) : tables.submission(key);
     if (its == null || !its.nonce().equals(more.nonce())) {
       return;
     }
     List<Postscript> stored = started.containsKey(key) ? List.of() : tables.postscripts(key);
-    List<Postscript> all = Postscript.join(postscripts.getOrDefault(key, stored), more.added());
+    List<Postscript> all =
+        replacing
+            ? more.added()
+            : Postscript.join(postscripts.getOrDefault(key, stored), more.added());
     postscripts.put(key, all);
     change.put(
         Keys.history(key, its.startedAt()).and(Keys.POSTSCRIPTS_SLOT),
@@ -200,7 +248,9 @@ final class FactWriter {
 
   private void commit() throws RocksDBException {
     change.commit();
-    tables.marks = new Marks(tables.marks.ids(), tables.marks.history(), nextEnding);
+    tables.marks = new Marks(tables.marks.ids(), firstWithHistory, nextEnding);
+    tables.remit = remit;
+    left.forEach(tables.live::remove);
     for (Fact.Advanced last : advanced.values()) {
       Live known = tables.live.get(last.key());
       if (last.progress().status().isEnded()) {

@@ -19,6 +19,7 @@ import dev.forkline.core.state.WriteId;
  *          m                                    Marks
  *          a                                    Fact.Allowed
  *          n                                    Fact.OlderKeysEnded
+ *          g                                    Fact.RemitChanged
  *          c                                    Fact.OlderResumesEnded
  *          o                                    left by release 0.2, and never read
  *          r namespace tool                     Fact.Refills
@@ -49,6 +50,8 @@ final class Keys {
   static final Key ALLOWED = new Key(Family.OPEN, 'a');
   static final Key OLDER_KEYS_ENDED = new Key(Family.OPEN, 'n');
   static final Key OLDER_RESUMES_ENDED = new Key(Family.OPEN, 'c');
+  static final Key REMIT = new Key(Family.OPEN, 'g');
+  static final Key ALL_FIRINGS = new Key(Family.INDEX, 'f');
   static final Key ALL_REFILLS = new Key(Family.OPEN, 'r');
   static final Key ALL_USES = new Key(Family.OPEN, 'u');
   static final Key MARKS = new Key(Family.OPEN, 'm');
@@ -135,7 +138,7 @@ final class Keys {
   }
 
   static Key firing(WorkflowKey alert) {
-    return new Key(Family.INDEX, 'f').and(alert);
+    return ALL_FIRINGS.and(alert);
   }
 
   static Key firingExpiry(long expiresAt, WorkflowKey alert) {

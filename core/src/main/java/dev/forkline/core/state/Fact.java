@@ -82,4 +82,28 @@ public sealed interface Fact {
   /** This shard resumes no more workflows that could make a key of release 0.1. */
   @Since(Formats.FOURTH)
   record OlderResumesEnded() implements Fact {}
+
+  /** What the shard now answers for. */
+  @Since(Formats.FOURTH)
+  record RemitChanged(Remit remit) implements Fact {}
+
+  /** All that was stored is gone. It is the first of its batch. */
+  @Since(Formats.FOURTH)
+  record Emptied() implements Fact {}
+
+  /** A live workflow goes without a trace, since it is another shard's. */
+  @Since(Formats.FOURTH)
+  record WorkflowLeft(WorkflowKey key) implements Fact {}
+
+  /** The id of a workflow that ended in another shard, which has dropped its history. */
+  @Since(Formats.FOURTH)
+  record IdKept(WorkflowKey key, String runbook, long startedAt, Progress end) implements Fact {}
+
+  /** A program that another shard logged by that time. It makes no room by dropping others. */
+  @Since(Formats.FOURTH)
+  record ProgramKept(Program program, long at) implements Fact {}
+
+  /** Like {@link PostscriptsAdded}, but these replace those that are stored. */
+  @Since(Formats.FOURTH)
+  record PostscriptsKept(WorkflowKey key, String nonce, List<Postscript> all) implements Fact {}
 }

@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Codec;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A store on the heap that drops nothing, for runs without a disk. Not thread-safe. */
@@ -27,6 +31,8 @@ public final class MemoryStore implements Store {
   private List<Allowance> allowances = List.of();
   private boolean olderKeysEnded;
   private boolean olderResumesEnded;
+  private final NavigableMap<Long, EndedWorkflow> endings = new TreeMap<>();
+  private Remit remit = Remit.Serving.FIRST;
 
   @Override
   public void apply(Batch batch) {
@@ -47,15 +53,27 @@ public final class MemoryStore implements Store {
             pieces.put(new ValuePiece(key, startedAt, id, number), ValuePiece.cut(value, number));
           }
         }
-        case Fact.Advanced advanced -> progress.put(advanced.key(), advanced.progress());
+        case Fact.Advanced(var key, var runbook, long startedAt, var next) ->
+            advance(key, runbook, startedAt, next);
+        case Fact.IdKept(var key, var runbook, long startedAt, var end) ->
+            advance(key, runbook, startedAt, end);
+        case Fact.RemitChanged(var next) -> remit = next;
+        case Fact.Emptied() -> empty();
+        case Fact.WorkflowLeft(var key) ->
+            Stream.of(progress, submissions, steps, postscripts).forEach(it -> it.remove(key));
+        case Fact.ProgramKept(var program, _) -> programs.put(program.digest(), program);
+        case Fact.PostscriptsKept(var key, var nonce, var all) -> {
+          if (holds(key, nonce)) {
+            postscripts.put(key, all);
+          }
+        }
         case Fact.ItemsChanged _ -> {}
         case Fact.WriteChanged(var write) -> writes.put(write.order().id(), write);
         case Fact.WriteMoved(var id, var state) ->
             writes.put(id, new Write(requireNonNull(writes.get(id)).order(), state));
         case Fact.WriteForgotten(var id) -> writes.remove(id);
         case Fact.PostscriptsAdded(var key, var nonce, var added) -> {
-          Submission its = submissions.get(key);
-          if (its != null && its.nonce().equals(nonce)) {
+          if (holds(key, nonce)) {
             postscripts.merge(key, added, Postscript::join);
           }
         }
@@ -72,6 +90,39 @@ public final class MemoryStore implements Store {
                 (_, _) -> last.fullAt().isEmpty() ? null : last);
       }
     }
+  }
+
+  private boolean holds(WorkflowKey key, String nonce) {
+    Submission its = submissions.get(key);
+    return its != null && its.nonce().equals(nonce);
+  }
+
+  private void advance(WorkflowKey key, String runbook, long startedAt, Progress next) {
+    progress.put(key, next);
+    if (next.status().isEnded()) {
+      long number = endings.size();
+      endings.put(number, new EndedWorkflow(number, key, runbook, startedAt));
+    }
+  }
+
+  private void empty() {
+    Stream.of(
+            programs,
+            submissions,
+            steps,
+            progress,
+            writes,
+            keys,
+            firings,
+            pieces,
+            refills,
+            postscripts,
+            endings)
+        .forEach(Map::clear);
+    allowances = List.of();
+    olderKeysEnded = false;
+    olderResumesEnded = false;
+    remit = Remit.Serving.FIRST;
   }
 
   private void add(WorkflowKey key, int index, StepRecord step) {
@@ -168,5 +219,36 @@ public final class MemoryStore implements Store {
   @Override
   public List<Fact.Refills> refills() {
     return List.copyOf(refills.values());
+  }
+
+  @Override
+  public Remit remit() {
+    return remit;
+  }
+
+  @Override
+  public List<EndedWorkflow> endings(long from, int limit) {
+    return endings.tailMap(from).values().stream().limit(limit).toList();
+  }
+
+  @Override
+  public List<KeyId> appliedKeys(@Nullable KeyId after, int limit) {
+    return page(
+        keys.values().stream().filter(key -> key.receipt() != null).map(SharedKey::id),
+        after,
+        limit);
+  }
+
+  @Override
+  public List<WorkflowKey> alerts(@Nullable WorkflowKey after, int limit) {
+    return page(firings.keySet().stream(), after, limit);
+  }
+
+  private static <T> List<T> page(Stream<T> names, @Nullable T after, int limit) {
+    return names
+        .filter(name -> after == null || name.toString().compareTo(after.toString()) > 0)
+        .sorted(Comparator.comparing(Object::toString))
+        .limit(limit)
+        .toList();
   }
 }

@@ -81,6 +81,11 @@ public record SharedKey(
     return revised == null;
   }
 
+  /** False only if no later grant can move its receipt under another name, or has done. */
+  public boolean mayBeDisplaced() {
+    return receipt != null && (keptUntil != null || receipt.earliestAt() != null || isOlder());
+  }
+
   /** Of its own window. */
   public Ends ends() {
     if (receipt == null) {

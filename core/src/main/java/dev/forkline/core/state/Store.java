@@ -74,4 +74,16 @@ public interface Store {
 
   /** Each tool's last {@link Fact.Refills} that names a bucket, in a repeatable order. */
   List<Fact.Refills> refills();
+
+  /** That of the last {@link Fact.RemitChanged}, or {@link Remit.Serving#FIRST}. */
+  Remit remit();
+
+  /** The first whose numbers are {@code from} or more, in the order in which they ended. */
+  List<EndedWorkflow> endings(long from, int limit);
+
+  /** The first keys with a receipt that follow {@code after}, in some fixed order. */
+  List<KeyId> appliedKeys(@Nullable KeyId after, int limit);
+
+  /** The first alerts with a firing that follow {@code after}, in some fixed order. */
+  List<WorkflowKey> alerts(@Nullable WorkflowKey after, int limit);
 }

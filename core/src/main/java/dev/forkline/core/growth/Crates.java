@@ -1,0 +1,55 @@
+package dev.forkline.core.growth;
+
+import dev.forkline.core.state.Fact;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The facts for each child's next consignment. Together they are about one size. */
+final class Crates {
+  /** What a fact is taken to need beside its values. */
+  static final int FACT_BYTES = 300;
+
+  final List<Integer> children;
+
+  /** The count once the cluster has grown. */
+  final int shards;
+
+  private final long maxBytes;
+  private Map<Integer, List<Fact>> facts = new TreeMap<>();
+  private long bytes;
+
+  Crates(List<Integer> children, int shards, long maxBytes) {
+    this.children = children;
+    this.shards = shards;
+    this.maxBytes = maxBytes;
+  }
+
+  /** False for the parent itself, and for a shard that an earlier growth has split off. */
+  boolean isChild(int shard) {
+    return children.contains(shard);
+  }
+
+  void add(int shard, Fact fact, long valueBytes) {
+    if (isChild(shard)) {
+      facts.computeIfAbsent(shard, _ -> new ArrayList<>()).add(fact);
+      bytes += FACT_BYTES + valueBytes;
+    }
+  }
+
+  void addToAll(Fact fact, long valueBytes) {
+    children.forEach(child -> add(child, fact, valueBytes));
+  }
+
+  long room() {
+    return maxBytes - bytes;
+  }
+
+  Map<Integer, List<Fact>> take() {
+    Map<Integer, List<Fact>> taken = facts;
+    facts = new TreeMap<>();
+    bytes = 0;
+    return taken;
+  }
+}

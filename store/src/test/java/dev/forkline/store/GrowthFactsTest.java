@@ -1,0 +1,224 @@
+package dev.forkline.store;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.growth.Consignment;
+import dev.forkline.core.growth.Growth;
+import dev.forkline.core.growth.Growth.GrowthStage;
+import dev.forkline.core.growth.Steward;
+import dev.forkline.core.growth.StewardPorts;
+import dev.forkline.core.history.BatchPacker;
+import dev.forkline.core.history.StoredValues;
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Descent;
+import dev.forkline.core.state.EndedWorkflow;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Postscript;
+import dev.forkline.core.state.Remit;
+import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One real store is split in two by the stewards of a parent and a child. */
+class GrowthFactsTest extends StoreFixture {
+  private static final int CONSIGNMENT_BYTES = 100_000;
+
+  private final Random random = new Random(1);
+  private final Queue<Runnable> due = new ArrayDeque<>();
+  private ShardStore child;
+  private Steward parentsSteward;
+  private Steward childsSteward;
+
+  @BeforeEach
+  void openChild() throws IOException {
+    child = stores.shard(1);
+    child.restore(null);
+    parentsSteward = new Steward(0, 1, store, new Ports(store), CONSIGNMENT_BYTES);
+    childsSteward = new Steward(1, 2, child, new Ports(child), CONSIGNMENT_BYTES);
+  }
+
+  @Test
+  void eachEndedWorkflowIsListedOnlyByItsOwnerAndKeepsItsPlaceInTheOrder() throws IOException {
+    List<Facts> all = IntStream.range(0, 60).mapToObj(i -> Facts.of("w" + i, 100 - i)).toList();
+    all.forEach(each -> each.run(store, Json.parse("1"), 1_000 - each.startedAt()));
+    grow();
+    store.restore(snapshot("grown"));
+
+    List<WorkflowKey> moved = all.stream().map(Facts::key).filter(it -> it.shard(2) == 1).toList();
+    List<WorkflowKey> kept = all.stream().map(Facts::key).filter(it -> it.shard(2) == 0).toList();
+    assertThat(child.endings(0, 100)).map(EndedWorkflow::key).isEqualTo(moved);
+    assertThat(child.list(Query.newest("default", 100))).map(Summary::key).isEqualTo(moved);
+    assertThat(store.list(Query.newest("default", 10)))
+        .map(Summary::key)
+        .isEqualTo(kept.subList(0, 10));
+  }
+
+  @Test
+  void aLiveWorkflowLargerThanAConsignmentMovesWithWhatItCommittedDuringTheCopy()
+      throws IOException {
+    Facts moving = moving(0);
+    List<Json> outputs = IntStream.range(0, 6).mapToObj(_ -> Facts.noise(random, 70_000)).toList();
+    commit(store, moving.start());
+    IntStream.range(0, 4).forEach(i -> commit(store, moving.step(i, outputs.get(i))));
+    reach(GrowthStage.COPYING);
+    IntStream.range(4, 6).forEach(i -> commit(store, moving.step(i, outputs.get(i))));
+    var progress = store.progress(moving.key());
+    snapshot("before");
+    grow();
+    store.restore(snapshot("grown"));
+
+    var values = new StoredValues(child, moving.key(), moving.startedAt());
+    assertThat(IntStream.range(0, 6).mapToObj(values::output)).isEqualTo(outputs);
+    assertThat(child.progress(moving.key())).isEqualTo(progress);
+    assertThat(child.live()).containsExactly(moving.key());
+    assertThat(store.live()).isEmpty();
+  }
+
+  @Test
+  void anIdWhoseHistoryHasGoneStaysTakenForTheRestOfItsDay() throws Exception {
+    Facts moving = moving(0);
+    moving.run(store, Facts.noise(random, 2 * (int) BUDGET_BYTES), HOUR);
+    snapshot("flushed");
+    expireAt(2 * HOUR);
+    assertThat(store.submission(moving.key())).isNull();
+    var progress = requireNonNull(store.progress(moving.key()));
+    grow();
+
+    expireAt(DAY);
+    assertThat(child.progress(moving.key())).isEqualTo(progress);
+    assertThat(child.list(Query.newest("default", 10))).isEmpty();
+    expireAt(DAY + 2 * HOUR);
+    assertThat(child.progress(moving.key())).isNull();
+  }
+
+  @Test
+  void postscriptsArriveOnce() {
+    Facts moving = moving(0);
+    moving.run(store, Json.parse("1"), 5);
+    Postscript lost = new Postscript.Undelivered("pager", Postscript.Fate.FAILED, "refused");
+    var more = new Batch(List.of(new Fact.PostscriptsAdded(moving.key(), "n0", List.of(lost))));
+    commit(store, more);
+    reach(GrowthStage.COPYING);
+    commit(store, more);
+    grow();
+    assertThat(child.postscripts(moving.key())).containsExactly(lost, lost);
+  }
+
+  @Test
+  void aKeyGoesToItsOwnerAndOneThatMayBeDisplacedToEveryChild() {
+    var holder = new WriteId(moving(0).key(), "n0", "page", 0);
+    var receipt = new SharedKey.Receipt(Json.NULL, Json.NULL, null, null, 0);
+    List<SharedKey> keys =
+        IntStream.range(0, 40)
+            .mapToObj(
+                i ->
+                    new SharedKey(
+                        new KeyId("default", "pager", "k" + i),
+                        holder,
+                        HOUR,
+                        receipt,
+                        true,
+                        i < 20 ? null : Long.valueOf(DAY),
+                        null))
+            .toList();
+    commit(store, new Batch(keys.stream().<Fact>map(Fact.KeyChanged::new).toList()));
+    grow();
+    for (SharedKey key : keys) {
+      boolean moves = key.id().shard(2) == 1 || key.keptUntil() != null;
+      assertThat(child.key(key.id())).isEqualTo(moves ? key : null);
+    }
+  }
+
+  @Test
+  void anAbandonedAttemptEmptiesTheChildAndLeavesTheParentWhole() {
+    commit(store, moving(0).start());
+    reach(GrowthStage.SEALING);
+    assertThat(child.live()).hasSize(1);
+    reach(GrowthStage.ABANDONED);
+    assertThat(child.live()).isEmpty();
+    assertThat(child.remit()).isEqualTo(new Remit.Spare(1));
+    assertThat(store.live()).hasSize(1);
+    assertThat(store.remit()).isEqualTo(Remit.Serving.FIRST);
+  }
+
+  private static Facts moving(long startedAt) {
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> Facts.of("w" + i, startedAt))
+        .filter(it -> it.key().shard(2) == 1)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void grow() {
+    reach(GrowthStage.COPYING);
+    reach(GrowthStage.SEALING);
+    assertThat(parentsSteward.headway().delivered()).isTrue();
+    reach(GrowthStage.DONE);
+  }
+
+  private void reach(GrowthStage stage) {
+    var growth = new Growth(1, 1, 2, stage, 0, 2, 0, null);
+    parentsSteward.heed(growth.shards(), growth);
+    childsSteward.heed(growth.shards(), growth);
+    for (int i = 0; i < 500 && !due.isEmpty(); i++) { // A copy that has caught up keeps looking.
+      due.remove().run();
+    }
+  }
+
+  private void commit(ShardStore to, Batch batch) {
+    to.apply(BatchPacker.pack(batch, BatchPacker.INLINE_BYTES));
+    (to.equals(store) ? parentsSteward : childsSteward).applied(batch);
+  }
+
+  private final class Ports implements StewardPorts {
+    private final ShardStore own;
+
+    Ports(ShardStore own) {
+      this.own = own;
+    }
+
+    @Override
+    public long now() {
+      return clock.get();
+    }
+
+    @Override
+    public void after(long millis, Runnable then) {
+      due.add(then);
+    }
+
+    @Override
+    public void serve(int shards, @Nullable Descent descent) {}
+
+    @Override
+    public void stopServing(Runnable then) {
+      due.add(then);
+    }
+
+    @Override
+    public void append(Batch batch, Runnable onCommit) {
+      commit(own, batch);
+      due.add(onCommit);
+    }
+
+    @Override
+    public void send(Consignment consignment, Runnable onStored) {
+      due.add(() -> childsSteward.take(consignment, onStored));
+    }
+
+    @Override
+    public void renewTerm(long after) {}
+  }
+}
