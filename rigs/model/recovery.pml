@@ -11,6 +11,9 @@
  * recovery.Past does. A poll may then skip a term too, as it does when a majority is empty. A running
  * follower that lacks a committed entry may also delete its log, to make room for a snapshot.
  *
+ * With MARK, one replica raises a mark that no restart or loss touches, and may take that for its
+ * bound. This checks when the mark must rise. Whether it can be believed is mark.pml's question.
+ *
  * Up to three replicas, nothing is bounded but terms and entries, and a later poll may lower a bound.
  * With more, two replicas stand for election, and there are RESTARTS restarts in all; with FAREWELL,
  * they are all the leaver's.
@@ -28,10 +31,14 @@
 #define SET_ASIDE
 #endif
 
+#if defined(BUG_VOTE_BEFORE_THE_MARK) || defined(BUG_ACKNOWLEDGE_BEFORE_THE_MARK) || defined(BUG_COMMIT_BEFORE_THE_MARK) || defined(BUG_STAND_BEFORE_THE_MARK) || defined(BUG_MARK_TRUSTS_THE_DISK)
+#define MARK
+#endif
+
 #ifndef N
 #define N 3
 #endif
-#if N <= 3 && !defined(FAREWELL)
+#if N <= 3 && !defined(FAREWELL) && !defined(MARK)
 #define POLL_IN_STEPS
 #endif
 #define TERMS 2
@@ -163,6 +170,17 @@ byte held[N];
 #define FAREWELL_SERVES (claimed != 0 && claimed == keepers)
 #endif
 
+#ifdef MARK
+#define MARKED 0
+byte markTerm, markLast;
+inline raise(r) {
+  markTerm = (r == MARKED -> MAX(markTerm, disk[r].term) : markTerm);
+  markLast = (r == MARKED -> MAX(markLast, LAST(disk[r].log)) : markLast)
+}
+#else
+#define raise(r) skip
+#endif
+
 inline stand_down(r) { role[r] = FOLLOWER; backers[r] = 0; unconfirmed[r] = 0 }
 
 inline see_told(r) {
@@ -271,7 +289,11 @@ end:
   do
   :: d_step { MAY_STAND(me) && role[me] != LEADER && disk[me].term < TERMS &&
               VOTES(me, disk[me].term + 1, disk[me].log) ->
-       stand_down(me); disk[me].term++; disk[me].voted = true; role[me] = CANDIDATE; holding(me) }
+       stand_down(me); disk[me].term++; disk[me].voted = true; role[me] = CANDIDATE;
+#ifndef BUG_STAND_BEFORE_THE_MARK
+       raise(me);
+#endif
+       holding(me) }
   :: d_step { role[me] == FOLLOWER && trust[me] != SUSPECT && disk[me].term < floor[me] ->
        told = floor[me]; see_told(me); holding(me) }
   :: d_step { role[me] == ELECTED && unconfirmed[me] == 0 ->
@@ -282,6 +304,9 @@ end:
        disk[me].log = disk[me].log + disk[me].term * (disk[me].log == 0 -> 1 : 4); backers[me] = 0 }
   :: d_step { role[me] == LEADER && backers[me] == ALL && LAST(disk[me].log) / 4 == disk[me].term ->
        assert(STARTS(disk[me].log, committed) || STARTS(committed, disk[me].log));
+#ifndef BUG_COMMIT_BEFORE_THE_MARK
+       raise(me); /* A leader sends entries that its own disk lacks, so it could not do this sooner. */
+#endif
        if
        :: LENGTH(disk[me].log) > LENGTH(committed) ->
           committed = disk[me].log; committedIn = disk[me].term
@@ -335,6 +360,15 @@ end:
        set = 0; other = 0; heard = 0; led = false } }
 #endif
 
+#ifdef MARK
+  :: d_step { me == MARKED && trust[me] == SUSPECT ->
+       forget_answers(me);
+#ifndef BUG_MARK_TRUSTS_THE_DISK
+       floor[me] = MAX(floor[me], markTerm); owed[me] = markLast;
+#endif
+       bind(me) }
+#endif
+
 #ifdef FAREWELL
   :: atomic { me == LEAVER && MAY_LEAVE && MAY_RESTART && role[me] == FOLLOWER && keepers == 0 ->
        choose_keepers(); d_step {
@@ -365,6 +399,9 @@ end:
               (disk[from].term > disk[to].term ||
                   (disk[from].term == disk[to].term && disk[to].voted == false)) ->
        told = disk[from].term; see_told(to); disk[to].voted = true; backers[from] = backers[from] | BIT(to);
+#ifndef BUG_VOTE_BEFORE_THE_MARK
+       raise(to);
+#endif
        unconfirmed[from] = (N > 3 -> backers[from] : 0);
        if
        :: MAJORITY(backers[from] | BIT(from)) -> role[from] = ELECTED; backers[from] = 0
@@ -377,6 +414,9 @@ end:
               disk[from].term >= disk[to].term && FOLLOWS(to, disk[from].term) ->
        told = disk[from].term; see_told(to); stand_down(to);
        disk[to].log = (STARTS(disk[to].log, disk[from].log) -> disk[to].log : disk[from].log);
+#ifndef BUG_ACKNOWLEDGE_BEFORE_THE_MARK
+       raise(to);
+#endif
        backers[from] = backers[from] | BIT(to);
        backers[from] = (MAJORITY(backers[from] | BIT(from)) -> ALL : backers[from]); holding(to) }
 #if N <= 3
