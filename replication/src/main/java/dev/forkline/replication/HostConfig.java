@@ -72,6 +72,10 @@ public record HostConfig(
     return format.getAsInt() >= 2;
   }
 
+  public boolean speaksFourthFormat() {
+    return format.getAsInt() >= 4;
+  }
+
   @Override
   public String toString() {
     return nodeId + " at " + bind + " in " + dataDir; // Keeps the token out of logs.

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.replication.disk.GroupDir;
+import dev.forkline.replication.disk.Marks;
 import dev.forkline.replication.host.Hosts;
 import dev.forkline.replication.host.LocalHost;
 import dev.forkline.testkit.FreePorts;
@@ -92,7 +93,7 @@ final class Cluster implements AutoCloseable {
               () -> format,
               new HostConfig.Tuning(electionMillis, snapshotEvery, snapshotEvery * 100));
       hosts.put(
-          node, new LocalHost(config, log -> ledgerFor(node, log), net -> wires.around(node, net)));
+          node, new LocalHost(config, Marks.at(marks(node)), log -> ledgerFor(node, log), net -> wires.around(node, net)));
     }
   }
 
@@ -192,6 +193,11 @@ final class Cluster implements AutoCloseable {
   RaftGroupIdProto.Builder raftGroup() {
     return ProtoUtils.toRaftGroupIdProtoBuilder(
         RaftGroupId.valueOf(new GroupDir(root, GROUP).uuid()));
+  }
+
+  /** It stands for the machine's memory. Peers hear of marks only from the fourth format on. */
+  Path marks(String node) throws IOException {
+    return Files.createDirectories(root).resolve("marks-" + node);
   }
 
   Path dir(String node) {

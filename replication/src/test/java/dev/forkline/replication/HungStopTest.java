@@ -1,5 +1,6 @@
 package dev.forkline.replication;
 
+import dev.forkline.replication.disk.Marks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.replication.host.Hosts;
@@ -87,8 +88,7 @@ class HungStopTest {
               new HostConfig.Tuning(500, 1_000, 1 << 20, 1));
       var ledger = new CompletableFuture<Ledger>();
       var _ =
-          new LocalHost(
-              config,
+          new LocalHost(config, Marks.NONE,
               log -> {
                 ledger.complete(new Ledger("a", log, new History(), dir.resolve("bulk")));
                 return ledger.join();

@@ -76,6 +76,19 @@ class RandomFaultsTest extends ClusterStory {
     }
   }
 
+  /** A replica that is killed keeps its mark, whatever becomes of its disk. */
+  @Tag("long")
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void disksAndNetworkFailWithMarks(long seed) throws Exception {
+    cluster.format = 4;
+    if (seed % 8 < 4) {
+      disksAndNetworkFailForLonger(seed);
+    } else {
+      membersChangeWhileDisksAndNetworkFail(seed);
+    }
+  }
+
   static LongStream seeds() {
     long first = Long.getLong("firstSeed", 100);
     return LongStream.range(first, first + Long.getLong("seeds", 8));

@@ -6,6 +6,7 @@ import dev.forkline.replication.Log;
 import dev.forkline.replication.Machine;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.GroupDir;
+import dev.forkline.replication.disk.Marks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,7 +24,7 @@ public final class Hosts {
    * @param machines called once for each replica that this node holds or comes to hold
    */
   public static Host start(HostConfig config, Function<Log, Machine> machines) throws IOException {
-    return new LocalHost(config, machines, UnaryOperator.identity());
+    return new LocalHost(config, Marks.inMemory(config), machines, UnaryOperator.identity());
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.forkline.replication.host;
 
+import dev.forkline.replication.disk.Mark;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,6 +13,7 @@ import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.DiskSpace;
 import dev.forkline.replication.disk.GroupDir;
 import dev.forkline.replication.disk.GroupDir.Tombstone;
+import dev.forkline.replication.disk.Marks;
 import dev.forkline.replication.disk.SyncTimer;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.wire.Listener;
@@ -41,6 +43,7 @@ public final class LocalHost implements Host {
   private final Function<Log, Machine> machines;
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private final Map<String, Member> moved = new ConcurrentHashMap<>();
+  private final Marks marks;
   private final FileChannel lock;
   private final Listener listener;
   private final ReplicaDialer dialer;
@@ -52,14 +55,15 @@ public final class LocalHost implements Host {
   /**
    * Starts the host.
    *
+   * @param marks the host closes them
    * @param interference wraps the network; only tests interfere
    */
   public LocalHost(
-      HostConfig config,
-      Function<Log, Machine> machines,
+      HostConfig config, Marks marks, Function<Log, Machine> machines,
       UnaryOperator<ReplicaNetwork> interference)
       throws IOException {
     this.config = config;
+    this.marks = marks;
     this.machines = machines;
     List<Integer> groups = GroupDir.groupsIn(config.dataDir());
     lock = FileChannel.open(config.dataDir().resolve("lock"), CREATE, WRITE);
@@ -69,7 +73,7 @@ public final class LocalHost implements Host {
       }
       listener = new Listener(config);
     } catch (IOException | RuntimeException e) {
-      lock.close();
+      IOUtils.cleanup(null, lock, marks);
       throw e;
     }
     dialer = new ReplicaDialer(config);
@@ -79,7 +83,9 @@ public final class LocalHost implements Host {
         interference.apply(
             (to, group, request, timeout) ->
                 dialer.call(moved.getOrDefault(to.id(), to), group, request, timeout));
-    groups.forEach(group -> open(dirOf(group)));
+    for (int group : groups) {
+ open(dirOf(group));
+}
     listener.start(this::handle);
   }
 
@@ -87,8 +93,8 @@ public final class LocalHost implements Host {
     return new GroupDir(config.dataDir(), group, room);
   }
 
-  private void open(GroupDir dir) {
-    var replica = new Replica(config, dir, syncs, network, machines);
+  private void open(GroupDir dir) throws IOException {
+    var replica = new Replica(config, dir, new Mark(marks, dir.group()), syncs, network, machines);
     replicas.put(dir.group(), replica);
     replica.start();
   }
@@ -199,7 +205,12 @@ public final class LocalHost implements Host {
   @Override
   public void close() {
     handOff();
-    stop(Supervisor::depart);
+    try {
+      marks.delete(); // Each of the two proofs opens a way back that the other's witnesses miss.
+      stop(Supervisor::depart);
+    } catch (IOException markStays) {
+      stop(Supervisor::stop);
+    }
   }
 
   /** Stops as a crash would, with no hand-off and no farewell. */
@@ -216,6 +227,6 @@ public final class LocalHost implements Host {
     listener.close(); // Only now, since a replica that departs sees a change of members through.
     dialer.close();
     syncs.close();
-    IOUtils.cleanup(null, lock);
+    IOUtils.cleanup(null, marks, lock);
   }
 }

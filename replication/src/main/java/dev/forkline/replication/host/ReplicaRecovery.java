@@ -3,6 +3,8 @@ package dev.forkline.replication.host;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.Witnesses;
 import dev.forkline.replication.ratis.Engine;
+import dev.forkline.replication.disk.Mark;
+import java.util.Optional;
 import dev.forkline.replication.recovery.Farewell;
 import dev.forkline.replication.recovery.KeptFarewells;
 import dev.forkline.replication.recovery.Past;
@@ -32,12 +34,16 @@ final class ReplicaRecovery {
   private final Map<String, Member> heardOf = new ConcurrentHashMap<>();
   private final KeptFarewells farewells = new KeptFarewells();
   private final GroupCalls peers;
+  private final Mark mark;
+  private final MarkExchange marks;
   private final Witnesses witnesses;
 
   private volatile RecoveryPoll lastPoll = new RecoveryPoll(List.of());
   private volatile Past past = Past.NONE;
 
-  ReplicaRecovery(GroupCalls peers, Witnesses witnesses) {
+  ReplicaRecovery(GroupCalls peers, Witnesses witnesses, Mark mark) {
+    this.mark = mark;
+    marks = new MarkExchange(mark, peers);
     this.peers = peers;
     this.witnesses = witnesses;
   }
@@ -78,13 +84,17 @@ final class ReplicaRecovery {
     return farewells;
   }
 
+  MarkExchange marks() {
+    return marks;
+  }
+
   boolean suspect() {
     return trust.get() instanceof Trust.Suspect;
   }
 
   /** The replica is its group's only member, so its own log is all that it owes. */
-  void alone(Position last) {
-    trust.updateAndGet(now -> now.polled(new Trust.Bound(last.term(), last)));
+  void alone(Position last) throws IOException {
+    polled(new Trust.Bound(last.term(), last));
   }
 
   void votedIn(long term) {
@@ -100,14 +110,44 @@ final class ReplicaRecovery {
     members.forEach(member -> heardOf.put(member.id(), member));
   }
 
-  void poll(Supplier<Standing> own) throws InterruptedException {
+  void poll(Supplier<Standing> own) throws IOException, InterruptedException {
+    if (suspect()) {
+      showMark(own.get());
+    }
     RecoveryPoll earlier = lastPoll.answers().isEmpty() ? ask(own.get()) : lastPoll;
     lastPoll = ask(own.get());
     RecoveryPoll steady = lastPoll.steadySince(earlier);
-    steady
-        .bound()
-        .filter(bound -> past.allows(bound.owed()))
-        .ifPresent(bound -> trust.updateAndGet(now -> now.polled(bound)));
+    Optional<Trust.Bound> bound = steady.bound().filter(found -> past.allows(found.owed()));
+    if (bound.isPresent()) {
+      polled(bound.get());
+    }
+  }
+
+  private void showMark(Standing own) throws InterruptedException {
+    marks
+        .prove(own, othersThan(own), id -> !witnesses.hasLeft(peers.group(), id))
+        .ifPresent(this::continueMark);
+  }
+
+  private synchronized void continueMark(Trust.Bound bound) {
+    if (suspect()) {
+      trust.set(bound);
+    }
+  }
+
+  /** The mark must cover the replica's promises before it makes another. */
+  private synchronized void polled(Trust.Bound bound) throws IOException {
+    if (suspect()) {
+      mark.startFrom(bound);
+    }
+    trust.updateAndGet(now -> now.polled(bound));
+  }
+
+  /** Once the replica has taken part again, its farewell is out of date. */
+  private synchronized void tookFarewell(Trust.Bound bound) throws IOException {
+    if (suspect()) {
+      polled(bound);
+    }
   }
 
   /** Gives this replica, and each other that is recovering, the same forced bound. */
@@ -137,7 +177,7 @@ final class ReplicaRecovery {
   void resume(Message.Resume order) throws IOException {
     if (order.incarnation() == incarnation) {
       checkMayForce(order.bound());
-      trust.updateAndGet(now -> now.polled(order.bound()));
+      polled(order.bound());
     }
   }
 
@@ -150,7 +190,12 @@ final class ReplicaRecovery {
   String waitingFor() {
     RecoveryPoll poll = lastPoll;
     if (trust.get() instanceof Trust.Bound bound) {
-      return "entries through " + bound.owed().index() + ", from a leader";
+      boolean offered = poll.answers().stream().anyMatch(a -> a.last().reaches(bound.owed()));
+      String from =
+          offered || poll.answers().isEmpty() || poll.silent().isEmpty()
+              ? "a leader"
+              : String.join(" or ", poll.silent());
+      return "entries through " + bound.owed().index() + ", from " + from;
     }
     if (!poll.answers().isEmpty()
         && (!poll.roster().known()
@@ -162,12 +207,15 @@ final class ReplicaRecovery {
         : "an answer from " + String.join(" and ", poll.silent());
   }
 
-  private RecoveryPoll ask(Standing own) throws InterruptedException {
+  private List<Member> othersThan(Standing own) {
     own.roster().all().forEach(member -> heardOf.putIfAbsent(member.id(), member));
-    var others = heardOf.values().stream().filter(m -> !m.id().equals(own.id())).toList();
+    return heardOf.values().stream().filter(m -> !m.id().equals(own.id())).toList();
+  }
+
+  private RecoveryPoll ask(Standing own) throws IOException, InterruptedException {
     var answers = new ArrayList<>(List.of(own));
     var copies = new HashMap<String, Farewell>();
-    for (Message.Reply reply : peers.callAll(others, new Message.Probe(own, false))) {
+    for (Message.Reply reply : peers.callAll(othersThan(own), new Message.Probe(own, false))) {
       switch (reply) {
         case Message.Report(Standing standing) -> count(standing, answers);
         case Message.ReportWithFarewell(Standing standing, Farewell farewell) -> {
@@ -178,9 +226,10 @@ final class ReplicaRecovery {
         default -> {}
       }
     }
-    // Once the replica has taken part again, its farewell is out of date.
-    Farewell.bound(copies, own)
-        .ifPresent(bound -> trust.updateAndGet(now -> now instanceof Trust.Suspect ? bound : now));
+    Optional<Trust.Bound> farewell = Farewell.bound(copies, own);
+    if (farewell.isPresent()) {
+      tookFarewell(farewell.get());
+    }
     var poll = new RecoveryPoll(answers);
     hearOf(poll.roster().all());
     return poll;

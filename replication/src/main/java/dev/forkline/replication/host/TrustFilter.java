@@ -1,5 +1,6 @@
 package dev.forkline.replication.host;
 
+import dev.forkline.replication.recovery.MarkStamp;
 import dev.forkline.replication.GroupStatus.Role;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.DiskSpace;
@@ -16,6 +17,10 @@ import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -23,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Stands between an engine and its peers, and lets through only what its {@link Trust} allows. */
 final class TrustFilter {
+  private static final Logger LOG = LoggerFactory.getLogger(TrustFilter.class);
   private static final long MAX_UNAPPLIED_WITHOUT_ROOM = 100;
 
   private final String self;
@@ -32,6 +38,7 @@ final class TrustFilter {
   private final GroupDir dir;
   private final Voting voting;
   private final MemberSteps steps;
+  private final AtomicBoolean checkingIn = new AtomicBoolean();
   private volatile boolean stale;
   private volatile boolean leaving;
   private volatile boolean shut;
@@ -125,6 +132,7 @@ final class TrustFilter {
       return new Message.Report(
           standing()); // It trusts nothing on this answer, so its farewell stays.
     }
+    recovery.marks().askedBy(asker);
     Optional<Farewell> farewell = recovery.farewells().askedBy(asker, reign());
     return farewell.isPresent()
         ? new Message.ReportWithFarewell(standing(), farewell.get())
@@ -148,6 +156,53 @@ final class TrustFilter {
     }
   }
 
+  /** Tells the peers that are due of this replica's mark. */
+  void checkIn() {
+    var others = engine.roster().all().stream().filter(m -> !m.id().equals(self)).toList();
+    List<Member> due = recovery.marks().due(others);
+    // Entries wait for the disk under the lock, and the caller must not.
+    if (!due.isEmpty() && checkingIn.compareAndSet(false, true)) {
+      Thread.startVirtualThread(() -> checkIn(due));
+    }
+  }
+
+  private synchronized void checkIn(List<Member> due) {
+    try {
+      MarkStamp stamp = recovery.marks().nextStamp();
+ if (isSettled()) { recovery.marks().checkIn(standing(), due, stamp);
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("Group {} cannot tell of its mark", dir.group(), e); // Ratis may have closed.
+    } finally {
+      checkingIn.set(false);
+    }
+  }
+
+  synchronized Message.Reply onCheckIn(Message.CheckIn in) {
+    return isSettled() ? recovery.marks().onCheckIn(in, standing()) : new Message.Busy();
+  }
+
+  /** The standing is read first, so that it names the members under which the mark was known. */
+  Message.Reply onShowMark(Message.ShowMark shown) {
+    Standing own = standing();
+    return recovery.marks().confirms(shown) && own.whole()
+        ? new Message.Report(own)
+        : new Message.Recovering();
+  }
+
+  /** Needs this lock, under which entries and snapshots arrive. */
+  private boolean isSettled() {
+    return !stale && trust() instanceof Trust.Whole && engine.membersSettled();
+  }
+
+  private void beforeItPasses(AppendEntriesRequestProto request) throws IOException {
+    for (LogEntryProto entry : request.getEntriesList()) {
+      if (entry.getConfigurationEntry().getOldPeersCount() > 0) {
+        recovery.marks().membersMayChange();
+      }
+    }
+  }
+
   private KeptFarewells.Reign reign() {
     return new KeptFarewells.Reign(engine.term(), engine.membersIndex());
   }
@@ -164,6 +219,7 @@ final class TrustFilter {
     if (refusal != null) {
       return refusal;
     }
+    beforeItPasses(request);
     engine.hearOfCommit(request.getLeaderCommit());
     // Entries can arrive faster than they are applied, and only applied ones can be purged.
     boolean glutted = engine.unapplied() > MAX_UNAPPLIED_WITHOUT_ROOM && dir.room().isScarce();
@@ -213,6 +269,7 @@ final class TrustFilter {
     if (engine.holds(install.manifest().position())) {
       dir.incoming().discard();
     } else {
+      recovery.marks().membersMayChange();
       dir.receive(install.transfer(), install.manifest());
       stale = true;
     }
@@ -265,6 +322,10 @@ final class TrustFilter {
 
   /** A peer that has lost its data may not know whom to poll, so this one introduces the group. */
   Message.Reply call(Member to, Message.Request request) throws IOException {
+    if (request instanceof Message.Append append) {
+      beforeItPasses(append.raft());
+    }
+    engine.promise();
     Message.Reply reply = peers.call(to, request);
     if (reply instanceof Message.Recovering || reply instanceof Message.Absent) {
       peers.call(to, new Message.Probe(standing(), engine.role() == Role.LEADER));

@@ -1,6 +1,7 @@
 package dev.forkline.replication.ratis;
 
 import dev.forkline.replication.Member;
+import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +18,9 @@ public interface Owner {
 
   /** The machine's own bound on the log that a start must apply. */
   long maxReplayBytes();
+
+  /** Comes before anything leaves the replica that rests on its term, or on what it has synced. */
+  void promising(long term, Position synced) throws IOException;
 
   /** Throws if the replica may not lead. Ratis elects a sole member without asking for votes. */
   void checkMayLead();

@@ -1,5 +1,7 @@
 package dev.forkline.replication.ratis;
 
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import dev.forkline.replication.HostConfig.Tuning;
 import dev.forkline.replication.disk.GroupDir;
 import dev.forkline.replication.disk.Snapshot;
@@ -90,6 +92,7 @@ final class RatisMachine extends BaseStateMachine {
     try {
       byte[] entry = parts.add(record);
       if (entry != null) {
+        promise(); // A leader has counted its own disk.
         owner.apply(logged.getIndex(), entry);
         snapshotIfDue(new Position(logged.getTerm(), logged.getIndex()), entry.length);
       }
@@ -102,6 +105,20 @@ final class RatisMachine extends BaseStateMachine {
     }
     updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
     return CompletableFuture.completedFuture(APPLIED);
+  }
+
+  /** Tells the owner of the term, and of the last entry that is synced. */
+  void promise() throws IOException {
+    RaftServer.Division division = division();
+    RaftLog log = division.getRaftLog();
+    TermIndex last = log.getLastEntryTermIndex();
+    // A leader sends entries that its disk lacks. If it owed those, nobody might have them.
+    TermIndex synced = log.getTermIndex(log.getFlushIndex());
+    TermIndex held = synced == null ? last : synced; // The log is being cut, or is empty.
+    Snapshot snapshot = files.snapshots().latest();
+    Position base = snapshot == null ? Position.EMPTY : snapshot.position();
+    owner.promising(
+        division.getInfo().getCurrentTerm(), held == null ? base : Protos.position(held));
   }
 
   private void snapshotIfDue(Position applied, int entryBytes) throws IOException {

@@ -3,6 +3,7 @@ package dev.forkline.replication.wire;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.SnapshotManifest;
 import dev.forkline.replication.recovery.Farewell;
+import dev.forkline.replication.recovery.MarkStamp;
 import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.recovery.Trust;
@@ -52,6 +53,12 @@ public sealed interface Message {
   /** The farewell itself, with each keeper's ticket. Second format. */
   record Leave(String leaver, Farewell farewell, Map<String, Long> tickets) implements Request {}
 
+  /** From a whole replica: know my mark by this. Without a valid ticket it gets one. Fourth format. */
+  record CheckIn(Standing from, long ticket, MarkStamp stamp) implements Request {}
+
+  /** From a replica that has started. A {@link Report} confirms its mark. Fourth format. */
+  record ShowMark(Standing from, MarkStamp stamp) implements Request {}
+
   sealed interface Reply extends Message {}
 
   /** The log matches the leader's through the request's end, and is synced through this index. */
@@ -78,7 +85,7 @@ public sealed interface Message {
   /** A report to a replica that left this farewell here, and so reads the second format. */
   record ReportWithFarewell(Standing standing, Farewell farewell) implements Reporting {}
 
-  /** The answer to {@link Leaving}. */
+  /** The answer to {@link Leaving}, and to a first {@link CheckIn}. */
   record Ticket(Standing keeper, long number) implements Reply {}
 
   record Done() implements Reply {}

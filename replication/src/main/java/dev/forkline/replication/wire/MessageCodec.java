@@ -45,7 +45,7 @@ final class MessageCodec {
           Message.Leaving.class,
           Message.Ticket.class,
           Message.Leave.class,
-          Message.ReportWithFarewell.class);
+          Message.ReportWithFarewell.class, Message.CheckIn.class, Message.ShowMark.class);
 
   private MessageCodec() {}
 

@@ -1,0 +1,129 @@
+package dev.forkline.replication.host;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.forkline.replication.Member;
+import dev.forkline.replication.disk.Mark;
+import dev.forkline.replication.recovery.KnownMarks;
+import dev.forkline.replication.recovery.MarkStamp;
+import dev.forkline.replication.recovery.Standing;
+import dev.forkline.replication.recovery.Trust;
+import dev.forkline.replication.wire.Message;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What one incarnation says and hears about marks. {@link KnownMarks} has the rules. */
+final class MarkExchange {
+  private static final Logger LOG = LoggerFactory.getLogger(MarkExchange.class);
+  private static final long EVERY_NANOS = SECONDS.toNanos(10);
+
+  private final Mark mark;
+  private final GroupCalls peers;
+  private final KnownMarks known = new KnownMarks();
+
+  /** By the peer that gave it. */
+  private final Map<String, Long> tickets = new ConcurrentHashMap<>();
+
+  private final Map<String, Long> lastTried = new ConcurrentHashMap<>();
+
+  MarkExchange(Mark mark, GroupCalls peers) {
+    this.mark = mark;
+    this.peers = peers;
+  }
+
+  /** The mark's bound, if those who confirm it are a majority with this replica. */
+  Optional<Trust.Bound> prove(Standing own, Collection<Member> others, Predicate<String> counts)
+      throws InterruptedException {
+    Optional<MarkStamp> stamp = mark.lastStamp(System.nanoTime());
+    if (stamp.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Standing> confirming =
+        peers.callAll(others, new Message.ShowMark(own, stamp.get())).stream()
+            .filter(Message.Report.class::isInstance)
+            .map(reply -> ((Message.Report) reply).standing())
+            .filter(peer -> counts.test(peer.id()))
+            .toList();
+    List<String> ids = confirming.stream().map(Standing::id).toList();
+    boolean proven =
+        !ids.isEmpty()
+            && confirming.stream()
+                .allMatch(peer -> peer.roster().quorum(id -> id.equals(own.id()) || ids.contains(id)));
+    Trust.Bound left = mark.bound();
+    return proven
+        ? Optional.of(new Trust.Bound(Math.max(left.term(), own.term()), left.owed()))
+        : Optional.empty();
+  }
+
+  /** The peers that have not been told of the mark lately. */
+  List<Member> due(List<Member> others) {
+    long now = System.nanoTime();
+    lastTried.values().removeIf(tried -> now - tried > EVERY_NANOS);
+    return others.stream().filter(peer -> !lastTried.containsKey(peer.id())).toList();
+  }
+
+  MarkStamp nextStamp() throws IOException {
+    return mark.nextStamp(System.nanoTime());
+  }
+
+  /** Only if the replica was whole, with settled members, after it had taken the stamp. */
+  void checkIn(Standing own, List<Member> due, MarkStamp stamp) {
+    for (Member peer : due) {
+      lastTried.put(peer.id(), stamp.nanos());
+      Thread.startVirtualThread(() -> checkIn(own, peer, stamp));
+    }
+  }
+
+  private void checkIn(Standing own, Member peer, MarkStamp stamp) {
+    try {
+      long held = tickets.getOrDefault(peer.id(), 0L);
+      Message.Reply reply = peers.call(peer, new Message.CheckIn(own, held, stamp));
+      if (reply instanceof Message.Ticket(_, long number)) {
+        tickets.put(peer.id(), number);
+        reply = peers.call(peer, new Message.CheckIn(own, number, stamp));
+      }
+      if (!(reply instanceof Message.Done || reply instanceof Message.Absent)) {
+        lastTried.remove(peer.id());
+      }
+    } catch (IOException e) {
+      LOG.trace("{} has not heard of the mark of group {}", peer.id(), peers.group(), e);
+    }
+  }
+
+  /** Only for a whole replica whose members are settled. */
+  Message.Reply onCheckIn(Message.CheckIn in, Standing own) {
+    if (!in.from().roster().equals(own.roster())) {
+      return new Message.Busy();
+    }
+    if (known.checkIn(in.from(), in.ticket(), in.stamp(), System.nanoTime())) {
+      return new Message.Done();
+    }
+    long ticket = ThreadLocalRandom.current().nextLong();
+    known.giveTicket(in.from(), ticket);
+    lastTried.remove(in.from().id()); // If it has restarted, it has forgotten our mark.
+    return new Message.Ticket(own, ticket);
+  }
+
+  boolean confirms(Message.ShowMark shown) {
+    return known.confirm(shown.from(), shown.stamp(), System.nanoTime());
+  }
+
+  void askedBy(Standing asker) {
+    known.askedBy(asker);
+  }
+
+  /** Call this before an entry or a snapshot that may change the members is sent or taken. */
+  void membersMayChange() throws IOException {
+    mark.rename();
+    known.forgetAll();
+    lastTried.clear();
+  }
+}

@@ -1,0 +1,195 @@
+package dev.forkline.replication;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.replication.GroupStatus.Role;
+import dev.forkline.replication.wire.Message;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One replica is dead, and another crashes. */
+class MarkTest extends ClusterStory {
+  private final Set<List<String>> checkIns = ConcurrentHashMap.newKeySet();
+
+  @BeforeEach
+  void watchCheckIns() {
+    cluster.format = 4;
+    cluster.wires.add(
+        (call, delivery) -> {
+          Message.Reply reply = delivery.deliver();
+          if (call.request() instanceof Message.CheckIn && reply instanceof Message.Done) {
+            checkIns.add(List.of(call.from(), call.to()));
+          }
+          return reply;
+        });
+  }
+
+  @Test
+  void twoOfThreeCrashInTurnWhileTheThirdIsDead() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.kill("c");
+    for (String node : List.of("a", "b", "b")) {
+      awaitKnown(node, node.equals("a") ? "b" : "a");
+      cluster.commit("before " + node + " crashes");
+      kill(node);
+      cluster.start(node);
+      cluster.assertNothingLost("a", "b");
+    }
+  }
+
+  @Test
+  void oneOfFiveNeedsTwoThatConfirm() throws Exception {
+    cluster.found("a", "b", "c", "d", "e");
+    awaitKnown("b", "a", "c");
+    cluster.kill("d", "e");
+    cluster.commit("step");
+    kill("b");
+    var away = cluster.wires.isolate("c");
+    cluster.start("b");
+    assertBIsSuspect();
+
+    cluster.wires.remove(away);
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  void aWipedReplicaIsRefilled() throws Exception {
+    cluster.found("a", "b", "c");
+    awaitKnown("b", "a");
+    cluster.kill("c");
+    cluster.commit("step");
+    kill("b");
+    cluster.wipe("b");
+    cluster.start("b");
+    cluster.assertNothingLost("a", "b");
+  }
+
+  @Test
+  void aFollowersOldDiskStillOwesWhatItAcknowledged() throws Exception {
+    loseAStepThatOnlyCShares("c");
+  }
+
+  @Test
+  void aLeadersOldDiskStillOwesWhatItCommitted() throws Exception {
+    loseAStepThatOnlyCShares("b");
+  }
+
+  private void loseAStepThatOnlyCShares(String leader) throws Exception {
+    cluster.found("a", "b", "c");
+    kill("b");
+    Path yesterday = cluster.copyDisk("b");
+    cluster.start("b");
+    awaitKnown("b", "a");
+    cluster.lead(leader);
+    var lagging = cluster.wires.drop(call -> call.to().equals("a") && call.carriesEntries());
+    cluster.commit("step");
+    cluster.kill("b", "c");
+    cluster.wires.remove(lagging);
+    cluster.rollBack("b", yesterday);
+    cluster.start("b");
+
+    cluster.await(
+        "b to name the node that it needs",
+        () -> String.valueOf(cluster.status("b").waitingFor()).matches("entries .*, from c"));
+    cluster.assertStays("nobody leads without the step", () -> cluster.leaders().isEmpty());
+    cluster.start("c");
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  void afterAPowerCutItWaits() throws Exception {
+    cluster.found("a", "b", "c");
+    awaitKnown("b", "a");
+    cluster.kill("b", "c");
+    Files.delete(cluster.marks("b"));
+    cluster.start("b");
+    assertBIsSuspect();
+  }
+
+  @Test
+  void aMarkIsVoidOnceTheVolumeHasRunOnAnotherMachine() throws Exception {
+    cluster.found("a", "b", "c");
+    awaitKnown("b", "a");
+    kill("b");
+    Path firstMachine = Files.move(cluster.marks("b"), cluster.marks("first machine"));
+    // So it tells nobody of its own mark, just like an older release.
+    cluster.wires.drop(call -> call.request() instanceof Message.CheckIn);
+    cluster.start("b");
+    cluster.assertNothingLost("a", "b", "c");
+
+    cluster.kill("b", "c");
+    Files.move(firstMachine, cluster.marks("b"), REPLACE_EXISTING);
+    cluster.start("b");
+    assertBIsSuspect();
+  }
+
+  @Test
+  void aMarkFromAnImageOfTheMemoryIsRefused() throws Exception {
+    cluster.found("a", "b", "c");
+    awaitKnown("b", "a");
+    Path image = Files.copy(cluster.marks("b"), cluster.marks("image"));
+    kill("a"); // So that b checks in again at once.
+    cluster.start("a");
+    awaitKnown("b", "a");
+
+    cluster.kill("b", "c");
+    Files.move(image, cluster.marks("b"), REPLACE_EXISTING);
+    cluster.start("b");
+    assertBIsSuspect();
+  }
+
+  @Test
+  void aChangeOfMembersVoidsAMark() throws Exception {
+    cluster.found("a", "b", "c");
+    awaitKnown("b", "a", "c");
+    cluster.wires.drop(call -> call.request() instanceof Message.CheckIn);
+    cluster.start("d");
+    cluster.changeMembers("a", "b", "d");
+    cluster.assertNothingLost("a", "b", "d");
+
+    cluster.kill("b", "c", "d");
+    cluster.start("b");
+    assertBIsSuspect();
+  }
+
+  @Test
+  void aCleanStopLeavesNoMarkBesideItsFarewell() throws Exception {
+    cluster.found("a", "b", "c");
+    awaitKnown("b", "a");
+    cluster.stop("b");
+    assertThat(cluster.marks("b")).doesNotExist();
+  }
+
+  @Test
+  void nobodyHearsOfAMarkUntilEveryNodeReadsThem() throws Exception {
+    cluster.format = 3;
+    cluster.found("a", "b", "c");
+    cluster.assertStays("no replica checks in", checkIns::isEmpty);
+  }
+
+  private void kill(String node) {
+    cluster.kill(node);
+    checkIns.removeIf(pair -> pair.contains(node));
+  }
+
+  private void awaitKnown(String node, String... peers) throws Exception {
+    for (String peer : peers) {
+      cluster.await(peer + " to know a mark", () -> checkIns.contains(List.of(node, peer)));
+    }
+  }
+
+  private void assertBIsSuspect() throws Exception {
+    cluster.await(
+        "b to have asked",
+        () -> String.valueOf(cluster.status("b").waitingFor()).startsWith("an answer from"));
+    cluster.assertStays(
+        "b takes no part",
+        () -> cluster.status("b").role() == Role.RECOVERING && !cluster.isPastSuspicion("b"));
+  }
+}
