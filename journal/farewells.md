@@ -17,7 +17,7 @@ committed something without it. [The first design](safe-recovery.md) gave this c
 
 The second way trades one outage for another, and a node cannot tell a dead peer from one that is cut off. So it is used only where C has been
 written off anyway, [as the first step of its replacement](replacing-a-replica.md). That covers crashes from then on. The farewell costs no availability, so every clean
-stop leaves one. We did not build a leader that drops silent members by itself. With no spare coordinator, one dead and one crashed therefore still waits.
+stop leaves one. We did not build a leader that drops silent members by itself. With no spare coordinator, one dead and one crashed needs [a mark](marks.md).
 
 ## When a farewell is true
 

@@ -4,13 +4,13 @@
 
 ## The design
 
-A **mark** is a mapped file in tmpfs, one for each replica: a random name, a serial, a term and a position. Its directory must be ours, with mode 700.
+A **mark** is a replica's 64 bytes of its node's file in tmpfs: a random name, a serial, a term and a position. Its directory must be ours, with mode 700.
 A start that finds one *continues* it. If a majority, itself included, confirms it, the replica is `Bound(max(its term, the disk's), its position)`, whatever the disk holds.
 
 **Raise it before anything leaves the replica**, to the current term and the last *synced* entry: an answer to an append or a vote, any request, and an entry given to the machine.
-Not to the last entry: a leader sends entries that its disk lacks, and killed then, it would owe what nobody has. Write the position's term before its index.
+Not to the last entry: a leader sends entries that its disk lacks, and killed then, it would owe what nobody has. It is one write call, which a kill cannot tear. A mapped file would save that call, but has no such guarantee.
 
-A whole replica **checks in** with each whole peer that has the same settled members: at once, when that peer's own first check-in arrives, and every few seconds.
+A whole replica **checks in** with each whole peer that has the same settled members: at once, when that peer's own first check-in arrives, and every 10 s.
 It sends the name, the next serial and its monotonic clock. A start **shows** its mark before its first question.
 
 | Danger | Rule | Planted in `mark.pml` as |
@@ -23,5 +23,8 @@ It sends the name, the next serial and its monotonic clock. A start **shows** it
 | A memory image brings back an earlier mark **of the latest start** | A peer refuses a lower serial than it has heard, and a monotonic clock that has lost time against its own | `BUG_IMAGE_SERIAL_UNCHECKED`, `BUG_IMAGE_CLOCK_UNCHECKED` |
 
 One case cannot be told from a crash: an image whose hypervisor moves the monotonic clock on, whose process is then killed and not stopped, and whose one live peer has had no check-in since the image.
+
+A start that is trusted on other proof sets the mark to that proof's bound and renames it first. Only raising it would keep the bound of an earlier cluster in the same folder for ever.
+The first draft of the code took its stamp after it had looked at the members, so a leader could check in under the new name in mid-change. Reading it against the model's planted variants showed that.
 
 `recovery.pml -DMARK` checks where the mark must rise, with five planted variants.

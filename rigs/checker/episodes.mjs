@@ -791,6 +791,7 @@ export const EPISODES = {
       await d.kill(a);
       await sleep(3000);
       await d.kill(b);
+      d.cluster.machines.clearMemory(b);
       d.start(b);
       await sleep(10_000);
       await d.recover();

@@ -91,6 +91,7 @@ export class Dealer {
     for (const node of nodes) this.cluster.setDisk(node, { delayMs: this.draw.pick([20, 60, 150]) });
     await sleep(2000);
     await this.kill(...nodes);
+    for (const node of nodes) this.cluster.machines.clearMemory(node);
     this.note(
       `lost the unsynced ends of ${nodes.map((node) => this.cluster.machines.dropUnsynced(node))} logs of`,
       ...nodes,

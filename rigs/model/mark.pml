@@ -1,5 +1,5 @@
 /*
- * When a replica's mark can be believed (disk.Mark, recovery.KnownMarks, host.Marking). Each vote or
+ * When a replica's mark can be believed (disk.Mark, recovery.KnownMarks, host.MarkExchange). Each vote or
  * acknowledgement is just a promise here, and a mark or a farewell is stale once one has been made
  * that it does not cover. No stale one may be believed. recovery.pml shows that this is enough.
  *

@@ -93,7 +93,12 @@ final class Cluster implements AutoCloseable {
               () -> format,
               new HostConfig.Tuning(electionMillis, snapshotEvery, snapshotEvery * 100));
       hosts.put(
-          node, new LocalHost(config, Marks.at(marks(node)), log -> ledgerFor(node, log), net -> wires.around(node, net)));
+          node,
+          new LocalHost(
+              config,
+              format < 4 ? Marks.NONE : Marks.at(marks(node)),
+              log -> ledgerFor(node, log),
+              net -> wires.around(node, net)));
     }
   }
 

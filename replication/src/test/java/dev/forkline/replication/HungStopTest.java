@@ -1,8 +1,8 @@
 package dev.forkline.replication;
 
-import dev.forkline.replication.disk.Marks;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.replication.disk.Marks;
 import dev.forkline.replication.host.Hosts;
 import dev.forkline.replication.host.LocalHost;
 import java.io.IOException;
@@ -88,7 +88,9 @@ class HungStopTest {
               new HostConfig.Tuning(500, 1_000, 1 << 20, 1));
       var ledger = new CompletableFuture<Ledger>();
       var _ =
-          new LocalHost(config, Marks.NONE,
+          new LocalHost(
+              config,
+              Marks.NONE,
               log -> {
                 ledger.complete(new Ledger("a", log, new History(), dir.resolve("bulk")));
                 return ledger.join();

@@ -13,7 +13,8 @@ import picocli.CommandLine.Option;
     name = "recover",
     description = {
       "Let shards that wait for a lost replica go on without it.",
-      "Whatever only that replica held is lost, so a write could be repeated. If the missing node can be started, start it instead."
+      "If the missing node can be started, start it instead.",
+      "Nothing is lost if the running nodes only crashed or lost power. If one has an old, empty or damaged disk, the steps that it shared with the missing node alone are lost, and a write among them can be repeated."
     })
 public final class RecoverCommand extends ClientCommand {
   @Option(names = "--accept-loss", required = true, description = "Say that you accept this.")

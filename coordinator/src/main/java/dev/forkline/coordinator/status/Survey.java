@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.status;
 
+import dev.forkline.coordinator.membership.Readiness;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
@@ -102,13 +103,16 @@ public final class Survey {
   private static @Nullable String trouble(
       List<String> members, Map<String, NodeStatus.Replica> replicas, boolean led) {
     // A replica that has not started names no members, and may be the only one.
-    for (String member : members.isEmpty() ? replicas.keySet() : members) {
+    var asked = new ArrayList<>(members.isEmpty() ? replicas.keySet() : members);
+    // The others only wait for the leader that a recovering replica cannot vote for.
+    asked.sort(Comparator.comparing(id -> !isRecovering(replicas.get(id))));
+    for (String member : asked) {
       NodeStatus.Replica replica = replicas.get(member);
       if (replica != null && replica.failure() != null) {
         return member + ": " + replica.failure();
       }
       if (replica != null && !replica.log().ready()) {
-        return member + ": " + replica.log().waitingFor();
+        return member + ": " + Readiness.whatItAwaits(replica.log());
       }
     }
     List<String> absent = members.stream().filter(id -> !replicas.containsKey(id)).toList();
@@ -116,6 +120,10 @@ public final class Survey {
       return "no replica answers on " + String.join(", ", absent);
     }
     return led ? null : "an election";
+  }
+
+  private static boolean isRecovering(NodeStatus.@Nullable Replica replica) {
+    return replica != null && replica.log().role() == GroupStatus.Role.RECOVERING;
   }
 
   private static List<NodeStatus.Worker> workers(Collection<NodeStatus> nodes) {

@@ -112,7 +112,9 @@ final class GroupCalls {
       case Message.Vote vote -> vote.raft().getPreVote() ? QUICK_MILLIS : SLOW_MILLIS;
       case Message.Leaving _,
           Message.Leave _,
-          Message.CheckIn _, Message.ShowMark _, Message.TakeOver _,
+          Message.CheckIn _,
+          Message.ShowMark _,
+          Message.TakeOver _,
           Message.Probe _,
           Message.Resume _ ->
           QUICK_MILLIS;

@@ -1,6 +1,5 @@
 package dev.forkline.replication.host;
 
-import dev.forkline.replication.disk.Mark;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,6 +12,7 @@ import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.DiskSpace;
 import dev.forkline.replication.disk.GroupDir;
 import dev.forkline.replication.disk.GroupDir.Tombstone;
+import dev.forkline.replication.disk.Mark;
 import dev.forkline.replication.disk.Marks;
 import dev.forkline.replication.disk.SyncTimer;
 import dev.forkline.replication.recovery.Standing;
@@ -59,7 +59,9 @@ public final class LocalHost implements Host {
    * @param interference wraps the network; only tests interfere
    */
   public LocalHost(
-      HostConfig config, Marks marks, Function<Log, Machine> machines,
+      HostConfig config,
+      Marks marks,
+      Function<Log, Machine> machines,
       UnaryOperator<ReplicaNetwork> interference)
       throws IOException {
     this.config = config;
@@ -84,8 +86,8 @@ public final class LocalHost implements Host {
             (to, group, request, timeout) ->
                 dialer.call(moved.getOrDefault(to.id(), to), group, request, timeout));
     for (int group : groups) {
- open(dirOf(group));
-}
+      open(dirOf(group));
+    }
     listener.start(this::handle);
   }
 

@@ -56,7 +56,8 @@ final class MarkExchange {
     boolean proven =
         !ids.isEmpty()
             && confirming.stream()
-                .allMatch(peer -> peer.roster().quorum(id -> id.equals(own.id()) || ids.contains(id)));
+                .allMatch(
+                    peer -> peer.roster().quorum(id -> id.equals(own.id()) || ids.contains(id)));
     Trust.Bound left = mark.bound();
     return proven
         ? Optional.of(new Trust.Bound(Math.max(left.term(), own.term()), left.owed()))

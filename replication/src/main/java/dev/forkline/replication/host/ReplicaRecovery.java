@@ -2,9 +2,8 @@ package dev.forkline.replication.host;
 
 import dev.forkline.replication.Member;
 import dev.forkline.replication.Witnesses;
-import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.disk.Mark;
-import java.util.Optional;
+import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.recovery.Farewell;
 import dev.forkline.replication.recovery.KeptFarewells;
 import dev.forkline.replication.recovery.Past;
@@ -19,6 +18,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;

@@ -1,6 +1,5 @@
 package dev.forkline.replication.host;
 
-import dev.forkline.replication.recovery.MarkStamp;
 import dev.forkline.replication.GroupStatus.Role;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.DiskSpace;
@@ -9,6 +8,7 @@ import dev.forkline.replication.disk.Incoming;
 import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.recovery.Farewell;
 import dev.forkline.replication.recovery.KeptFarewells;
+import dev.forkline.replication.recovery.MarkStamp;
 import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.recovery.Roster;
 import dev.forkline.replication.recovery.Standing;
@@ -17,14 +17,14 @@ import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stands between an engine and its peers, and lets through only what its {@link Trust} allows. */
 final class TrustFilter {
@@ -169,7 +169,8 @@ final class TrustFilter {
   private synchronized void checkIn(List<Member> due) {
     try {
       MarkStamp stamp = recovery.marks().nextStamp();
- if (isSettled()) { recovery.marks().checkIn(standing(), due, stamp);
+      if (isSettled()) {
+        recovery.marks().checkIn(standing(), due, stamp);
       }
     } catch (IOException | RuntimeException e) {
       LOG.debug("Group {} cannot tell of its mark", dir.group(), e); // Ratis may have closed.

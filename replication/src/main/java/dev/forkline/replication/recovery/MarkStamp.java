@@ -15,8 +15,8 @@ public record MarkStamp(long name, long serial, long nanos) {
   private static final long DRIFT = 1_000;
 
   /**
-   * Whether this is the mark that was heard {@code nanosAgo}, by the hearer's clock. A machine whose
-   * memory was put back from an image has an earlier serial, or has lost time.
+   * Whether this is the mark that was heard {@code nanosAgo}, by the hearer's clock. A machine
+   * whose memory was put back from an image has an earlier serial, or has lost time.
    */
   boolean continues(MarkStamp heard, long nanosAgo) {
     return name == heard.name

@@ -53,7 +53,9 @@ public sealed interface Message {
   /** The farewell itself, with each keeper's ticket. Second format. */
   record Leave(String leaver, Farewell farewell, Map<String, Long> tickets) implements Request {}
 
-  /** From a whole replica: know my mark by this. Without a valid ticket it gets one. Fourth format. */
+  /**
+   * From a whole replica: know my mark by this. Without a valid ticket it gets one. Fourth format.
+   */
   record CheckIn(Standing from, long ticket, MarkStamp stamp) implements Request {}
 
   /** From a replica that has started. A {@link Report} confirms its mark. Fourth format. */

@@ -45,7 +45,9 @@ final class MessageCodec {
           Message.Leaving.class,
           Message.Ticket.class,
           Message.Leave.class,
-          Message.ReportWithFarewell.class, Message.CheckIn.class, Message.ShowMark.class);
+          Message.ReportWithFarewell.class,
+          Message.CheckIn.class,
+          Message.ShowMark.class);
 
   private MessageCodec() {}
 

@@ -12,7 +12,7 @@ record StallRule(List<Wait> waits, List<Fault> faults, Verdict verdict) {
 
   /** No majority is well, or the machine itself is starved. */
   private static final Set<String> EXCUSES =
-      Set.of("KILL_ALL", "POWER_CUT", "FORGETFUL_MAJORITY", Fault.SLOW_TOOLS);
+      Set.of("KILL_ALL", "POWER_CUT", "FORGETFUL_MAJORITY", "SECOND_CRASH", Fault.SLOW_TOOLS);
 
   void check() {
     for (Wait wait : waits) {

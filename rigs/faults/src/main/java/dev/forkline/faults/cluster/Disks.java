@@ -1,12 +1,17 @@
 package dev.forkline.faults.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.Random;
 
 /** Damages the data directory of a coordinator that is not running. */
@@ -17,6 +22,17 @@ final class Disks {
 
   static void wipe(Node node) {
     Shell.run("rm", "-rf", node.data().toString());
+  }
+
+  /** A machine that loses power loses the node's marks too. */
+  static void clearMemory(Node node) {
+    try {
+      byte[] place = node.data().resolve("replication").toString().getBytes(UTF_8);
+      String name = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(place));
+      Shell.run("sh", "-c", "rm -f /dev/shm/forkline-$(id -u)/*-" + name);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError(e);
+    }
   }
 
   static void keepCopy(Node node) {

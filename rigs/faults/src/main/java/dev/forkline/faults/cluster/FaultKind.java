@@ -38,7 +38,11 @@ public enum FaultKind {
   /** Between two coordinators only: their links, their Raft connections, or both. */
   LINK_PARTITION,
   /** Between one worker and one coordinator only, which is no excuse for a doubt. */
-  WORKER_LINK_PARTITION;
+  WORKER_LINK_PARTITION,
+  /**
+   * While a minority is dead, one more is killed and started. The cluster must serve without them.
+   */
+  SECOND_CRASH;
 
   /** What some faults need of the machine, each named as the option that grants it. */
   public enum Need {

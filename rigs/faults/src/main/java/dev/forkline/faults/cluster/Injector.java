@@ -78,6 +78,9 @@ final class Injector {
         return node.id() + " " + damage;
       }
       case FORGETFUL_MAJORITY -> forget(struck);
+      case SECOND_CRASH -> {
+        return crashBeside(minorityFrom(node), millis);
+      }
       case KILL_ALL -> {
         cluster.killAll();
         cluster.startAll();
@@ -190,6 +193,26 @@ final class Injector {
     knowing.resume();
   }
 
+  private String crashBeside(List<Node> dead, long millis) {
+    Node second = anyOf(cluster.coordinators().stream().filter(it -> !dead.contains(it)).toList());
+    boolean hasMarks = api.get(second.api(), "/v1/cluster").json().path("format").asInt() >= 4;
+    dead.forEach(Node::kill);
+    try {
+      Clock.sleep(2000 + millis);
+      restart(second, second::kill, 0);
+      long started = Clock.now();
+      if (hasMarks
+          && !Clock.await(
+              Duration.ofSeconds(60), () -> api.get(second.api(), "/readyz").status() == 200)) {
+        throw new IllegalStateException(
+            second.id() + " waits: " + api.get(second.api(), "/readyz").text());
+      }
+      return "%s, which took %.1f s".formatted(second.id(), (Clock.now() - started) / 1e6);
+    } finally {
+      dead.forEach(Node::start);
+    }
+  }
+
   /** Returns how wrong the clock was at the start, and after the jump. */
   private List<Long> misleadClock(Node node, long millis) {
     if (node.isCoordinator()) {
@@ -230,6 +253,7 @@ final class Injector {
     coordinators.forEach(Node::strike);
     cluster.volumes().values().forEach(Volume::cutPower);
     coordinators.forEach(Node::kill);
+    coordinators.forEach(Disks::clearMemory);
     cluster.volumes().values().forEach(Volume::restorePower);
     coordinators.forEach(Node::start);
   }
