@@ -1,5 +1,7 @@
 package dev.forkline.transport;
 
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.room.ByteBudget;
 import java.util.function.UnaryOperator;
 
@@ -8,6 +10,15 @@ public interface Link {
   int MAX_MESSAGE_BYTES = 256 << 20;
 
   Peer peer();
+
+  /** The format to send in: the one that this node knows its cluster to have reached. */
+  default int format() {
+    return Formats.OLDEST_LINKED;
+  }
+
+  default byte[] encode(Object record) {
+    return Codec.encode(record, format());
+  }
 
   /**
    * Queues a message, from any thread, without blocking. The array must not be empty, and must not

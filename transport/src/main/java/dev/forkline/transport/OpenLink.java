@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -12,6 +13,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +24,8 @@ import org.slf4j.LoggerFactory;
  * busy link waits a moment between writes. Plain messages go first, and parcels fill what is left.
  */
 final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
+  static final AttributeKey<IntSupplier> CLUSTER_FORMAT = AttributeKey.valueOf("clusterFormat");
+
   private static final Logger LOG = LoggerFactory.getLogger(OpenLink.class);
   private static final long MAX_BACKLOG_BYTES = 256L << 20;
   private static final int PACKET_BYTES = 64 << 10;
@@ -37,6 +41,7 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   private final Channel channel;
   private final Peer peer;
   private final Handler handler;
+  private final IntSupplier clusterFormat;
   private final Queue<Queued> backlog = new ConcurrentLinkedQueue<>();
   private final AtomicLong backlogBytes = new AtomicLong();
   private final Queue<Parcel> parcels = new ConcurrentLinkedQueue<>();
@@ -56,6 +61,7 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
     this.channel = channel;
     this.peer = peer;
     this.handler = handler;
+    clusterFormat = channel.attr(CLUSTER_FORMAT).get();
     outgoing = new OutgoingParcels(signals::add);
     incoming = new IncomingParcels(this, handler, this::signal);
   }
@@ -79,6 +85,11 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   @Override
   public Peer peer() {
     return peer;
+  }
+
+  @Override
+  public int format() {
+    return Math.min(peer.format(), clusterFormat.getAsInt());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.forkline.worker;
 
-import dev.forkline.core.codec.Codec;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.Address;
@@ -93,7 +92,7 @@ final class Coordinators {
   void tell(String coordinator, Uplink message) {
     Link link = links.get(coordinator);
     if (link != null) {
-      link.send(Codec.encode(message));
+      link.send(link.encode(message));
     }
   }
 
@@ -102,13 +101,12 @@ final class Coordinators {
     List<Link> able = List.copyOf(links.values());
     if (!able.isEmpty()) {
       Link link = able.get(Math.floorMod(asked++, able.size()));
-      questions.forEach(question -> link.send(Codec.encode(question)));
+      questions.forEach(question -> link.send(link.encode(question)));
     }
   }
 
   void tellAll(Uplink message) {
-    byte[] bytes = Codec.encode(message);
-    links.values().forEach(link -> link.send(bytes));
+    links.values().forEach(link -> link.send(link.encode(message)));
   }
 
   private void dial(Address address) {

@@ -3,7 +3,6 @@ package dev.forkline.worker;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
@@ -164,7 +163,7 @@ final class OpenCalls {
           reportLargeWrite(link, ended);
       default -> {
         if (link != null) {
-          link.send(encode(report));
+          link.send(encode(link, report));
         }
       }
     }
@@ -178,7 +177,7 @@ final class OpenCalls {
     int offered = large ? ended.outcome().bytes() : 0;
     Parcel parcel;
     if (open == null || open.leaving != null) {
-      parcel = new Parcel(HANDED_OVER, offered, () -> encode(ended), waitEnds);
+      parcel = new Parcel(HANDED_OVER, offered, () -> encode(link, ended), waitEnds);
     } else {
       open.leaving = ended;
       Runnable onGone =
@@ -186,7 +185,9 @@ final class OpenCalls {
             open.close();
             waitEnds.run();
           };
-      parcel = new Parcel(open.room.line(), offered, open::encodeLeaving, onGone);
+      parcel =
+          new Parcel(
+              open.room.line(), offered, () -> encode(link, requireNonNull(open.leaving)), onGone);
     }
     if (link == null) {
       parcel.onGone().run();
@@ -203,13 +204,13 @@ final class OpenCalls {
           new Parcel(
               new ByteBudget.Line(ended.write().workflow().namespace(), ended.write().step(), true),
               ended.outcome().bytes(),
-              () -> encode(ended),
+              () -> encode(link, ended),
               () -> largeOutcomesOnTheirWay.remove(shipment)));
     } else {
       // The tool has answered, so no time-out is to run.
       OpenCall open = calls.get(ended.call());
       Long toolMillis = open != null && open.sending.isWatched() ? Long.valueOf(0) : null;
-      link.send(encode(new FromWorker.WriteOpen(ended.call(), ended.write(), toolMillis)));
+      link.send(encode(link, new FromWorker.WriteOpen(ended.call(), ended.write(), toolMillis)));
     }
   }
 
@@ -221,8 +222,8 @@ final class OpenCalls {
     return outcome.bytes() > ByteBudget.SMALL_BYTES;
   }
 
-  private static byte[] encode(FromWorker report) {
-    return Codec.encode(new Uplink.Report(report));
+  private static byte[] encode(@Nullable Link link, FromWorker report) {
+    return requireNonNull(link).encode(new Uplink.Report(report));
   }
 
   private final class OpenCall implements Sending.Watcher {
@@ -292,10 +293,6 @@ final class OpenCalls {
       } else if (write ? !isLarge(outcome) : leaving == null) {
         close();
       }
-    }
-
-    byte[] encodeLeaving() {
-      return encode(requireNonNull(leaving));
     }
 
     void close() {

@@ -3,6 +3,7 @@ package dev.forkline.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.protocol.Version;
@@ -94,7 +95,7 @@ final class WorkerWarmUp {
               new ToWorker.Acknowledge(write.id(), false),
               new ToWorker.Read(read, new Version(WORKFLOW, "", 0, 0, "", read.args(), -1)),
               new ToWorker.Release(write, new WriteId(WORKFLOW, "", "s", 0), Long.MAX_VALUE))
-          .forEach(order -> link.send(Codec.encode(new Downlink.Order(order))));
+          .forEach(order -> link.send(Codec.encode(new Downlink.Order(order), Formats.NEWEST)));
     }
 
     @Override

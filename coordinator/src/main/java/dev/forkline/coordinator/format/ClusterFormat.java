@@ -41,6 +41,7 @@ public final class ClusterFormat {
   private void useLabel() {
     int needed = Math.max(Formats.OLDEST_LINKED, label.get());
     network.refuseOlderThan(needed);
+    network.reached(needed);
     format = needed;
   }
 }

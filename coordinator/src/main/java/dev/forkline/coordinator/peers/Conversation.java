@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.peers;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Slice;
 import dev.forkline.transport.Link;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ final class Conversation {
   private static final long MAX_WAITING_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   /** {@code settled} runs once the question is known not to be on its way any more. */
-  private record Asked(CompletableFuture<byte[]> body, Runnable settled) {}
+  private record Asked(CompletableFuture<Slice> body, Runnable settled) {}
 
   private final Link link;
   private final AtomicInteger quietPulses = new AtomicInteger();
@@ -54,16 +55,20 @@ final class Conversation {
     return quietPulses.get();
   }
 
+  Slice body(Object content) {
+    return Slice.of(link.encode(content));
+  }
+
   /** Returns false if the frame is large, and has been dropped for want of room. */
   boolean send(Frame frame) {
-    return LargeFrames.send(link, Codec.encode(frame));
+    return LargeFrames.send(link, link.encode(frame));
   }
 
   /** {@code tries} is null for a question that does no harm if it is served late. */
   <Q, A> CompletableFuture<A> ask(PeerQuestion<Q, A> question, Q content, @Nullable Tries tries) {
     long id = ids.incrementAndGet();
-    byte[] text = Codec.encode(content);
-    var body = new CompletableFuture<byte[]>();
+    Slice text = body(content);
+    var body = new CompletableFuture<Slice>();
     CompletableFuture<A> answer = body.thenApply(bytes -> Codec.decode(bytes, question.answer()));
     Frame.Ask frame;
     if (tries == null) {
@@ -88,7 +93,7 @@ final class Conversation {
     return answer;
   }
 
-  void answered(long id, byte[] body) {
+  void answered(long id, Slice body) {
     Asked open = asked.remove(id);
     if (open != null) {
       open.settled().run();
@@ -114,16 +119,16 @@ final class Conversation {
           }
           if (failure != null) {
             send(new Frame.Failure(id, UnavailableException.reason(failure)));
-          } else if (!sendAnswer(id, toChange, Codec.encode(value))) {
+          } else if (!sendAnswer(id, toChange, body(value))) {
             send(new Frame.Failure(id, FULL));
           }
         });
   }
 
   /** One change can answer thousands of long polls, each with a whole state, to a paused peer. */
-  private boolean sendAnswer(long id, boolean toChange, byte[] body) {
+  private boolean sendAnswer(long id, boolean toChange, Slice body) {
     return (toChange
-            || body.length <= SMALL_ANSWER_BYTES
+            || body.length() <= SMALL_ANSWER_BYTES
             || link.waitingBytes() <= MAX_WAITING_BYTES)
         && send(new Frame.Answer(id, body));
   }

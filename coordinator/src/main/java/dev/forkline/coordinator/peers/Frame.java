@@ -4,6 +4,7 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.codec.Slice;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ sealed interface Frame {
       boolean fit)
       implements Frame {}
 
-  record Message(String topic, byte[] body) implements Frame {}
+  record Message(String topic, Slice body) implements Frame {}
 
   /**
    * @param number names this try among all of its sender's incarnation, on any link
@@ -39,12 +40,12 @@ sealed interface Frame {
   record Ask(
       long id,
       String question,
-      byte[] body,
+      Slice body,
       @Since(Formats.THIRD) @Nullable Long number,
       @Since(Formats.THIRD) @Nullable List<Long> replaces)
       implements Frame {}
 
-  record Answer(long id, byte[] body) implements Frame {}
+  record Answer(long id, Slice body) implements Frame {}
 
   record Failure(long id, String reason) implements Frame {}
 

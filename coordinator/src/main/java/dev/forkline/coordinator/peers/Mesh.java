@@ -243,17 +243,24 @@ public final class Mesh implements Peers, Link.Handler {
     if (coordinator.equals(self())) {
       handlers.hear(topic.name(), coordinator, _ -> message);
     } else if (conversation != null) {
-      conversation.send(new Frame.Message(topic.name(), Codec.encode(message)));
+      conversation.send(new Frame.Message(topic.name(), conversation.body(message)));
     }
   }
 
   @Override
   public <T> void broadcast(PeerTopic<T> topic, T message) {
-    byte[] frame = Codec.encode(new Frame.Message(topic.name(), Codec.encode(message)));
-    neighbours.values().stream()
-        .map(Neighbour::conversation)
-        .filter(Objects::nonNull)
-        .forEach(conversation -> LargeFrames.send(conversation.link(), frame));
+    var byFormat = new HashMap<Integer, byte[]>();
+    for (Neighbour neighbour : neighbours.values()) {
+      Conversation conversation = neighbour.conversation();
+      if (conversation != null) {
+        Link link = conversation.link();
+        byte[] frame =
+            byFormat.computeIfAbsent(
+                link.format(),
+                _ -> link.encode(new Frame.Message(topic.name(), conversation.body(message))));
+        LargeFrames.send(link, frame);
+      }
+    }
   }
 
   @Override

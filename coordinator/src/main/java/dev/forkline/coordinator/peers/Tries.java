@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.peers;
 
+import dev.forkline.core.codec.Slice;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +52,7 @@ public final class Tries {
     unanswered.remove(number);
   }
 
-  Frame.Ask frame(long number, long id, String question, byte[] body) {
+  Frame.Ask frame(long number, long id, String question, Slice body) {
     List<Long> earlier = unanswered.stream().filter(other -> other < number).toList();
     return new Frame.Ask(id, question, body, number, earlier.isEmpty() ? null : earlier);
   }

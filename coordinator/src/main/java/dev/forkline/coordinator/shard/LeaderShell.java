@@ -287,8 +287,8 @@ final class LeaderShell {
   }
 
   private void append(Batch decided) {
-    Batch batch = BatchPacker.pack(decided, BatchPacker.INLINE_BYTES);
-    byte[] entry = batch.facts().isEmpty() ? new byte[0] : Codec.encode(batch);
+    Batch batch = BatchPacker.pack(decided, BatchPacker.INLINE_BYTES, node.format().get());
+    byte[] entry = batch.facts().isEmpty() ? new byte[0] : Codec.encode(batch, node.format().get());
     invariant(
         entry.length == 0 || Codec.formatOf(entry) <= node.format().get(),
         "every replica reads what is logged",

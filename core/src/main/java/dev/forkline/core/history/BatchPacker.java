@@ -3,6 +3,7 @@ package dev.forkline.core.history;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
@@ -26,17 +27,24 @@ public final class BatchPacker {
   private static final int ITEMS_PER_VALUE = 256;
 
   private final int inlineBytes;
+  private final int format;
   private final List<Fact> facts = new ArrayList<>();
 
   /** They follow the records, since a store takes values only of a workflow that has started. */
   private final List<Fact> values = new ArrayList<>();
 
-  private BatchPacker(int inlineBytes) {
+  private BatchPacker(int inlineBytes, int format) {
+    this.format = format;
     this.inlineBytes = inlineBytes;
   }
 
   public static Batch pack(Batch batch, int inlineBytes) {
-    var packer = new BatchPacker(inlineBytes);
+    return pack(batch, inlineBytes, Formats.OLDEST_LINKED);
+  }
+
+  /** For a cluster that has reached this format. */
+  public static Batch pack(Batch batch, int inlineBytes, int format) {
+    var packer = new BatchPacker(inlineBytes, format);
     for (Fact fact : batch.facts()) {
       packer.facts.add(packer.pack(fact));
       packer.facts.addAll(packer.values);
@@ -55,7 +63,7 @@ public final class BatchPacker {
       case Fact.StepCommitted(var key, int index, var step) -> {
         Json args = put(key, ValueId.args(index), step.args(), inlineBytes);
         Json output = put(key, ValueId.output(index), step.output(), inlineBytes);
-        yield new Fact.StepEncoded(key, index, Codec.encode(step.withValues(args, output)));
+        yield new Fact.StepEncoded(key, index, Codec.encode(step.withValues(args, output), format));
       }
       case Fact.ItemsChanged(var key, int step, int kept, var added) ->
           new Fact.ItemsChanged(key, step, kept, items(key, step, kept, added));

@@ -18,6 +18,7 @@ import dev.forkline.e2e.rig.Workflow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -102,6 +103,9 @@ class FixtureWriter {
     Files.write(fixture.list("carriers"), sent.keySet());
     Files.write(fixture.list("sent"), new Shapes(fixture.format(), roots).names());
     Files.write(fixture.list("stored"), new Shapes(fixture.format(), Shapes.stored()).names());
+    var all = new ArrayList<>(Shapes.stored());
+    all.addAll(roots);
+    Files.write(fixture.list("layouts"), new Shapes(fixture.format(), all).layouts());
   }
 
   private void defineTools() {

@@ -6,6 +6,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.PeerTopic;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.codec.Slice;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -14,6 +15,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +23,15 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The names that records put into what one format stores and sends. */
 final class Shapes {
   private final int format;
   private final SortedSet<String> names = new TreeSet<>();
+  private final SortedSet<String> layouts = new TreeSet<>();
   private final List<RecordComponent> added = new ArrayList<>();
   private final Set<Class<?>> seen = new HashSet<>();
 
@@ -38,6 +43,18 @@ final class Shapes {
   /** Such as {@code Submission.runbook String}, {@code Status.FAILED} and {@code Fact.KeyFreed}. */
   SortedSet<String> names() {
     return names;
+  }
+
+  /** Each record's components in order, such as {@code Failure: id reason?}. */
+  SortedSet<String> layouts() {
+    return layouts;
+  }
+
+  List<Class<?>> records() {
+    return seen.stream()
+        .filter(Class::isRecord)
+        .sorted(Comparator.comparing(Class::getName))
+        .toList();
   }
 
   /** The components that a later format gave to a record of this one. */
@@ -101,6 +118,7 @@ final class Shapes {
 
   private void visitMembers(Class<?> type) {
     if (type.isRecord()) {
+      layouts.add(layoutOf(type));
       for (RecordComponent component : type.getRecordComponents()) {
         if (note(type, component, component.getName() + " " + nameOf(component.getGenericType()))) {
           visit(component.getGenericType());
@@ -119,8 +137,25 @@ final class Shapes {
     }
   }
 
+  /** Later components show only if they are not last. */
+  private String layoutOf(Class<?> record) {
+    var components = new ArrayList<>(List.of(record.getRecordComponents()));
+    while (!components.isEmpty() && !belongs(components.getLast())) {
+      components.removeLast();
+    }
+    return components.stream()
+        .map(
+            it ->
+                " "
+                    + it.getName()
+                    + (it.getAnnotatedType().isAnnotationPresent(Nullable.class) ? "?" : ""))
+        .collect(Collectors.joining("", record.getSimpleName() + ":", ""));
+  }
+
   private static String nameOf(Type type) {
-    return type.getTypeName().replaceAll("[\\w.$]*[.$]", "");
+    return type.getTypeName()
+        .replace(Slice.class.getName(), "byte[]")
+        .replaceAll("[\\w.$]*[.$]", "");
   }
 
   /** Returns whether the member belongs to this format. */

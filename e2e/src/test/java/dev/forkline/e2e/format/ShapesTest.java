@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -45,6 +46,16 @@ class ShapesTest {
     assertThat(new Shapes(fixture.format(), all).added())
         .matches(added -> !added.isEmpty() || fixture.format() >= Formats.THIRD)
         .allMatch(component -> component.getAnnotatedType().isAnnotationPresent(Nullable.class));
+  }
+
+  /** The last release's layouts hold those of all before it. */
+  @Test
+  void releasedComponentsKeepTheirOrderAndNewOnesComeLast() throws Exception {
+    Fixture last = Fixture.all().getLast();
+    List<Class<?>> all = heardBy(last);
+    all.addAll(Shapes.stored());
+
+    assertThat(new Shapes(last.format(), all).layouts()).isSubsetOf(released(last, "layouts"));
   }
 
   /** An older node drops a topic, and fails a question, whose name it does not know. */
