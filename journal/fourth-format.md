@@ -32,7 +32,8 @@ A runbook's or a tool's new fields need no place, since their source is what is 
 
 | Feature | Stored | Sent |
 | --- | --- | --- |
-| `together`, `at_once` | `Phase.Doubting.others`. Settled members are `Progress.items`. A member is told apart by its `WriteId`. | `Request.Resolve.index` |
+| `together`, `at_once` | `Phase.Doubting.ofGroup`, `Progress.members`. Settled members are `Progress.items`, with `StepRecord.item`. | `Request.Resolve.index`, `NextStep.doubts` |
+| What only an error's words told | `Phase.Ended.unrecorded`, `Write.Stage.Due.unsent`, `mayRepeat` in `Doubt` and `Write.Stage.InDoubt` | |
 | `settle` | `Write.Stage.Checking`, `Write.Order.check`, `StepRecord.settledBy` | An ordinary read |
 | Undo | `Progress.undoing`, with its cause and its entries; `Progress.Stop.undo`. An undo's `WriteId` has the step `undo:<id>`. | `Request.Cancel.undo` |
 | The lock | `Fact.LockChanged` in the key's shard, with the holder and the line; `Phase.Locking`; `Progress.lock`; `Phase.Ended.skippedFor` | `LockMessage`, by `ShardMail` |

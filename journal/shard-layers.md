@@ -24,3 +24,19 @@ The cut was made by hand, in one package. A throwaway script then moved the file
 Each planted patch was merged three ways with the new source.
 
 Cycles remain inside a package, such as `ReadCall` and `WorkflowReads`. The price is that members which were private to one package are now public to all modules.
+
+## A state for each kind of turn
+
+Four components of `Progress` belonged to one kind of step each, and every change of step had to remember to clear each of them. Their names are format 3, which a node must still write during an upgrade.
+So they stay as they are stored, and `TurnState` is a sealed view: `withTurn` sets one kind's components and clears all the others. Storing the sealed value itself would have meant two stored forms of each old kind.
+
+## No state in an error's words
+
+| Was read from the text | Now | Older records |
+| --- | --- | --- |
+| A failed workflow may have writes that it does not show | `Phase.Ended.unrecorded`. Before, a tool's error that ended in the same words kept its workflow from being resumed. | `OlderTexts` |
+| A write's last attempt was not sent | `Write.Stage.Due.unsent` | `OlderTexts` |
+| A doubt that an upgrade caused | `mayRepeat` | None was released |
+| Release 0.1 carried on from a stopped list | Only that release made such a step | `OlderTexts`, for workflows of the first dialect only |
+
+One is left: `WriteMachine` knows a 422 by the start of its worker's reason. The worker writes those words itself, and a status in `Outcome.Rejected` would need the worker to know the cluster's format.

@@ -32,8 +32,8 @@ public record Summary(
     Status status = progress.status();
     int committed = progress.committed();
     Phase phase =
-        progress.phase() instanceof Phase.Doubting(var step, var doubt)
-            ? new Phase.Doubting(step, doubt.withoutArgs())
+        progress.phase() instanceof Phase.Doubting(var step, var doubt, var ofGroup)
+            ? new Phase.Doubting(step, doubt.withoutArgs(), ofGroup)
             : progress.phase();
     return phase instanceof Phase.Ended ended
         ? new Summary(key, runbook, status, startedAt, ended.at(), committed, null)

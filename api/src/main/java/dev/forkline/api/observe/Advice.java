@@ -22,7 +22,7 @@ public final class Advice implements Observer {
       return;
     }
     WorkflowKey key = workflow.key();
-    if (phase instanceof Phase.Doubting(var step, var doubt) && lines.take()) {
+    if (phase instanceof Phase.Doubting(var step, var doubt, _) && lines.take()) {
       LOG.warn(
           "{} is in doubt at step {}, attempt {}. Check in the tool whether the write happened, then `forkline resolve` it.",
           key,

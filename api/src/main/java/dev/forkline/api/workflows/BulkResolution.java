@@ -104,7 +104,7 @@ final class BulkResolution {
     try {
       Reply reply = BulkRoutes.look(apiRequest, request.key());
       if (!(reply instanceof Reply.Found found
-          && DoubtView.shownBy(found) instanceof Phase.Doubting(_, var doubt)
+          && DoubtView.shownBy(found) instanceof Phase.Doubting(_, var doubt, _)
           && DoubtView.isNamed(found, request))) {
         // A state shows one doubt at most, and a step that has carried on may have another.
         return new Entry(place, request, null, 0, tryOutput(request, reply));

@@ -43,7 +43,7 @@ record DoubtView(
       boolean halted,
       List<String> needed,
       Reply.@Nullable LeftWrite left) {
-    if (!(phase instanceof Phase.Doubting(var step, var doubt))) {
+    if (!(phase instanceof Phase.Doubting(var step, var doubt, _))) {
       return null;
     }
     WorkflowKey sender = doubt.write().workflow();
@@ -83,7 +83,7 @@ record DoubtView(
 
   /** Whether the state shows the very doubt that this word is about. */
   static boolean isNamed(Reply.Found found, Request.Resolve word) {
-    return shownBy(found) instanceof Phase.Doubting(var step, var doubt)
+    return shownBy(found) instanceof Phase.Doubting(var step, var doubt, _)
         && step.equals(word.step())
         && doubt.attempt() == word.attempt();
   }

@@ -44,7 +44,7 @@ final class NeededOutput {
    * can take long.
    */
   static List<String> ofSharers(Reply.Found found, LocalCatalog catalog) {
-    if (!(DoubtView.shownBy(found) instanceof Phase.Doubting(var step, _))) {
+    if (!(DoubtView.shownBy(found) instanceof Phase.Doubting(var step, _, _))) {
       return List.of();
     }
     NextStep next = found.remarks().next();

@@ -112,7 +112,7 @@ final class OutputTrial {
     while (true) {
       List<Summary> rows = apiRequest.coordinator().list(query).join();
       for (Summary row : rows) {
-        if (row.phase() instanceof Phase.Doubting(_, Doubt doubt)
+        if (row.phase() instanceof Phase.Doubting(_, Doubt doubt, _)
             && !doubt.write().workflow().equals(row.key())) {
           found.computeIfAbsent(doubt.write(), _ -> new ArrayList<>()).add(row.key());
         }

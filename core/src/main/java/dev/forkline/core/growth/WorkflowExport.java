@@ -183,7 +183,7 @@ final class WorkflowExport {
       long result =
           switch (shown.phase()) {
             case Phase.Ended end -> sizeOf(end.output());
-            case Phase.Doubting(_, var doubt) -> doubt.args().size();
+            case Phase.Doubting(_, var doubt, _) -> doubt.args().size();
             default -> 0;
           };
       add(new Fact.Advanced(key, submission.runbook(), submission.startedAt(), shown), result);

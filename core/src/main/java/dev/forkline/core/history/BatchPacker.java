@@ -89,10 +89,10 @@ public final class BatchPacker {
   private Phase phase(WorkflowKey key, Progress progress) {
     return switch (progress.phase()) {
       case Phase.Ended end -> end.withOutput(put(key, ValueId.RESULT, end.output(), inlineBytes));
-      case Phase.Doubting(var step, var doubt) -> {
+      case Phase.Doubting(var step, var doubt, var ofGroup) -> {
         var id = new ValueId(ValueId.Kind.DOUBT, progress.committed(), doubt.write().item());
         Json args = requireNonNull(put(key, id, doubt.args(), inlineBytes));
-        yield new Phase.Doubting(step, doubt.withArgs(args));
+        yield new Phase.Doubting(step, doubt.withArgs(args), ofGroup);
       }
       default -> progress.phase();
     };

@@ -84,8 +84,8 @@ public record StoredValues(Store store, WorkflowKey key, long startedAt) {
     Phase phase =
         switch (progress.phase()) {
           case Phase.Ended end -> end.withOutput(loadIfAny(end.output()));
-          case Phase.Doubting(var step, var doubt) ->
-              new Phase.Doubting(step, doubt.withArgs(load(doubt.args())));
+          case Phase.Doubting(var step, var doubt, var ofGroup) ->
+              new Phase.Doubting(step, doubt.withArgs(load(doubt.args())), ofGroup);
           default -> progress.phase();
         };
     return progress.withPhase(phase).withItems(load(progress.items()));

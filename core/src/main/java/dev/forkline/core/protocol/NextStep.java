@@ -2,6 +2,7 @@ package dev.forkline.core.protocol;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.runbook.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     reads. The empty pointer is the output itself.
  * @param itemsOver how many of the items come before the one whose turn it is. Without it, neither
  *     {@code items} nor the workflow's progress counts those that have no call.
+ * @param doubts of writes that went side by side. The other components then tell of the first.
  */
 @Since(Formats.SECOND)
 public record NextStep(
@@ -23,7 +25,8 @@ public record NextStep(
     @Nullable Integer items,
     @Nullable Sending write,
     List<String> neededOutput,
-    @Since(Formats.THIRD) @Nullable Integer itemsOver) {
+    @Since(Formats.THIRD) @Nullable Integer itemsOver,
+    @Since(Formats.FOURTH) @Nullable List<Doubted> doubts) {
 
   /** What keeps its call from being sent. */
   public enum Obstacle {
@@ -40,4 +43,18 @@ public record NextStep(
    */
   @Since(Formats.SECOND)
   public record Sending(String idempotencyKey, @Nullable String sharedKey, long sentAt) {}
+
+  /**
+   * What a person needs to resolve one member of a group.
+   *
+   * @param args null if the write is another's, or the answer has no room for them
+   */
+  @Since(Formats.FOURTH)
+  public record Doubted(
+      String step,
+      @Nullable Integer index,
+      String tool,
+      @Nullable Json args,
+      @Nullable Sending write,
+      List<String> neededOutput) {}
 }

@@ -152,6 +152,7 @@ public sealed interface Request {
    * Settles a doubt. {@code output} is null for "not applied".
    *
    * @param sendRest true if the cluster of a backup made none of the later writes, else null
+   * @param index which item of an {@code at_once}
    */
   record Resolve(
       WorkflowKey key,
@@ -160,8 +161,20 @@ public sealed interface Request {
       @Nullable Json output,
       boolean force,
       String by,
-      @Since(Formats.SECOND) @Nullable Boolean sendRest)
+      @Since(Formats.SECOND) @Nullable Boolean sendRest,
+      @Since(Formats.FOURTH) @Nullable Integer index)
       implements Request {
+    public Resolve(
+        WorkflowKey key,
+        String step,
+        int attempt,
+        @Nullable Json output,
+        boolean force,
+        String by,
+        @Nullable Boolean sendRest) {
+      this(key, step, attempt, output, force, by, sendRest, null);
+    }
+
     public Resolve(
         WorkflowKey key,
         String step,

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param args what every attempt sent, by which a person can look for it in the tool; JSON's null
  *     in any but the sender's own state
  * @param restored true if it is the cluster of a backup that may have made the write, else null
+ * @param mayRepeat true if it is an upgrade that has caused the doubt, else null
  */
 public record Doubt(
     WriteId write,
@@ -19,8 +20,9 @@ public record Doubt(
     boolean senderStopped,
     String reason,
     Json args,
-    @Since(Formats.SECOND) @Nullable Boolean restored) {
-  /** Begins the reason of a doubt that an upgrade has caused. It is stored. */
+    @Since(Formats.SECOND) @Nullable Boolean restored,
+    @Since(Formats.FOURTH) @Nullable Boolean mayRepeat) {
+  /** Begins the reason of a doubt that an upgrade has caused. */
   public static final String MAY_REPEAT =
       "an upgrade has left it unknown whether this write repeats one whose shared key still holds";
 
@@ -28,18 +30,20 @@ public record Doubt(
 
   /** Whether it may never have been sent, so that no step carries on past it unasked. */
   public boolean needsDecision() {
-    return restored != null || reason.startsWith(MAY_REPEAT);
+    return restored != null || mayRepeat != null;
   }
 
   /** The same doubt, for a write that may not be this one although its key has the same text. */
   public Doubt ofLookalike() {
     String both = MAY_REPEAT + ", and that one is in doubt: " + reason;
-    return needsDecision() ? this : new Doubt(write, attempt, senderStopped, both, args, restored);
+    return needsDecision()
+        ? this
+        : new Doubt(write, attempt, senderStopped, both, args, restored, true);
   }
 
   /** The same doubt, with its attempt under another number. */
   public Doubt plus(int offset) {
-    return new Doubt(write, attempt + offset, senderStopped, reason, args, restored);
+    return new Doubt(write, attempt + offset, senderStopped, reason, args, restored, mayRepeat);
   }
 
   /** For lists and for those who share a key, of whom there may be thousands. */
@@ -48,12 +52,12 @@ public record Doubt(
   }
 
   public Doubt withArgs(Json sent) {
-    return new Doubt(write, attempt, senderStopped, reason, sent, restored);
+    return new Doubt(write, attempt, senderStopped, reason, sent, restored, mayRepeat);
   }
 
   /** The same doubt, about a write that the cluster of a backup may have made. */
   public Doubt ofRestore() {
-    return new Doubt(write, attempt, senderStopped, reason, args, true);
+    return new Doubt(write, attempt, senderStopped, reason, args, true, mayRepeat);
   }
 
   /** The number that resolves it once its step has carried on, maybe with other items in doubt. */

@@ -46,8 +46,23 @@ public sealed interface Phase {
   /** An operator holds the write that comes next. */
   record Held(String step, String tool) implements Phase {}
 
-  /** Nobody knows whether the step's write was applied. */
-  record Doubting(String step, Doubt doubt) implements Phase {}
+  /**
+   * Nobody knows whether the step's write was applied.
+   *
+   * @param ofGroup all the doubts of writes that went side by side, this first one too. None of
+   *     them has its arguments.
+   */
+  record Doubting(
+      String step, Doubt doubt, @Since(Formats.FOURTH) @Nullable List<ShownDoubt> ofGroup)
+      implements Phase {
+    public Doubting(String step, Doubt doubt) {
+      this(step, doubt, null);
+    }
+
+    public static Doubting of(List<ShownDoubt> group) {
+      return new Doubting(group.getFirst().step(), group.getFirst().doubt(), List.copyOf(group));
+    }
+  }
 
   /**
    * Over. A dry run that reached a write is cancelled, with that write as its output.
@@ -55,6 +70,7 @@ public sealed interface Phase {
    * @param discarded the calls that no committed step used, as far as the last leader knew
    * @param committedAt when each step became durable; 0 where the last leader did not see it
    * @param savedByGuessing how many milliseconds longer it would have taken in parallel mode
+   * @param unrecorded of one that failed, whether it may have made writes that it does not show
    */
   record Ended(
       Status status,
@@ -63,10 +79,28 @@ public sealed interface Phase {
       long at,
       List<Discarded> discarded,
       List<Long> committedAt,
-      @Since(Formats.SECOND) @Nullable Long savedByGuessing)
+      @Since(Formats.SECOND) @Nullable Long savedByGuessing,
+      @Since(Formats.FOURTH) @Nullable Boolean unrecorded)
       implements Phase {
+    public Ended(
+        Status status,
+        @Nullable Json output,
+        @Nullable String error,
+        long at,
+        List<Discarded> discarded,
+        List<Long> committedAt,
+        @Nullable Long savedByGuessing) {
+      this(status, output, error, at, discarded, committedAt, savedByGuessing, null);
+    }
+
+    /** Whether a resume could repeat a write. */
+    public boolean hidesWrites() {
+      return unrecorded != null ? unrecorded : OlderTexts.sayUnrecorded(error);
+    }
+
     public Ended withOutput(@Nullable Json result) {
-      return new Ended(status, result, error, at, discarded, committedAt, savedByGuessing);
+      return new Ended(
+          status, result, error, at, discarded, committedAt, savedByGuessing, unrecorded);
     }
   }
 

@@ -6,11 +6,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a workflow that changes.
+ * The part of a workflow that changes. The components that belong to one kind of turn are stored
+ * side by side, but change only together, as a {@link TurnState}.
  *
  * @param request a digest of the submitted request, which outlives the history
  * @param committed how many steps are committed
- * @param items the finished writes of the {@code for_each} step whose turn it is
+ * @param items the finished writes of the {@code for_each} step or the group whose turn it is
  * @param stop set once no further write may be released
  * @param numbering set once the step whose turn it is has shown a doubt
  * @param clearedFor the id of the {@link Restore} after which its writes need no person's word
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param owedNotice a notice whose cause is logged, and whose write is not yet
  * @param keyWait set once the step whose turn it is has shown another write's doubt
  * @param pauses those that tools have asked of its reads, for this step and later ones
+ * @param members the writes that go side by side in this turn, and are not among the items yet
  */
 public record Progress(
     String request,
@@ -34,11 +36,14 @@ public record Progress(
     @Since(Formats.THIRD) @Nullable List<CarriedDoubt> carriedDoubts,
     @Since(Formats.THIRD) @Nullable OwedNotice owedNotice,
     @Since(Formats.THIRD) @Nullable KeyWait keyWait,
-    @Since(Formats.FOURTH) @Nullable List<RequestPause> pauses) {
+    @Since(Formats.FOURTH) @Nullable List<RequestPause> pauses,
+    @Since(Formats.FOURTH) @Nullable List<GroupMember> members) {
 
   public Progress(
       String request, int committed, Phase phase, List<StepRecord> items, @Nullable Stop stop) {
-    this(request, committed, phase, items, stop, null, null, null, null, null, null, null, null);
+    this(
+        request, committed, phase, items, stop, null, null, null, null, null, null, null, null,
+        null);
   }
 
   /**
@@ -109,11 +114,19 @@ public record Progress(
     }
   }
 
-  /** The doubt that is shown, with its attempt as the write itself counts it. */
+  /** The first doubt that is shown, with its attempt as the write itself counts it. */
   public @Nullable Doubt doubt() {
-    return phase instanceof Phase.Doubting shown
-        ? shown.doubt().plus(numbering == null ? 0 : -numbering.offset())
-        : null;
+    return phase instanceof Phase.Doubting ? doubts().getFirst().ofWrite() : null;
+  }
+
+  /** In written order. */
+  public List<ShownDoubt> doubts() {
+    if (!(phase instanceof Phase.Doubting(var step, var doubt, var ofGroup))) {
+      return List.of();
+    }
+    return ofGroup != null
+        ? ofGroup
+        : List.of(new ShownDoubt(step, null, doubt, numbering == null ? 0 : numbering.offset()));
   }
 
   /**
@@ -140,7 +153,8 @@ public record Progress(
         carriedDoubts,
         owedNotice,
         keyWait,
-        pauses);
+        pauses,
+        members);
   }
 
   public Progress withPhase(Phase next) {
@@ -157,7 +171,8 @@ public record Progress(
         carriedDoubts,
         owedNotice,
         keyWait,
-        pauses);
+        pauses,
+        members);
   }
 
   public Progress withItems(List<StepRecord> finished) {
@@ -174,7 +189,8 @@ public record Progress(
         carriedDoubts,
         owedNotice,
         keyWait,
-        pauses);
+        pauses,
+        members);
   }
 
   public Progress withClearedFor(@Nullable String restore) {
@@ -191,41 +207,44 @@ public record Progress(
         carriedDoubts,
         owedNotice,
         keyWait,
-        pauses);
+        pauses,
+        members);
   }
 
-  public Progress withRetries(@Nullable List<Retry> open) {
-    return new Progress(
-        request,
-        committed,
-        phase,
-        items,
-        stop,
-        numbering,
-        clearedFor,
-        open,
-        round,
-        carriedDoubts,
-        owedNotice,
-        keyWait,
-        pauses);
+  public TurnState turn() {
+    if (members != null) {
+      return new TurnState.Grouped(members);
+    }
+    if (retries != null || round != null) {
+      return new TurnState.Reading(retries, round);
+    }
+    return numbering != null || keyWait != null
+        ? new TurnState.Writing(numbering, keyWait)
+        : TurnState.NONE;
   }
 
-  public Progress withRound(@Nullable Round next) {
+  public Progress withTurn(TurnState turn) {
+    return movedTo(committed, phase, items, stop, turn);
+  }
+
+  /** An ended workflow keeps no pauses. */
+  public Progress movedTo(
+      int steps, Phase next, List<StepRecord> finished, @Nullable Stop stopped, TurnState turn) {
     return new Progress(
         request,
-        committed,
-        phase,
-        items,
-        stop,
-        numbering,
-        clearedFor,
-        retries,
+        steps,
         next,
+        finished,
+        stopped,
+        turn instanceof TurnState.Writing it ? it.numbering() : null,
+        clearedFor,
+        turn instanceof TurnState.Reading it ? it.retries() : null,
+        turn instanceof TurnState.Reading it ? it.round() : null,
         carriedDoubts,
         owedNotice,
-        keyWait,
-        pauses);
+        turn instanceof TurnState.Writing it ? it.keyWait() : null,
+        next instanceof Phase.Ended ? null : pauses,
+        turn instanceof TurnState.Grouped it ? it.members() : null);
   }
 
   public Progress withCarriedDoubts(@Nullable List<CarriedDoubt> carried) {
@@ -242,7 +261,8 @@ public record Progress(
         carried,
         owedNotice,
         keyWait,
-        pauses);
+        pauses,
+        members);
   }
 
   public Progress withOwedNotice(@Nullable OwedNotice owed) {
@@ -259,24 +279,8 @@ public record Progress(
         carriedDoubts,
         owed,
         keyWait,
-        pauses);
-  }
-
-  public Progress withKeyWait(@Nullable KeyWait wait) {
-    return new Progress(
-        request,
-        committed,
-        phase,
-        items,
-        stop,
-        numbering,
-        clearedFor,
-        retries,
-        round,
-        carriedDoubts,
-        owedNotice,
-        wait,
-        pauses);
+        pauses,
+        members);
   }
 
   public Progress withPauses(@Nullable List<RequestPause> running) {
@@ -293,7 +297,8 @@ public record Progress(
         carriedDoubts,
         owedNotice,
         keyWait,
-        running);
+        running,
+        members);
   }
 
   /** The size of its JSON values. */

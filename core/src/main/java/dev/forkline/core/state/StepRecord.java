@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sharedFrom the workflow that sent the write, if another did
  * @param carriedOn whether the workflow went on although the step failed or is in doubt
+ * @param item that of its {@link WriteId}, only among the {@link Progress#items} of a group, which
+ *     settle in any order
  */
 public record StepRecord(
     String id,
@@ -20,7 +22,20 @@ public record StepRecord(
     @Nullable String sharedFrom,
     @Nullable Resolution resolved,
     boolean carriedOn,
-    Timing timing) {
+    Timing timing,
+    @Since(Formats.FOURTH) @Nullable Integer item) {
+  public StepRecord(
+      String id,
+      Result result,
+      @Nullable Json args,
+      @Nullable Json output,
+      @Nullable String error,
+      @Nullable String sharedFrom,
+      @Nullable Resolution resolved,
+      boolean carriedOn,
+      Timing timing) {
+    this(id, result, args, output, error, sharedFrom, resolved, carriedOn, timing, null);
+  }
 
   /** Whether the workflow goes no further than this step. */
   public boolean endsWorkflow() {
@@ -29,11 +44,13 @@ public record StepRecord(
 
   /** The same, as a step that its workflow does not carry on from. */
   public StepRecord ending() {
-    return new StepRecord(id, result, args, output, error, sharedFrom, resolved, false, timing);
+    return new StepRecord(
+        id, result, args, output, error, sharedFrom, resolved, false, timing, item);
   }
 
   public StepRecord withValues(@Nullable Json sent, @Nullable Json got) {
-    return new StepRecord(id, result, sent, got, error, sharedFrom, resolved, carriedOn, timing);
+    return new StepRecord(
+        id, result, sent, got, error, sharedFrom, resolved, carriedOn, timing, item);
   }
 
   /** The size of its JSON values. */

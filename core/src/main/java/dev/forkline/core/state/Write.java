@@ -22,14 +22,15 @@ public record Write(Order order, State state) {
 
   /** Null unless it is in doubt. */
   public @Nullable Doubt doubt(boolean restored) {
-    return state.stage instanceof Stage.InDoubt(String reason)
+    return state.stage instanceof Stage.InDoubt(String reason, var mayRepeat)
         ? new Doubt(
             order.id,
             state.attempts,
             state.senders.isEmpty(),
             reason,
             order.args,
-            restored ? true : null)
+            restored ? true : null,
+            mayRepeat)
         : null;
   }
 
@@ -130,14 +131,36 @@ public record Write(Order order, State state) {
 
   /** The stages; {@code shard.WriteMachine} maps the moves between them. */
   public sealed interface Stage {
-    /** The next attempt may be released from {@code at}. */
-    record Due(long at, String reason) implements Stage {}
+    /**
+     * The next attempt may be released from {@code at}.
+     *
+     * @param unsent whether that is because its worker did not send the last
+     */
+    record Due(long at, String reason, @Since(Formats.FOURTH) @Nullable Boolean unsent)
+        implements Stage {
+      public Due(long at, String reason) {
+        this(at, reason, null);
+      }
+
+      public boolean followsAnUnsent() {
+        return unsent != null ? unsent : OlderTexts.sayNotSent(reason);
+      }
+    }
 
     /** An attempt is with its worker. */
     record Released(Attempt attempt, long at) implements Stage {}
 
-    /** Only a person or a late outcome can move it on. */
-    record InDoubt(String reason) implements Stage {}
+    /**
+     * Only a person or a late outcome can move it on.
+     *
+     * @param mayRepeat as for {@link Doubt}
+     */
+    record InDoubt(String reason, @Since(Formats.FOURTH) @Nullable Boolean mayRepeat)
+        implements Stage {
+      public InDoubt(String reason) {
+        this(reason, null);
+      }
+    }
 
     /** It took effect. */
     record Applied(Json output, @Nullable String error, long sentAt, long at) implements Stage {}

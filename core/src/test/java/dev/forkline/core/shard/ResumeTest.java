@@ -6,6 +6,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.OlderTexts;
 import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.Test;
 
@@ -77,5 +78,20 @@ class ResumeTest {
     story.submit("b");
     assertThat(story.get("b").submission().rules()).isNotNull();
     assertThat(story.writes.getLast().call().rules()).isNotNull();
+  }
+
+  @Test
+  void anErrorsWordsKeepItFromResumingOnlyIfTheThirdFormatStoredThem() {
+    var story = new Story("steps: [{id: act, tool: page}]");
+    var lookalike = new Outcome.Rejected("404" + OlderTexts.UNRECORDED, false);
+    story.stage.format = Formats.THIRD;
+    story.submit("old");
+    story.endWrite(lookalike);
+    story.stage.format = Formats.FOURTH;
+    story.submit("new");
+    story.endWrite(lookalike);
+
+    assertThat(resume(story, "old")).isInstanceOf(Reply.Refused.class);
+    assertThat(resume(story, "new")).isInstanceOf(Reply.Found.class);
   }
 }

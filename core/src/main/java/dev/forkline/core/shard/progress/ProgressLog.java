@@ -2,6 +2,7 @@ package dev.forkline.core.shard.progress;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.ValueId;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.term.ArgsPortions;
@@ -14,6 +15,7 @@ import dev.forkline.core.state.RequestPause;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.TurnState;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
@@ -90,7 +92,7 @@ public final class ProgressLog {
           observe(new Effect.Observation.StepCommitted(record, step.tool(), discarded.getAsInt()));
         });
     numbering = null;
-    progress = progress.withRetries(null).withRound(null).withKeyWait(null);
+    progress = progress.withTurn(TurnState.NONE);
     // A failed step keeps its items, so that resuming it repeats none of their writes.
     List<StepRecord> items = record.endsWorkflow() ? progress.items() : List.of();
     update(step.index() + 1, Phase.RUNNING, items, progress.stop());
@@ -126,7 +128,7 @@ public final class ProgressLog {
   /** Logs how far the read whose turn it is has come, if that is news. No client waits for it. */
   public void noteReads(@Nullable List<Progress.Retry> retries, Progress.@Nullable Round round) {
     if (!Objects.equals(retries, progress.retries()) || !Objects.equals(round, progress.round())) {
-      progress = progress.withRetries(retries).withRound(round);
+      progress = progress.withTurn(new TurnState.Reading(retries, round));
       log();
     }
   }
@@ -169,9 +171,8 @@ public final class ProgressLog {
 
   /** It is logged with the phase that follows. */
   public void noteKeyWait(@Nullable Long since) {
-    progress =
-        progress.withKeyWait(
-            since == null ? null : new Progress.KeyWait(progress.items().size(), since));
+    var wait = since == null ? null : new Progress.KeyWait(progress.items().size(), since);
+    progress = progress.withTurn(new TurnState.Writing(progress.numbering(), wait));
   }
 
   /** After a restore, a later item of the same step can still show a doubt. */
@@ -207,8 +208,8 @@ public final class ProgressLog {
 
   /** A write's arguments never change, and a new leader may have only their stand-in. */
   private static Phase withoutArgs(Phase phase) {
-    return phase instanceof Phase.Doubting(var step, var doubt)
-        ? new Phase.Doubting(step, doubt.withoutArgs())
+    return phase instanceof Phase.Doubting(var step, var doubt, var ofGroup)
+        ? new Phase.Doubting(step, doubt.withoutArgs(), ofGroup)
         : phase;
   }
 
@@ -235,6 +236,7 @@ public final class ProgressLog {
       Status status,
       @Nullable Json output,
       @Nullable String error,
+      boolean unrecorded,
       List<Phase.Discarded> discarded,
       long savedByGuessing) {
 
@@ -246,7 +248,10 @@ public final class ProgressLog {
             context.now(),
             discarded,
             List.copyOf(committedAt),
-            savedByGuessing));
+            savedByGuessing,
+            (status == Status.FAILED && context.hasFormat(Formats.FOURTH))
+                ? Boolean.valueOf(unrecorded)
+                : null));
   }
 
   /** Logs a new workflow's first progress, with any items that it inherits. */
@@ -284,21 +289,9 @@ public final class ProgressLog {
 
   private void update(
       int committed, Phase phase, List<StepRecord> items, Progress.@Nullable Stop stop) {
-    progress =
-        new Progress(
-            progress.request(),
-            committed,
-            phase,
-            items,
-            stop,
-            numbering,
-            progress.clearedFor(),
-            progress.retries(),
-            progress.round(),
-            progress.carriedDoubts(),
-            progress.owedNotice(),
-            progress.keyWait(),
-            phase instanceof Phase.Ended ? null : progress.pauses());
+    TurnState turn =
+        numbering == null ? progress.turn() : new TurnState.Writing(numbering, progress.keyWait());
+    progress = progress.movedTo(committed, phase, items, stop, turn);
     log();
     listener.onChange(submission.key(), progress);
   }

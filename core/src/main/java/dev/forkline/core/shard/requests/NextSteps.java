@@ -43,7 +43,8 @@ final class NextSteps {
             committed.status() == Status.IN_DOUBT && !committed.wasCancelled()
                 ? step.neededOutput(write == null ? committed.items().size() : write.row())
                 : List.of(),
-            write != null && listed ? Integer.valueOf(write.row()) : null);
+            write != null && listed ? Integer.valueOf(write.row()) : null,
+            null);
   }
 
   private static NextStep.@Nullable Obstacle obstacle(Workers workers, Run run) {

@@ -84,7 +84,7 @@ final class Resolving {
     if (progress == null) {
       return writes.of(key).isEmpty() ? Watchers.notFound(key) : resolveCarriedOn(word);
     }
-    if (!(progress.phase() instanceof Phase.Doubting(String step, Doubt shown)
+    if (!(progress.phase() instanceof Phase.Doubting(String step, Doubt shown, _)
         && step.equals(word.step()))) {
       Reply elsewhere = passOnCarriedDoubt(word, progress);
       return elsewhere != null ? elsewhere : resolveCarriedOn(word);

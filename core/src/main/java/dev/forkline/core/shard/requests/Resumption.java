@@ -8,9 +8,9 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.progress.ConfirmedValues;
 import dev.forkline.core.shard.progress.ResumeIds;
 import dev.forkline.core.shard.term.Context;
-import dev.forkline.core.shard.workflow.ParkedRun;
 import dev.forkline.core.shard.workflow.RunParts;
 import dev.forkline.core.shard.writes.WriteDriver;
+import dev.forkline.core.state.OlderTexts;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
@@ -62,7 +62,9 @@ final class Resumption {
     }
 
     List<StepRecord> steps = committed.stream().takeWhile(step -> !step.endsWorkflow()).toList();
-    if (progress.stop() != null && !steps.isEmpty() && wasCutShort(steps.getLast())) {
+    if (progress.stop() != null
+        && !steps.isEmpty()
+        && OlderTexts.sayCutShort(from, steps.getLast())) {
       return ClientRequests.conflict(
           "Step \"%s\" has writes unsent, and no record of its items. Start a new workflow."
               .formatted(steps.getLast().id()));
@@ -77,7 +79,7 @@ final class Resumption {
                 .formatted(step));
       }
     }
-    if (String.valueOf(ended.error()).endsWith(ParkedRun.UNRECORDED)) {
+    if (ended.hidesWrites()) {
       return ClientRequests.conflict(
           "It may have sent a write that it does not show. Start a new workflow.");
     }
@@ -115,10 +117,5 @@ final class Resumption {
   /** What the resumed workflow's expressions see as {@code workflow}; null below format 3. */
   static Submission.@Nullable Origin origin(Context context, Submission from) {
     return context.hasFormat(Formats.THIRD) ? ConfirmedValues.originOf(from) : null;
-  }
-
-  /** Release 0.1 carried on from a stopped {@code for_each}, and dropped its list of items. */
-  private static boolean wasCutShort(StepRecord step) {
-    return step.error() != null && step.error().endsWith(" items: it was stopped");
   }
 }

@@ -34,7 +34,7 @@ public final class OrphanedWrites {
             && progress != null
             && progress.phase() instanceof Phase.Ended end
             && end.status() == Status.FAILED
-            && !String.valueOf(end.error()).endsWith(ParkedRun.UNRECORDED)) {
+            && !end.hidesWrites()) {
           // Only this write can tell a resume that it would be sent twice.
           long resumableUntil = context.endOf(end.at(), end.at() + Program.RESUME_MILLIS);
           context.alarms.make(write::detach).ringBy(resumableUntil + 1);

@@ -11,6 +11,7 @@ import dev.forkline.core.shard.writes.LostNotices;
 import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.OlderTexts;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Progress.OwedNotice;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * no step's write, and leaves that to a leader that can. A cancel or its deadline ends it.
  */
 public final class ParkedRun {
-  /** Ends the error of a workflow whose resume could repeat a write. */
-  public static final String UNRECORDED = "; its next step may have made writes that are not shown";
-
   private static final String ITEMS_UNSHOWN = "; its next step has made writes that are not shown";
 
   private final Context context;
@@ -146,7 +144,7 @@ public final class ParkedRun {
     }
     progressLog.owe(null);
     if (owed.ofFailure()) {
-      end(owed.reason());
+      end(owed.reason(), false);
     }
     return !isEnded();
   }
@@ -181,7 +179,9 @@ public final class ParkedRun {
     boolean unrecorded =
         hasParkedWrite || (open != null && open.state().stage() instanceof Write.Stage.Applied);
     String unshown =
-        unrecorded ? UNRECORDED : progressLog.progress().items().isEmpty() ? "" : ITEMS_UNSHOWN;
+        unrecorded
+            ? OlderTexts.UNRECORDED
+            : progressLog.progress().items().isEmpty() ? "" : ITEMS_UNSHOWN;
     String error = reason + unshown;
     if (!progressLog.isCancelled()) {
       error = Run.DEADLINE_PASSED + " while " + error;
@@ -192,13 +192,18 @@ public final class ParkedRun {
     if (open != null) {
       open.detach();
     }
-    end(error);
+    end(error, unrecorded);
   }
 
-  private void end(String error) {
+  private void end(String error, boolean unrecorded) {
     alarm.clear();
     progressLog.end(
-        progressLog.isCancelled() ? Status.CANCELLED : Status.FAILED, null, error, List.of(), 0);
+        progressLog.isCancelled() ? Status.CANCELLED : Status.FAILED,
+        null,
+        error,
+        unrecorded,
+        List.of(),
+        0);
     for (KeyMessage.Granted grant : grants) {
       mail.tellKeyShard(grant.key(), new KeyMessage.Settled(grant.key(), grant.holder(), null));
     }

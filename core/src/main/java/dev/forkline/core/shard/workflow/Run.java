@@ -545,7 +545,12 @@ public final class Run implements ReadsOwner, TurnHost {
   private void end(Status status, @Nullable Json output, @Nullable String error) {
     letGo();
     progressLog.end(
-        status, output, error, reads.discarded(), prefix.stopwatch().savedByGuessing(prefix::tool));
+        status,
+        output,
+        error,
+        false,
+        reads.discarded(),
+        prefix.stopwatch().savedByGuessing(prefix::tool));
     context.pendingFacts.eventually(prefix.submission().key().namespace(), onEndCommitted);
   }
 

@@ -31,10 +31,10 @@ public final class Postscripts {
     String tool = Tool.of(write.order().tool()).name();
     return switch (write.state().stage()) {
       case Write.Stage.Due _ when write.isHeld() -> sending(tool, "it is held");
-      case Write.Stage.Due(_, String reason) -> reason.isEmpty() ? null : sending(tool, reason);
+      case Write.Stage.Due(_, String reason, _) -> reason.isEmpty() ? null : sending(tool, reason);
       case Write.Stage.Released _ ->
           write.state().attempts() == 1 ? null : sending(tool, "it is being tried again");
-      case Write.Stage.InDoubt(String reason) ->
+      case Write.Stage.InDoubt(String reason, _) ->
           new Postscript.Undelivered(tool, Postscript.Fate.IN_DOUBT, reason);
       case Write.Stage.Failed(String error) ->
           new Postscript.Undelivered(tool, Postscript.Fate.FAILED, error);

@@ -220,7 +220,7 @@ public final class WriteDriver {
 
   /** Only for one that has just begun. */
   public void askWhetherItRepeats() {
-    change(machine -> machine.askPerson(Doubt.MAY_REPEAT));
+    change(machine -> machine.askPerson(new Write.Stage.InDoubt(Doubt.MAY_REPEAT, true)));
   }
 
   public void halt(boolean byPerson) {
@@ -277,7 +277,7 @@ public final class WriteDriver {
 
   void log() {
     kept.log(
-        context.hasFormat(Formats.FOURTH) ? state : machine().stateWithoutDigest(state.revision()));
+        context.hasFormat(Formats.FOURTH) ? state : machine().stateInThirdFormat(state.revision()));
   }
 
   private void wake() {
@@ -299,7 +299,7 @@ public final class WriteDriver {
       change(machine -> machine.review(context.now()));
       dateOlderDoubt();
     }
-    if (state.stage() instanceof Write.Stage.Due(long at, _)) {
+    if (state.stage() instanceof Write.Stage.Due(long at, _, _)) {
       releaseFrom(Math.max(at, notBefore));
     } else if (!(state.stage() instanceof Write.Stage.Released)) {
       leaveQueue();
@@ -393,7 +393,7 @@ public final class WriteDriver {
       return;
     }
     if (!isCleared()) {
-      change(machine -> machine.askPerson(Write.RESTORED));
+      change(machine -> machine.askPerson(new Write.Stage.InDoubt(Write.RESTORED)));
       return;
     }
     if (step == null && !order().id().isNotice()) {

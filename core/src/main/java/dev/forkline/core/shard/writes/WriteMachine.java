@@ -7,6 +7,7 @@ import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.shard.term.Pause;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.OlderTexts;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Write;
@@ -39,7 +40,6 @@ import org.jspecify.annotations.Nullable;
  * repeat one from before an upgrade begins in InDoubt.
  */
 final class WriteMachine {
-  private static final String NOT_SENT = "its worker did not send it";
   private static final String NOT_RESENT =
       "an earlier attempt may have been applied, and the latest was not sent";
 
@@ -139,8 +139,11 @@ final class WriteMachine {
         digest);
   }
 
-  /** As the third format can store it. The next leader then has no proof either way. */
-  Write.State stateWithoutDigest(int revision) {
+  /** As the third format can store it. The next leader then has no proof of a go-ahead. */
+  Write.State stateInThirdFormat(int revision) {
+    if (stage instanceof Write.Stage.Due due) {
+      stage = new Write.Stage.Due(due.at(), due.reason());
+    }
     digest = null;
     return state(revision);
   }
@@ -182,12 +185,12 @@ final class WriteMachine {
   }
 
   /** An attempt that may have been made elsewhere gets a number for the person's word to name. */
-  void askPerson(String reason) {
+  void askPerson(Write.Stage.InDoubt question) {
     if (wasOnlyWithheld()) {
       firstAt = 0; // As if none was released, so that it may still follow its tool's definition.
     }
     attempts++;
-    stage = new Write.Stage.InDoubt(reason);
+    stage = question;
   }
 
   /** The last moment at which another attempt may be sent without risking a second effect. */
@@ -239,9 +242,7 @@ final class WriteMachine {
   }
 
   private boolean wasOnlyWithheld() {
-    return isFirstToLeave()
-        && stage instanceof Write.Stage.Due(_, String reason)
-        && reason.equals(NOT_SENT);
+    return isFirstToLeave() && stage instanceof Write.Stage.Due due && due.followsAnUnsent();
   }
 
   /** Whether no attempt before its latest has left. */
@@ -310,13 +311,13 @@ final class WriteMachine {
   }
 
   void onOutOfRetryTime() {
-    if (stage instanceof Write.Stage.Due(_, String reason)) {
+    if (stage instanceof Write.Stage.Due(_, String reason, _)) {
       giveUp(reason);
     }
   }
 
   void onBoundWorkerGone() {
-    if (stage instanceof Write.Stage.Due(_, String reason)) {
+    if (stage instanceof Write.Stage.Due(_, String reason, _)) {
       giveUp(
           reason
               + "; its request holds a secret, and no other worker can tell if its own is the same");
@@ -366,7 +367,8 @@ final class WriteMachine {
       case Outcome.NotApplied(var reason, long pause, _) when decides ->
           retry(call, refusal(reason, current), pause, now);
       // Our own delay never uses up the tool's retry time.
-      case Outcome.NotSent() when decides -> sendAt(now, isUnsure() ? NOT_RESENT : NOT_SENT);
+      case Outcome.NotSent() when decides ->
+          sendAt(now, isUnsure() ? NOT_RESENT : OlderTexts.NOT_SENT, !isUnsure());
       case Outcome.Rejected(var reason, boolean conflict) when decides -> {
         boolean suspect = mayBeAboutOtherBytes(reason, conflict);
         doubted |= suspect;
@@ -466,10 +468,17 @@ final class WriteMachine {
   }
 
   private void sendAt(long at, String reason) {
+    sendAt(at, reason, false);
+  }
+
+  private void sendAt(long at, String reason, boolean unsent) {
     if (halted) {
       stage = isUnsure() ? new Write.Stage.InDoubt(reason) : new Write.Stage.Withdrawn();
     } else {
-      stage = at < lastSafeAt() ? new Write.Stage.Due(at, reason) : new Write.Stage.InDoubt(reason);
+      stage =
+          at < lastSafeAt()
+              ? new Write.Stage.Due(at, reason, unsent)
+              : new Write.Stage.InDoubt(reason);
     }
   }
 
@@ -479,9 +488,9 @@ final class WriteMachine {
    */
   void review(long now) {
     if (stage instanceof Write.Stage.Due && halted && !isCleared()) {
-      askPerson(
-          Write.RESTORED); // To withdraw it would say that it was not applied, and free its key.
-    } else if (stage instanceof Write.Stage.Due(long at, String reason)
+      // To withdraw it would say that it was not applied, and free its key.
+      askPerson(new Write.Stage.InDoubt(Write.RESTORED));
+    } else if (stage instanceof Write.Stage.Due(long at, String reason, _)
         && (halted || now >= lastSafeAt())) {
       sendAt(Math.max(at, now), reason);
     } else if (stage instanceof Write.Stage.InDoubt && halted && !detached && isRefuted()) {

@@ -75,7 +75,7 @@ final class People {
     Phase phase = progress.phase();
     if (phase instanceof Phase.Approving approving) {
       desk.ask(new Request.Decide(key, approving.step(), dice.chance(0.85), "", NAME), _ -> {});
-    } else if (phase instanceof Phase.Doubting(String step, Doubt shown)) {
+    } else if (phase instanceof Phase.Doubting(String step, Doubt shown, _)) {
       resolve(key, step, shown.attempt(), requireNonNull(progress.doubt()));
     }
     return needsPerson(phase);

@@ -119,7 +119,7 @@ final class ShardLog {
           new Fact.WriteChanged(new Write(requireNonNull(committed.order(id)), state));
       // A new leader logs a doubt again with the stand-in that it found.
       case Fact.Advanced(var key, var runbook, long startedAt, var progress)
-          when progress.phase() instanceof Phase.Doubting(var step, var doubt)
+          when progress.phase() instanceof Phase.Doubting(var step, var doubt, _)
               && doubt.args().standIn() != null -> {
         Json args =
             ((Phase.Doubting) requireNonNull(committed.progress(key)).phase()).doubt().args();
