@@ -35,7 +35,7 @@ final class Elections {
   void standIfAdmitted() throws IOException {
     synchronized (division) {
       if (info.getLifeCycleState() == LifeCycle.State.STARTING
-          && Rosters.isCurrent(division, division.getId())) {
+          && Rosters.isCurrent(division.getRaftConf(), division.getId())) {
         RatisInternals.startAsFollower(division);
       }
     }

@@ -27,10 +27,11 @@ final class EntryChunks {
     var parts = new ArrayList<ByteString>(count);
     for (int part = 0; part < count; part++) {
       int length = Math.min(PART_BYTES, entry.length - part * PART_BYTES);
-      var record = ByteBuffer.allocate(HEADER_BYTES + length);
-      record.put(FORMAT).putLong(term).put((byte) part).put((byte) count);
-      record.put(entry, part * PART_BYTES, length);
-      parts.add(UnsafeByteOperations.unsafeWrap(record.array()));
+      var header = ByteBuffer.allocate(HEADER_BYTES);
+      header.put(FORMAT).putLong(term).put((byte) part).put((byte) count);
+      parts.add(
+          UnsafeByteOperations.unsafeWrap(header.array())
+              .concat(UnsafeByteOperations.unsafeWrap(entry, part * PART_BYTES, length)));
     }
     return parts;
   }

@@ -1,5 +1,10 @@
 package dev.forkline.replication.ratis;
 
+import static dev.forkline.replication.ratis.Reflection.call;
+import static dev.forkline.replication.ratis.Reflection.get;
+import static dev.forkline.replication.ratis.Reflection.set;
+import static dev.forkline.replication.ratis.Reflection.field;
+import static dev.forkline.replication.ratis.Reflection.method;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -36,32 +41,6 @@ final class RatisInternals {
       ((AtomicBoolean) field(division, "firstElectionSinceStartup").get(division)).set(false);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Ratis has changed: see how it times a first election", e);
-    }
-  }
-
-  /**
-   * Ratis closes its log under the write lock, and there joins a thread that may be waiting for
-   * that lock. It also closes by itself, so that thread is put behind one that nobody waits for.
-   */
-  static void detachCacheEviction(RaftLog log) {
-    try {
-      Field field = field(log, "cacheEviction");
-      var eviction = (AwaitToRun) field.get(log);
-      field.set(
-          log,
-          new AwaitToRun(eviction, () -> {}) {
-            @Override
-            public void signal() {
-              eviction.signal();
-            }
-
-            @Override
-            public void close() {
-              Thread.startVirtualThread(eviction::close);
-            }
-          });
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Ratis has changed: see whether its log still needs this", e);
     }
   }
 
@@ -205,49 +184,4 @@ final class RatisInternals {
     return ((AtomicReference<?>) get(get(division, "role"), name)).get();
   }
 
-  private static Object get(Object holder, String name) {
-    try {
-      return field(holder, name).get(holder);
-    } catch (ReflectiveOperationException e) {
-      throw changed(name, e);
-    }
-  }
-
-  private static void set(Object holder, String name, Object value) {
-    try {
-      field(holder, name).set(holder, value);
-    } catch (ReflectiveOperationException e) {
-      throw changed(name, e);
-    }
-  }
-
-  private static Object call(Object holder, String name, Object... arguments) throws IOException {
-    try {
-      return method(holder, name, arguments.length).invoke(holder, arguments);
-    } catch (InvocationTargetException e) {
-      throw IOUtils.asIOException(e.getCause());
-    } catch (IllegalAccessException e) {
-      throw changed(name, e);
-    }
-  }
-
-  private static Method method(Object holder, String name, int parameters) {
-    for (Method method : holder.getClass().getDeclaredMethods()) {
-      if (method.getName().equals(name) && method.getParameterCount() == parameters) {
-        method.setAccessible(true);
-        return method;
-      }
-    }
-    throw changed(name, new NoSuchMethodException(name));
-  }
-
-  private static LinkageError changed(String name, ReflectiveOperationException e) {
-    return new LinkageError("Ratis has changed: find what became of " + name, e);
-  }
-
-  private static Field field(Object holder, String name) throws NoSuchFieldException {
-    Field field = holder.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field;
-  }
 }

@@ -42,6 +42,7 @@ final class RatisMachine extends BaseStateMachine {
   private volatile CompletableFuture<Void> publishing = CompletableFuture.completedFuture(null);
   private volatile long readyTerm = -1;
   private volatile boolean halted;
+private volatile Runnable beforeSync = () -> {};
   private final AtomicLong snapshotFrom = new AtomicLong(Long.MAX_VALUE);
 
   RatisMachine(Owner owner, GroupDir.Opened files, Tuning tuning) {
@@ -66,7 +67,12 @@ final class RatisMachine extends BaseStateMachine {
     snapshotFrom.set(index);
   }
 
-  /** No further entry reaches the machine. */
+  /** The task runs on the thread that writes the log. */
+void beforeEachSync(Runnable task) {
+beforeSync = task;
+}
+
+/** No further entry reaches the machine. */
   void halt() {
     halted = true;
   }
@@ -200,7 +206,9 @@ final class RatisMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Void> flush(long index) {
     try {
-      files.log().syncSegmentName();
+      beforeSync.run();
+files.log().syncSegmentName();
+files.log().stretchSegment(Settings.segmentBytes(tuning));
       return CompletableFuture.completedFuture(null);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);

@@ -35,8 +35,7 @@ final class Rosters {
   }
 
   /** Whether a node is a member now, or after the change that is open. */
-  static boolean isCurrent(RaftServer.Division division, RaftPeerId node) {
-    return division.getRaftConf().getCurrentPeers().stream()
+  static boolean isCurrent(RaftConfiguration members, RaftPeerId node) { return members.getCurrentPeers().stream()
         .anyMatch(peer -> peer.getId().equals(node));
   }
 

@@ -1,5 +1,6 @@
 package dev.forkline.replication.ratis;
 
+import org.apache.ratis.server.RaftConfiguration;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.replication.CorruptSnapshotException;
@@ -43,7 +44,9 @@ final class Sender extends LogAppenderBase {
   private volatile @Nullable Thread thread;
   private volatile boolean answering;
   private volatile long held;
-  private boolean complained;
+  private volatile boolean reportsAll;
+private volatile @Nullable RaftConfiguration memberOf;
+private boolean complained;
   private @Nullable Snapshot pinned;
 
   Sender(
@@ -81,8 +84,20 @@ final class Sender extends LogAppenderBase {
     return getLeaderState().isFollowerBootstrapping(getFollower());
   }
 
-  boolean isLeaving() {
-    return !isJoining() && !Rosters.isCurrent(getServer(), getFollowerId());
+  @SuppressWarnings("ReferenceEquality") // It is asked several times a round.
+boolean isLeaving() {
+    RaftConfiguration members = getServer().getRaftConf();
+    if (members == memberOf) {
+      return false;
+    }
+    boolean stays = Rosters.isCurrent(members, getFollowerId());
+    memberOf = stays ? members : null;
+    return !stays && !isJoining();
+  }
+
+  /** A hand-over waits for the report that its successor has the whole log. */
+  void reportEveryAnswer() {
+    reportsAll = true;
   }
 
   boolean hasCaughtUp() {
@@ -190,7 +205,9 @@ final class Sender extends LogAppenderBase {
           unpin();
         }
         heard();
-        if (follower.updateMatchIndex(synced) || isJoining()) {
+        boolean rose = follower.updateMatchIndex(synced);
+        // Each report wakes a thread, and the slower follower's commits nothing.
+        if ((rose && (reportsAll || synced > getRaftLog().getLastCommittedIndex())) || isJoining()) {
           getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
         return true;

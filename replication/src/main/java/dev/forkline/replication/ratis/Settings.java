@@ -59,16 +59,25 @@ final class Settings {
     Rpc.setTimeoutMin(properties, millis(electionMillis));
     Rpc.setTimeoutMax(properties, millis(electionMillis * 3 / 2));
     // A leader that lost its majority may have the longest log, and then no other can win.
-    LeaderElection.setLeaderStepDownWaitTime(properties, millis(electionMillis * 3));
+    LeaderElection.setLeaderStepDownWaitTime(properties, millis(stepDownMillis(electionMillis)));
     // Ratis would shut down for good after a pause of a minute.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, DAYS));
   }
 
+  /** A leader also steps down after a pause of the process that is this long. */
+  static long stepDownMillis(long electionMillis) {
+    return electionMillis * 3;
+  }
+
+  static long segmentBytes(Tuning tuning) {
+    return Math.min(MAX_SEGMENT_BYTES, tuning.snapshotEveryBytes());
+  }
+
   private static void log(RaftProperties properties, Tuning tuning) {
     // The open segment, and the one before it, stay on the heap.
-    var segment = SizeInBytes.valueOf(Math.min(MAX_SEGMENT_BYTES, tuning.snapshotEveryBytes()));
+    var segment = SizeInBytes.valueOf(segmentBytes(tuning));
     Log.setSegmentSizeMax(properties, segment);
-    Log.setPreallocatedSize(properties, segment);
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(1)); // See LogFiles.stretchSegment.
     Log.setSegmentCacheNumMax(properties, 1);
     Log.setSegmentCacheSizeMax(properties, segment);
     Log.Appender.setBufferByteLimit(properties, LogFiles.MAX_RECORD);

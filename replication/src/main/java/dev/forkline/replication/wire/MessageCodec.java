@@ -54,7 +54,10 @@ final class MessageCodec {
   static void write(Message message, DataOutputStream out) throws IOException {
     out.writeByte(KINDS.indexOf(message.getClass()));
     switch (message) {
-      case Append append -> write(append.raft().toByteArray(), out);
+      case Append append -> {
+out.writeInt(append.raft().getSerializedSize());
+append.raft().writeTo(out);
+}
       case Appended appended -> out.writeLong(appended.syncedIndex());
       case Vote vote -> write(vote.raft().toByteArray(), out);
       case TakeOver takeOver -> write(takeOver.raft().toByteArray(), out);
