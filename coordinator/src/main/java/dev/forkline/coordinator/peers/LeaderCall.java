@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Topology;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One question, which follows a group's leadership until it is answered or time is up. */
@@ -20,6 +22,7 @@ final class LeaderCall<A> {
   private final Directory directory;
   private final int group;
   private final BooleanSupplier cutOff;
+  private final Supplier<List<String>> silent;
   private final Function<String, CompletableFuture<A>> ask;
   private final long patienceMillis;
   private final CompletableFuture<A> result = new CompletableFuture<>();
@@ -33,11 +36,13 @@ final class LeaderCall<A> {
       Directory directory,
       int group,
       BooleanSupplier cutOff,
+      Supplier<List<String>> silent,
       Function<String, CompletableFuture<A>> ask,
       long patienceMillis) {
     this.directory = directory;
     this.group = group;
     this.cutOff = cutOff;
+    this.silent = silent;
     this.ask = ask;
     this.patienceMillis = patienceMillis;
   }
@@ -73,10 +78,18 @@ final class LeaderCall<A> {
       trouble = "This coordinator reaches too few of the others.";
       result.completeExceptionally(new UnavailableException(describe()));
     } else if (claim == null) {
-      retryLater(last + 1, "It has no leader.");
+      retryLater(last + 1, leaderless());
     } else {
       send(claim.leader(), last + 1);
     }
+  }
+
+  private String leaderless() {
+    List<String> nodes = silent.get();
+    return nodes.isEmpty()
+        ? "It has no leader."
+        : "It has no leader, and there is no answer from %s. %s"
+            .formatted(String.join(" or ", nodes), UnavailableException.START_OR_RECOVER);
   }
 
   private void send(String leader, int number) {

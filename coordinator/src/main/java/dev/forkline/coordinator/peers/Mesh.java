@@ -175,10 +175,13 @@ public final class Mesh implements Peers, Link.Handler {
   }
 
   private boolean hasLostMajority() {
-    List<String> all = holders;
-    long lost =
-        all.stream().map(neighbours::get).filter(n -> n != null && n.beat() == null).count();
-    return 2 * lost > all.size();
+    return 2 * silentHolders().size() > holders.size();
+  }
+
+  private List<String> silentHolders() {
+    return holders.stream()
+        .filter(id -> neighbours.get(id) instanceof Neighbour known && known.beat() == null)
+        .toList();
   }
 
   /** The live coordinators, as they describe themselves. */
@@ -316,8 +319,7 @@ public final class Mesh implements Peers, Link.Handler {
     return new LeaderCall<>(
         directory,
         group,
-        () -> group != Topology.METADATA && hasLostMajority(),
-        ask,
+        () -> group != Topology.METADATA && hasLostMajority(), this::silentHolders, ask,
         patienceMillis);
   }
 
