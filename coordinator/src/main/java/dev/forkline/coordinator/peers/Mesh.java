@@ -180,7 +180,7 @@ public final class Mesh implements Peers, Link.Handler {
 
   private List<String> silentHolders() {
     return holders.stream()
-        .filter(id -> neighbours.get(id) instanceof Neighbour known && known.beat() == null)
+        .filter(id -> Stream.ofNullable(neighbours.get(id)).anyMatch(n -> n.beat() == null))
         .toList();
   }
 
@@ -319,7 +319,9 @@ public final class Mesh implements Peers, Link.Handler {
     return new LeaderCall<>(
         directory,
         group,
-        () -> group != Topology.METADATA && hasLostMajority(), this::silentHolders, ask,
+        () -> group != Topology.METADATA && hasLostMajority(),
+        this::silentHolders,
+        ask,
         patienceMillis);
   }
 

@@ -294,6 +294,7 @@ final class LeaderShell {
         "every replica reads what is logged",
         seat);
 
+    batchTimer.note(decided);
     batchTimer.cut(
         decided.facts().size(), leadersHere.getAsInt(), node.admission().roundGapMillis(), now);
     batches++;

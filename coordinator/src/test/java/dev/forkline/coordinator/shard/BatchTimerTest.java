@@ -36,14 +36,30 @@ class BatchTimerTest {
     assertThat(roundsInTenSeconds(40, 1_000)).isBetween(62, 63);
   }
 
+  @Test
+  void aNodeWithFewLeadersMakesFewerRoundsOnlyWhileItsWorkflowsAreSlow() {
+    batchTimer.completed(10, 9_000);
+    assertThat(roundsInTenSeconds(batchTimer, 2, 1, 0)).isEqualTo(125);
+
+    var mixed = new BatchTimer();
+    for (int i = 0; i < 100; i++) {
+      mixed.completed(10, i % 10 == 0 ? 100 : 9_000);
+    }
+    assertThat(roundsInTenSeconds(mixed, 2, 1, 0)).isEqualTo(500);
+  }
+
   private static int roundsInTenSeconds(int millisPerFact, double gapMillis) {
-    var batchTimer = new BatchTimer();
+    return roundsInTenSeconds(new BatchTimer(), 8, millisPerFact, gapMillis);
+  }
+
+  private static int roundsInTenSeconds(
+      BatchTimer batchTimer, int leaders, int millisPerFact, double gapMillis) {
     int rounds = 0;
     int facts = 0;
     for (long now = 0; now < 20_000; now++) {
       facts += now % millisPerFact == 0 ? 1 : 0;
       if (facts > 0 && batchTimer.dueAt(Urgency.URGENT, now) <= now) {
-        batchTimer.cut(facts, 8, gapMillis, now);
+        batchTimer.cut(facts, leaders, gapMillis, now);
         facts = 0;
         rounds += now >= 10_000 ? 1 : 0;
       }

@@ -1,14 +1,12 @@
 package dev.forkline.replication.ratis;
 
 import static dev.forkline.replication.ratis.Reflection.call;
-import static dev.forkline.replication.ratis.Reflection.get;
-import static dev.forkline.replication.ratis.Reflection.set;
 import static dev.forkline.replication.ratis.Reflection.field;
+import static dev.forkline.replication.ratis.Reflection.get;
 import static dev.forkline.replication.ratis.Reflection.method;
+import static dev.forkline.replication.ratis.Reflection.set;
+
 import java.io.IOException;
-import java.lang.reflect.Field;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -22,8 +20,6 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.util.AwaitToRun;
-import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
@@ -183,5 +179,4 @@ final class RatisInternals {
   private static @Nullable Object ofRole(RaftServer.Division division, String name) {
     return ((AtomicReference<?>) get(get(division, "role"), name)).get();
   }
-
 }

@@ -42,7 +42,7 @@ final class RatisMachine extends BaseStateMachine {
   private volatile CompletableFuture<Void> publishing = CompletableFuture.completedFuture(null);
   private volatile long readyTerm = -1;
   private volatile boolean halted;
-private volatile Runnable beforeSync = () -> {};
+  private volatile Runnable beforeSync = () -> {};
   private final AtomicLong snapshotFrom = new AtomicLong(Long.MAX_VALUE);
 
   RatisMachine(Owner owner, GroupDir.Opened files, Tuning tuning) {
@@ -68,11 +68,11 @@ private volatile Runnable beforeSync = () -> {};
   }
 
   /** The task runs on the thread that writes the log. */
-void beforeEachSync(Runnable task) {
-beforeSync = task;
-}
+  void beforeEachSync(Runnable task) {
+    beforeSync = task;
+  }
 
-/** No further entry reaches the machine. */
+  /** No further entry reaches the machine. */
   void halt() {
     halted = true;
   }
@@ -207,8 +207,8 @@ beforeSync = task;
   public CompletableFuture<Void> flush(long index) {
     try {
       beforeSync.run();
-files.log().syncSegmentName();
-files.log().stretchSegment(Settings.segmentBytes(tuning));
+      files.log().syncSegmentName();
+      files.log().stretchSegment(Settings.segmentBytes(tuning));
       return CompletableFuture.completedFuture(null);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);

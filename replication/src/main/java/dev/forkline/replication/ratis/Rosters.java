@@ -35,8 +35,8 @@ final class Rosters {
   }
 
   /** Whether a node is a member now, or after the change that is open. */
-  static boolean isCurrent(RaftConfiguration members, RaftPeerId node) { return members.getCurrentPeers().stream()
-        .anyMatch(peer -> peer.getId().equals(node));
+  static boolean isCurrent(RaftConfiguration members, RaftPeerId node) {
+    return members.getCurrentPeers().stream().anyMatch(peer -> peer.getId().equals(node));
   }
 
   boolean committed() {

@@ -1,6 +1,5 @@
 package dev.forkline.replication.ratis;
 
-import org.apache.ratis.server.RaftConfiguration;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.replication.CorruptSnapshotException;
@@ -16,6 +15,7 @@ import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -45,8 +45,8 @@ final class Sender extends LogAppenderBase {
   private volatile boolean answering;
   private volatile long held;
   private volatile boolean reportsAll;
-private volatile @Nullable RaftConfiguration memberOf;
-private boolean complained;
+  private volatile @Nullable RaftConfiguration memberOf;
+  private boolean complained;
   private @Nullable Snapshot pinned;
 
   Sender(
@@ -85,7 +85,7 @@ private boolean complained;
   }
 
   @SuppressWarnings("ReferenceEquality") // It is asked several times a round.
-boolean isLeaving() {
+  boolean isLeaving() {
     RaftConfiguration members = getServer().getRaftConf();
     if (members == memberOf) {
       return false;
@@ -207,7 +207,8 @@ boolean isLeaving() {
         heard();
         boolean rose = follower.updateMatchIndex(synced);
         // Each report wakes a thread, and the slower follower's commits nothing.
-        if ((rose && (reportsAll || synced > getRaftLog().getLastCommittedIndex())) || isJoining()) {
+        if ((rose && (reportsAll || synced > getRaftLog().getLastCommittedIndex()))
+            || isJoining()) {
           getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
         return true;

@@ -55,9 +55,9 @@ final class MessageCodec {
     out.writeByte(KINDS.indexOf(message.getClass()));
     switch (message) {
       case Append append -> {
-out.writeInt(append.raft().getSerializedSize());
-append.raft().writeTo(out);
-}
+        out.writeInt(append.raft().getSerializedSize());
+        append.raft().writeTo(out);
+      }
       case Appended appended -> out.writeLong(appended.syncedIndex());
       case Vote vote -> write(vote.raft().toByteArray(), out);
       case TakeOver takeOver -> write(takeOver.raft().toByteArray(), out);
