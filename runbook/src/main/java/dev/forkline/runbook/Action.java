@@ -1,5 +1,6 @@
 package dev.forkline.runbook;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
@@ -54,11 +55,17 @@ sealed interface Action {
 
     @Override
     public Demand demand(ScopeBindings bindings) {
+      return demand(bindings, _ -> {});
+    }
+
+    Demand demand(ScopeBindings bindings, Consumer<JsonNode> onSingleArgs) {
       if (flaw != null && bindings.dialect() == Dialect.REVISED) {
         throw new ExpressionException(flaw);
       }
       if (forEach == null) {
-        return new Demand.Calls(List.of(invocation(bindings)), false);
+        JsonNode tree = args.render(bindings);
+        onSingleArgs.accept(tree);
+        return new Demand.Calls(List.of(invocation(tree, bindings)), false);
       }
       JsonNode items = forEach.render(bindings);
       if (!items.isArray()) {
@@ -110,7 +117,11 @@ sealed interface Action {
     }
 
     private Invocation invocation(ScopeBindings bindings) {
-      Json rendered = Rendering.args(args, bindings);
+      return invocation(args.render(bindings), bindings);
+    }
+
+    private Invocation invocation(JsonNode tree, ScopeBindings bindings) {
+      Json rendered = Rendering.args(tree, bindings.dialect());
       return new Invocation(
           rendered, sharedKey == null ? null : Rendering.sharedKey(sharedKey, bindings));
     }

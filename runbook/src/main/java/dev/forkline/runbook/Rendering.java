@@ -25,14 +25,13 @@ final class Rendering {
     return value.booleanValue();
   }
 
-  static Json args(Template args, Bindings bindings) {
-    JsonNode value = args.render(bindings);
+  static Json args(JsonNode value, Dialect dialect) {
     if (!value.isObject()) {
       throw wrongKind("args", "an object", value);
     }
     Json json =
         withinLimits(
-            "args", () -> KeyOrder.ofValue(value, bindings.dialect(), Limits.MAX_ARGS_BYTES));
+            "args", () -> KeyOrder.ofValue(value, dialect, Limits.MAX_ARGS_BYTES));
     Expression.refuseMasks("args", value);
     return json;
   }

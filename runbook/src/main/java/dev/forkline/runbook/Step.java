@@ -1,5 +1,6 @@
 package dev.forkline.runbook;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.runbook.expression.Expression;
@@ -116,11 +117,19 @@ public final class Step {
 
   /** What it asks for in this scope. Never throws. */
   public Demand evaluate(Scope scope) {
+    return evaluate(scope, _ -> {});
+  }
+
+  /** The same, and shows the arguments of a single call as a tree, which must not be changed. */
+  public Demand evaluate(Scope scope, Consumer<JsonNode> onArgs) {
     var bindings = new ScopeBindings(scope, outline, index);
     try {
-      return condition == null || Rendering.truth(condition, bindings)
-          ? action.demand(bindings)
-          : SKIP;
+      if (condition != null && !Rendering.truth(condition, bindings)) {
+        return SKIP;
+      }
+      return action instanceof Action.Call call
+          ? call.demand(bindings, onArgs)
+          : action.demand(bindings);
     } catch (ExpressionException e) {
       return new Demand.Invalid(e.getMessage());
     }

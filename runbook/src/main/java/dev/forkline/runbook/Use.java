@@ -1,5 +1,8 @@
 package dev.forkline.runbook;
 
+import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.expression.Budget;
+import dev.forkline.runbook.expression.Bindings;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -130,12 +133,40 @@ public final class Use {
     return requireNonNull(ofSteps.part(outline.ids().get(step)));
   }
 
-  /** Its answer, or a missing node if it has none. The scope needs only that one step's view. */
-  public JsonNode answer(Scope scope) {
+  /** Its answer if its step has this view, or a missing node if it has none. */
+  public JsonNode answer(Scope scope, JsonNode view) {
     try {
-      return Masks.omit(question.evaluate(new ScopeBindings(scope, outline, step + 1)));
+      return Masks.omit(question.evaluate(new OneView(new ScopeBindings(scope, outline, step), view)));
     } catch (ExpressionException e) {
       return MissingNode.getInstance();
+    }
+  }
+
+  /** A question reads one step, by its id, and beside it at most the input. */
+  private record OneView(ScopeBindings rest, JsonNode view) implements Bindings {
+    @Override
+    public JsonNode get(Variable variable) {
+      return rest.get(variable);
+    }
+
+    @Override
+    public @Nullable JsonNode member(Variable variable, String key) {
+      return variable == Variable.STEPS ? ScopeBindings.open(view) : null;
+    }
+
+    @Override
+    public Dialect dialect() {
+      return rest.dialect();
+    }
+
+    @Override
+    public boolean refusesMisreadings() {
+      return rest.refusesMisreadings();
+    }
+
+    @Override
+    public Budget budget() {
+      return rest.budget();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.forkline.runbook;
 
+import static java.util.Objects.requireNonNull;
 import static dev.forkline.runbook.Fixtures.runbook;
 import static dev.forkline.runbook.Fixtures.scope;
 import static java.util.stream.Collectors.joining;
@@ -40,7 +41,7 @@ class UsesTest {
 
     assertThat(runbook.steps().get(1).uses())
         .singleElement()
-        .extracting(use -> use.answer(scope))
+        .extracting(use -> use.answer(scope, requireNonNull(scope.view(use.step()))))
         .isEqualTo(BooleanNode.TRUE);
   }
 

@@ -75,6 +75,11 @@ public final class LocalCatalog implements Catalog {
     return noOlderKeys.test(namespace, tool);
   }
 
+  @Override
+  public long edition() {
+    return index.edition;
+  }
+
   public CatalogState state() {
     return index.state;
   }
@@ -201,6 +206,7 @@ public final class LocalCatalog implements Catalog {
   }
 
   private static final class Index {
+    final long edition;
     final CatalogState state;
     final Set<Level> held;
     final Map<String, Integer> serverLimits;
@@ -210,6 +216,7 @@ public final class LocalCatalog implements Catalog {
     /** Most changes leave the lists of controls as they are, and so their indexes too. */
     @SuppressWarnings("ReferenceEquality")
     Index(CatalogState state, @Nullable Index before) {
+      edition = before == null ? 0 : before.edition + 1;
       this.state = state;
       serverLimits =
           before != null && before.state.servers() == state.servers()

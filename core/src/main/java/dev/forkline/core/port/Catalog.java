@@ -11,6 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of the definitions and the operator's controls. */
 public interface Catalog {
+  /** The {@link #edition} of a catalog that does not count its changes. */
+  long NO_EDITION = -1;
+
+  /** While this stays the same, so does every definition. Ask it before those that are kept. */
+  default long edition() {
+    return NO_EDITION;
+  }
+
   /** The current version of a runbook, with its tools. */
   @Nullable Program program(String namespace, String runbook);
 

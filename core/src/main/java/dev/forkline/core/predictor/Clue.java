@@ -2,7 +2,6 @@ package dev.forkline.core.predictor;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -11,9 +10,7 @@ import java.util.List;
  * @param name starts with {@code args}, {@code input} or {@code steps}
  */
 public record Clue(String name, JsonNode value) {
-  private static final int MAX_PER_OBJECT = 12;
-  private static final int MAX_DEPTH = 2;
-  private static final int MAX_CHARS = 200;
+  static final int MAX_CHARS = 200;
 
   /** A clue of bounded size: a large value is replaced by its hash, which still tells it apart. */
   public static Clue of(String name, JsonNode value) {
@@ -24,21 +21,7 @@ public record Clue(String name, JsonNode value) {
 
   /** A clue for each of an object's first fields, and for those of the objects inside it. */
   public static List<Clue> fieldsOf(String name, JsonNode object) {
-    var clues = new ArrayList<Clue>();
-    collect(name, object, 0, clues);
-    return List.copyOf(clues);
-  }
-
-  private static void collect(String name, JsonNode value, int depth, List<Clue> clues) {
-    if (!value.isObject() || depth > MAX_DEPTH) {
-      clues.add(of(name, value));
-      return;
-    }
-    for (var field : value.properties()) {
-      if (clues.size() < MAX_PER_OBJECT && field.getKey().length() <= MAX_CHARS) {
-        collect(name + "." + field.getKey(), field.getValue(), depth + 1, clues);
-      }
-    }
+    return new ClueNames(name).fieldsOf(object);
   }
 
   /** Whether a clue of this name is an earlier output, and so may become known later. */

@@ -18,6 +18,10 @@ public record Version(
     return new Version(workflow, nonce, step, round, tool, other, after);
   }
 
+  public Version inRound(int other) {
+    return new Version(workflow, nonce, step, other, tool, args, after);
+  }
+
   @Override
   public String toString() {
     return workflow + " step " + step;

@@ -27,7 +27,9 @@ final class Account {
 
   /** A step is confirmed on these calls, and added so much to the lead over {@code parallel}. */
   void confirmed(Step step, StepRecord result, List<Outlook.Call> calls, double savedMillis) {
-    price.settle(0, era == record.shared.calibration.era() ? savedMillis : 0);
+    if (savedMillis != 0 && era == record.shared.calibration.era()) {
+      price.settle(0, savedMillis);
+    }
     String tool = step.tool();
     // A person's or a timer's time is no measure of the tools' work, nor of what guesses can save.
     if (tool == null || step.poll() != null || result.result() == StepRecord.Result.SKIPPED) {

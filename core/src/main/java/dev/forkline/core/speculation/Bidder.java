@@ -63,10 +63,10 @@ final class Bidder {
   List<Candidate> bid() {
     var running = new ArrayList<Candidate>();
     for (Candidate candidate : candidates) {
-      boolean started = candidate.premises().isSure() || candidate.unstarted() == 0;
-      if (started || (quotes.allows(candidate.level().step) && start(candidate))) {
+      boolean started = candidate.isSure() || candidate.unstarted() == 0;
+      if (started || (quotes.allows(candidate.step()) && start(candidate))) {
         running.add(candidate);
-      } else if (quotes.allows(candidate.level().step)) {
+      } else if (quotes.allows(candidate.step())) {
         takeIfFree(candidate);
       }
     }
@@ -84,7 +84,7 @@ final class Bidder {
       want(candidate, new Bid(odds, 0, false), null);
       return true;
     }
-    Step step = candidate.level().step;
+    Step step = candidate.step();
     SampledFutures.Stakes stakes = futures().stakes(candidate);
     double saved = odds * stakes.costOfDelay(Double.POSITIVE_INFINITY);
     double price = quotes.priceOf(step, quotes.meanMillis(step)) * candidate.unstarted() / urgency;
@@ -105,8 +105,8 @@ final class Bidder {
 
   /** A call that another workflow makes anyway is worth joining at any odds. */
   private void takeIfFree(Candidate candidate) {
-    if (outlook.tool(candidate.level().step).isShared()) {
-      Prospect prospect = candidate.fork().prospect();
+    if (outlook.tool(candidate.step()).isShared()) {
+      Prospect prospect = candidate.prospect();
       prospect.expectCalls();
       prospect
           .versions(outlook)
@@ -126,30 +126,30 @@ final class Bidder {
   }
 
   private boolean wouldGoStale(Candidate candidate) {
-    long freshFor = outlook.tool(candidate.level().step).freshForMillis();
+    long freshFor = outlook.tool(candidate.step()).freshForMillis();
     return futures().untilTurn(candidate.level().place) > freshFor;
   }
 
   /** Hedges a call that is starting, or has just started, if the workflow will wait for it. */
   private void hedgeAtStart(Candidate candidate) {
-    Step step = candidate.level().step;
-    Latency latency = record.timing(step.id()).latency();
+    Step step = candidate.step();
+    TrackRecord.Timing timing = record.timing(step.id());
     boolean alone = candidate.calls().isEmpty() || candidate.calls().getFirst().open() == 1;
-    if (!alone || step.isForEach() || step.poll() != null || !latency.varies()) {
+    if (!alone || step.isForEach() || step.poll() != null || !timing.latency().varies()) {
       return;
     }
     HedgeRecord seen = record.hedges(step, HedgeTime.AT_START);
     long age = candidate.elapsedMillis(draft.now);
     // It wins about half the time, and each of those wins is shorter by its late start.
-    double gain = Math.max(0, seen.payoff().saves(latency.meanMillis()) - age / 2.0);
+    double gain = Math.max(0, seen.payoff().saves(timing.meanMillis()) - age / 2.0);
     gain *= candidate.calls().isEmpty() ? 1 : candidate.calls().getFirst().waiting();
-    boolean joined = candidate.calls().stream().anyMatch(Outlook.Call::isFree);
+    boolean joined = !candidate.calls().isEmpty() && candidate.calls().getFirst().isFree();
     boolean trial =
-        !tried && !joined && age == 0 && candidate.premises().isSure() && seen.isTrialDue();
+        !tried && !joined && age == 0 && candidate.isSure() && seen.isTrialDue();
     if ((!trial && gain == 0) || !quotes.allows(step)) {
       return;
     }
-    double price = quotes.priceOf(step, seen.payoff().takes(latency.meanMillis()));
+    double price = quotes.priceOf(step, seen.payoff().takes(timing.meanMillis()));
     if (!trial && candidate.odds() * gain <= price / (futures == null ? MAX_URGENCY : urgency)) {
       return;
     }
@@ -162,10 +162,10 @@ final class Bidder {
   }
 
   private void want(Candidate candidate, Bid bid, @Nullable HedgeWatcher watcher) {
-    Prospect prospect = candidate.fork().prospect();
+    Prospect prospect = candidate.prospect();
     prospect.expectCalls();
     for (Version version : prospect.versions(outlook)) {
-      wants.add(new Want(version, candidate.premises().isSure(), bid, watcher));
+      wants.add(new Want(version, candidate.isSure(), bid, watcher));
     }
   }
 

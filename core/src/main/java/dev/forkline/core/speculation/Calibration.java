@@ -34,7 +34,7 @@ final class Calibration {
   }
 
   private final FallDetector detector = new FallDetector();
-  private Score all = Score.NONE;
+  private volatile Score all = Score.NONE;
   private volatile int era;
   private volatile double accuracy = 1;
   private volatile double progress = 1;
@@ -64,14 +64,12 @@ final class Calibration {
 
   /** One runbook's part. */
   final class OfRunbook {
-    private Score own = Score.NONE;
-    private int ownEra;
+    private volatile Score own = Score.NONE;
+    private volatile int ownEra;
 
-    /** What to multiply the predictor's odds by. */
+    /** What to multiply the predictor's odds by. Every plan asks, so it takes no lock. */
     double factor() {
-      synchronized (Calibration.this) {
-        return (ownEra == era ? own : Score.NONE).factor(all.factor(1));
-      }
+      return (ownEra == era ? own : Score.NONE).factor(all.factor(1));
     }
 
     /** A first guess with these odds, for a workflow of this era, has met its real result. */

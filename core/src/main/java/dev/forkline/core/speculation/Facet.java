@@ -1,5 +1,6 @@
 package dev.forkline.core.speculation;
 
+import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,27 +24,39 @@ import java.util.List;
  * itself, so a field that one step needs and nobody can guess spoils nothing for the others.
  */
 final class Facet {
+  static final Facet[] NONE = {};
+
   private static final int MAX_MEANING_SIZE = 4_096;
 
   /** Its place among its runbook's facets. */
   final int id;
 
   final int step;
-  final Topic topic;
+
+  /** Its place among its step's facets. */
+  final int rank;
 
   /** Its name as a clue to later outputs. */
   final String name;
 
+  private final Topic topic;
   private final List<Use> uses;
   private final Usage usage;
 
-  Facet(int id, String namespace, String runbook, Step step, List<Use> uses) {
+  Facet(int id, int rank, String namespace, String runbook, Step step, List<Use> uses) {
     this.id = id;
+    this.rank = rank;
     this.step = step.index();
     this.uses = uses;
     topic = new Topic(namespace, runbook, step.id(), textOf(uses));
     name = "steps." + step.id() + "#" + Integer.toHexString(topic.uses().hashCode());
     usage = uses.stream().map(Use::usage).reduce(Usage::and).orElseThrow();
+  }
+
+  /** Where its step's values come from these pools. What came from others is another topic. */
+  Topic topicIn(Set<String> pools) {
+    String uses = "in " + String.join(", ", pools) + ": " + topic.uses();
+    return pools.isEmpty() ? topic : new Topic(topic.namespace(), topic.runbook(), topic.step(), uses);
   }
 
   static String textOf(List<Use> uses) {
@@ -52,17 +65,16 @@ final class Facet {
 
   /** What an output leads to: the answer of its one use, or a list with that of each. */
   JsonNode meaning(Scope scope, JsonNode view) {
-    Scope assumed = scope.with(step, view);
     if (uses.size() == 1) {
-      return answer(uses.getFirst(), assumed);
+      return answer(uses.getFirst(), scope, view);
     }
     var answers = JsonNodeFactory.instance.arrayNode(uses.size());
-    uses.forEach(use -> answers.add(answer(use, assumed)));
+    uses.forEach(use -> answers.add(answer(use, scope, view)));
     return answers;
   }
 
-  private static JsonNode answer(Use use, Scope scope) {
-    JsonNode answer = use.answer(scope);
+  private static JsonNode answer(Use use, Scope scope, JsonNode view) {
+    JsonNode answer = use.answer(scope, view);
     if (!TreeSize.isWithin(answer, MAX_MEANING_SIZE)) {
       return LongNode.valueOf(Long.MIN_VALUE + answer.hashCode()); // It is kept, and only compared.
     }
@@ -70,15 +82,15 @@ final class Facet {
   }
 
   /** How a meaning of this facet stands to one of another facet of the same step. */
-  FacetValue.Relation compare(JsonNode meaning, Facet other, JsonNode otherMeaning) {
-    var relation = FacetValue.Relation.UNRELATED;
+  FacetValues.Relation compare(JsonNode meaning, Facet other, JsonNode otherMeaning) {
+    var relation = FacetValues.Relation.UNRELATED;
     for (int i = 0; i < uses.size(); i++) {
       for (int j = 0; j < other.uses.size(); j++) {
         if (uses.get(i).text().equals(other.uses.get(j).text())) {
           if (!part(meaning, i).equals(other.part(otherMeaning, j))) {
-            return FacetValue.Relation.CONTRARY;
+            return FacetValues.Relation.CONTRARY;
           }
-          relation = FacetValue.Relation.AGREEING;
+          relation = FacetValues.Relation.AGREEING;
         }
       }
     }
@@ -92,6 +104,9 @@ final class Facet {
   /** The parts of a view that this facet reads. Masked ones go, lest they be guessed as true. */
   JsonNode cut(JsonNode view) {
     LazyView lazy = LazyView.in(view);
+    if (lazy == null && Masks.find(view) == null) {
+      return usage.cut(view);
+    }
     byte[] text = lazy != null ? lazy.text() : Json.inOrder(view).bytes();
     return Masks.omit(usage.read(text));
   }

@@ -1,17 +1,15 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.core.speculation.Prospect.Chance;
 import dev.forkline.runbook.Scope;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.Use;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.ArrayList;
+import static dev.forkline.core.speculation.Paths.END;
+import static dev.forkline.core.speculation.Paths.SURE;
 
 /**
- * The likely futures of a workflow, grown afresh from the real results after each change.
+ * The likely futures of a workflow, grown afresh from the real results after each change. A tree
+ * lies in its thread's {@link Workspace}, and so lasts only until that thread grows the next.
  *
  * <p>Step by step, the likely values of what a step reads give its forks. A fork's real result, or
  * else the guesses for it, give the likely values that later steps read. Paths that lead to the
@@ -22,231 +20,253 @@ final class ForkTree {
   private static final double MIN_ODDS_TO_GUESS_ON = 0.14;
   private static final int MAX_PATHS = 8;
 
-  /** Values for some facets, and what they rest on. */
-  private record Path(List<FacetValue> values, Premises premises) {
-    double odds() {
-      return premises.odds();
-    }
-  }
-
-  private static final List<Path> START = List.of(new Path(List.of(), Premises.NONE));
-  private static final Comparator<Path> LIKELIEST = (a, b) -> Double.compare(b.odds(), a.odds());
-
-  final List<ForkLevel> levels = new ArrayList<>();
   final Guesser guesser;
+  final Workspace space;
+  final int turn;
+
+  /** How many levels it has. */
+  final int depth;
+
   private final Outlook outlook;
   private final RealPath real;
+  private final GuessableFacets wiring;
+  private final Evaluations evaluations;
+  private final FacetValues values;
+  private final Paths paths;
   private final Scope scope;
-  private final int turn;
-  private final int width;
-  private final boolean prunes;
-  private final @Nullable List<Path>[] pathsByFacet;
+  private final double minOdds;
 
-  @SuppressWarnings("unchecked") // Java cannot make an array of a generic type.
-  ForkTree(
-      Outlook outlook,
-      RealPath real,
-      GuessableFacets wiring,
-      Guesser guesser,
-      WorkflowPrices quotes) {
+  ForkTree(Outlook outlook, RealPath real, Guesser guesser, boolean prunes) {
     this.outlook = outlook;
     this.real = real;
     this.guesser = guesser;
+    wiring = guesser.wiring;
+    evaluations = guesser.evaluations;
+    values = guesser.values;
+    space = Workspace.cleared(wiring.facetCount());
+    paths = space.paths;
     scope = real.scope();
     turn = outlook.turn();
-    prunes = !quotes.unlimited();
-    width = prunes ? quotes.tactics().width() : 1;
-    pathsByFacet = (@Nullable List<Path>[]) new List<?>[wiring.facetCount()];
-    int end = Math.min(real.end(), turn + GuessableFacets.REACH);
-    for (Step step : outlook.runbook().steps().subList(turn, end)) {
-      int index = step.index();
-      var level = new ForkLevel(step, wiring.of(index), index - turn, scope.view(index) != null);
-      levels.add(level);
+    minOdds = prunes ? MIN_ODDS : 0;
+    depth = Math.min(Math.min(real.end(), wiring.endOfEarlyReads()) - turn, GuessableFacets.REACH);
+    for (int place = 0; place < depth; place++) {
+      ForkLevel level = level(place);
+      level.reset(scope.view(turn + place) != null);
       if (!level.sure) {
+        level.isOpen = links(level).lastBarrier() >= turn;
         weighCondition(level);
         growForks(level);
       }
     }
   }
 
+  ForkLevel level(int place) {
+    return space.levels[place];
+  }
+
+  GuessableFacets.Links links(ForkLevel level) {
+    return wiring.of(turn + level.place);
+  }
+
   private void weighCondition(ForkLevel level) {
-    if (level.links.condition.isEmpty()) {
+    GuessableFacets.Links links = links(level);
+    if (links.condition.length == 0) {
       level.runOdds = 1;
       return;
     }
-    Evaluations evaluations = guesser.evaluations(level.step.index());
-    for (Path path : paths(level.links.condition)) {
-      Boolean skipped = evaluations.skipped(path.values(), scope);
-      if (Boolean.TRUE.equals(skipped)) {
-        level.skipped = level.skipped == null ? path.premises() : level.skipped.or(path.premises());
-      } else if (skipped != null) {
-        level.runOdds = Math.min(1, level.runOdds + path.odds());
+    for (int path = combinations(level, links.condition); path != END; path = paths.next(path)) {
+      long key = key(~links.index, links.condition, path);
+      int outcome = evaluations.recall(key);
+      if (outcome == Evaluations.UNKNOWN) {
+        outcome = evaluations.testCondition(key, links.step, assuming(links.condition, path));
+      }
+      if (outcome == Evaluations.SKIPS) {
+        level.skipped = paths.offer(level.skipped, outcome, path);
+        level.mayRunOdds = 1 - paths.odds(level.skipped);
+      } else if (outcome == Evaluations.RUNS) {
+        level.runOdds = Math.min(1, level.runOdds + paths.odds(path));
       }
     }
   }
 
   private void growForks(ForkLevel level) {
-    if (!level.links.evaluated) {
+    GuessableFacets.Links links = links(level);
+    if (!links.evaluated) {
       return;
     }
-    Evaluations evaluations = guesser.evaluations(level.step.index());
-    for (Path path : paths(level.links.needs)) {
-      Prospect prospect = evaluations.prospect(path.values(), scope);
-      if (prospect != null) {
-        level.add(prospect, path.premises());
-        if (path.premises().isSure()) {
-          prospect.expectCalls();
+    int forks = END;
+    for (int path = combinations(level, links.needs); path != END; path = paths.next(path)) {
+      long key = key(links.index, links.needs, path);
+      int prospect = evaluations.recall(key);
+      if (prospect == Evaluations.UNKNOWN) {
+        prospect = evaluations.findCalls(key, links, assuming(links.needs, path));
+      }
+      if (prospect >= 0) {
+        forks = paths.offer(forks, prospect, path);
+        if (paths.isSure(path)) {
+          evaluations.prospect(prospect).expectCalls();
         }
       }
     }
-    level.forks.forEach(fork -> fork.prospect().lookForResult(outlook, scope));
-  }
-
-  /** The likely combinations of values for facets of several steps. */
-  private List<Path> paths(List<Facet> facets) {
-    List<Path> paths = facets.isEmpty() ? START : paths(facets.getFirst());
-    for (int i = 1; i < facets.size(); i++) {
-      paths = combine(paths, paths(facets.get(i)));
+    level.forks = paths.ranked(forks, 0);
+    for (int fork = level.forks; fork != END; fork = paths.next(fork)) {
+      prospectOf(fork).lookForResult(outlook, scope);
     }
-    return paths;
+    level.hasLanded = level.forks != END && prospectOf(level.forks).view() != null;
   }
 
-  private List<Path> combine(List<Path> firsts, List<Path> seconds) {
-    var paths = new ArrayList<Path>();
-    for (Path first : firsts) {
-      for (Path second : seconds) {
-        Premises both = first.premises().and(second.premises());
-        if (both != null) {
-          var values = new ArrayList<>(first.values());
-          values.addAll(second.values());
-          paths.add(new Path(values, both));
+  private Prospect prospectOf(int fork) {
+    return evaluations.prospect(paths.subject(fork));
+  }
+
+  /** The likely combinations of values for those of some facets that are not sure. */
+  private int combinations(ForkLevel reader, Facet[] facets) {
+    int list = SURE;
+    for (Facet facet : facets) {
+      if (scope.view(facet.step) == null) {
+        reader.isOpen = true;
+        list = list == SURE ? likelyValues(facet) : combine(list, likelyValues(facet));
+      }
+    }
+    return list;
+  }
+
+  private int combine(int firsts, int seconds) {
+    int list = END;
+    for (int first = firsts; first != END; first = paths.next(first)) {
+      for (int second = seconds; second != END; second = paths.next(second)) {
+        int both = paths.both(first, second);
+        if (both != END && paths.odds(both) >= minOdds) {
+          list = paths.rank(list, both);
         }
       }
     }
-    return likeliest(paths);
+    return paths.limit(list, MAX_PATHS);
   }
 
-  private List<Path> paths(Facet facet) {
-    List<Path> paths = pathsByFacet[facet.id];
-    if (paths == null) {
-      if (scope.view(facet.step) != null) {
-        FacetValue sure = guesser.evaluations(facet.step).realValue(facet, scope);
-        paths = List.of(new Path(List.of(sure), Premises.NONE));
+  /** Names one of the {@link #combinations} by its values, be they sure or guessed. */
+  private long key(int expression, Facet[] facets, int combination) {
+    long key = Memo.extend(0, expression);
+    int path = combination;
+    for (int i = facets.length - 1; i >= 0; i--) {
+      if (scope.view(facets[i].step) != null) {
+        key = Memo.extend(key, values.real(facets[i], scope));
       } else {
-        paths = likelyValues(levels.get(facet.step - turn), facet);
+        key = Memo.extend(key, paths.subject(path));
+        path = paths.earlier(path);
       }
-      pathsByFacet[facet.id] = paths;
     }
-    return paths;
+    return key;
   }
 
-  private List<Path> likelyValues(ForkLevel level, Facet facet) {
-    var paths = new ArrayList<Path>();
-    Evaluations evaluations = guesser.evaluations(facet.step);
+  private Scope assuming(Facet[] facets, int combination) {
+    Scope assumed = scope;
+    int path = combination;
+    for (int i = facets.length - 1; i >= 0; i--) {
+      if (scope.view(facets[i].step) == null) {
+        assumed = assumed.with(facets[i].step, values.view(paths.subject(path)));
+        path = paths.earlier(path);
+      }
+    }
+    return assumed;
+  }
+
+  private int likelyValues(Facet facet) {
+    if (space.likelyValues[facet.id] == SURE) {
+      int list = paths.limit(paths.ranked(possibleValues(facet), minOdds), MAX_PATHS);
+      for (int path = list; path != END; path = paths.next(path)) {
+        paths.assume(path, facet, wiring, values);
+      }
+      space.likelyValues[facet.id] = list;
+    }
+    return space.likelyValues[facet.id];
+  }
+
+  private int possibleValues(Facet facet) {
+    ForkLevel level = level(facet.step - turn);
+    boolean prunes = minOdds > 0;
+    int list = END;
     double unforeseen = level.runOdds;
-    for (Fork fork : level.forks) {
-      if (fork.odds() >= MIN_ODDS_TO_GUESS_ON || fork.prospect().view() != null || !prunes) {
-        follow(fork, facet, paths);
-        unforeseen -= fork.odds();
+    for (int fork = level.forks; fork != END; fork = paths.next(fork)) {
+      if (paths.odds(fork) >= MIN_ODDS_TO_GUESS_ON || prospectOf(fork).view() != null || !prunes) {
+        list = follow(prospectOf(fork), fork, facet, list);
+        unforeseen -= paths.odds(fork);
       }
     }
-    if (unforeseen >= MIN_ODDS && (prunes || level.forks.isEmpty())) {
-      follow(new Fork(evaluations.unforeseen, Premises.unforeseen(unforeseen)), facet, paths);
+    if (unforeseen >= MIN_ODDS && (prunes || level.forks == END)) {
+      list = follow(evaluations.unforeseen(facet.step), paths.add(0, 0, unforeseen, 0), facet, list);
     }
-    if (level.skipped != null) {
-      add(
-          paths,
-          guesser.chances(evaluations.whenSkipped(), facet).getFirst().value(),
-          level.skipped);
-    }
-    List<Path> likeliest = likeliest(paths);
-    likeliest.replaceAll(
-        path -> new Path(path.values(), path.premises().plus(path.values().getFirst())));
-    return likeliest;
+    int skipped = level.skipped;
+    return skipped == END
+        ? list
+        : offerValue(list, FacetValues.skipped(facet), skipped, 1, paths.awaited(skipped));
   }
 
-  private void follow(Fork fork, Facet facet, List<Path> paths) {
-    Premises under = fork.premises();
-    int awaited = under.awaited();
-    if (fork.prospect().view() == null) {
+  /** Adds the values that a fork may give to a list. */
+  private int follow(Prospect prospect, int fork, Facet facet, int known) {
+    int awaited = paths.awaited(fork);
+    if (prospect.view() == null) {
       // Where any arguments would give the same answer, earlier steps cannot refute it.
-      awaited = (guesser.followsArguments(facet) > 0.3 ? awaited : 0) | 1 << (facet.step - turn);
+      awaited = awaited != 0 && guesser.followsArguments(facet) > 0.3 ? awaited : 0;
+      awaited |= 1 << (facet.step - turn);
     }
-    List<Chance> chances = guesser.chances(fork.prospect(), facet);
-    for (Chance chance : chances.subList(0, Math.min(width, chances.size()))) {
-      // Only the real path makes a value sure: this one may rest on a barrier being skipped.
-      double odds =
-          Math.min(under.odds() * guesser.odds(fork.prospect(), chance), Premises.ALMOST_SURE);
-      if (odds >= MIN_ODDS / 2 || !prunes) {
-        add(paths, chance.value(), new Premises(under.guesses(), odds, awaited));
+    int list = known;
+    int chances = guesser.chances(prospect, facet);
+    for (int rank = 0; rank < chances; rank++) {
+      double odds = guesser.odds(prospect, facet, rank);
+      if (paths.odds(fork) * odds >= minOdds / 2) {
+        list = offerValue(list, prospect.value(facet, rank), fork, odds, awaited);
       }
     }
+    return list;
   }
 
-  private static void add(List<Path> paths, FacetValue value, Premises premises) {
-    for (int i = 0; i < paths.size(); i++) {
-      Path path = paths.get(i);
-      if (path.values().getFirst().equals(value)) {
-        paths.set(i, new Path(path.values(), path.premises().or(premises)));
-        return;
-      }
-    }
-    paths.add(new Path(List.of(value), premises));
-  }
-
-  private List<Path> likeliest(List<Path> paths) {
-    paths.sort(LIKELIEST);
-    paths.removeIf(path -> prunes && path.odds() < MIN_ODDS);
-    return paths.size() > MAX_PATHS ? paths.subList(0, MAX_PATHS) : paths;
+  /** Only the real path makes a value sure: this one may rest on a barrier being skipped. */
+  private int offerValue(int list, int value, int under, double odds, int awaited) {
+    double inAll = Math.min(paths.odds(under) * odds, Paths.ALMOST_SURE);
+    return paths.offer(list, value, paths.guesses(under), inAll, awaited);
   }
 
   /** The level that a facet is read from; null if its value is sure. */
   @Nullable ForkLevel unsureSource(Facet facet) {
-    return scope.view(facet.step) == null ? levels.get(facet.step - turn) : null;
+    return scope.view(facet.step) == null ? level(facet.step - turn) : null;
   }
 
   /** The odds that the first guess at a facet is wrong, on its step's likeliest fork. */
   double missOdds(ForkLevel source, Facet facet) {
     Prospect likeliest =
-        source.forks.isEmpty()
-            ? guesser.evaluations(facet.step).unforeseen
-            : source.forks.getFirst().prospect();
-    return 1 - guesser.firstOdds(likeliest, facet);
+        source.forks == END ? evaluations.unforeseen(facet.step) : prospectOf(source.forks);
+    return guesser.chances(likeliest, facet) == 0 ? 1 : 1 - guesser.odds(likeliest, facet, 0);
   }
 
   /** The forks that have no result, and that may be called now. In the order of their steps. */
   List<Candidate> candidates() {
     var candidates = new ArrayList<Candidate>();
-    for (ForkLevel level : levels) {
-      for (Fork fork : level.links.early ? level.forks : List.<Fork>of()) {
-        Premises premises = fork.prospect().view() == null ? pastBarriers(level, fork) : null;
-        if (premises != null && (premises.isSure() || !guessesMarkedArgument(level.step))) {
-          candidates.add(new Candidate(level, fork, premises, fork.prospect().calls(outlook)));
+    for (int place = 0; place < depth; place++) {
+      ForkLevel level = level(place);
+      GuessableFacets.Links links = links(level);
+      for (int fork = links.early ? level.forks : END; fork != END; fork = paths.next(fork)) {
+        Prospect prospect = prospectOf(fork);
+        int path = prospect.view() == null ? pastBarriers(links, fork) : END;
+        if (path != END && (paths.isSure(path) || guesser.rules().allowFork(links.index, scope))) {
+          boolean leads = fork == level.forks;
+          candidates.add(
+              new Candidate(level, prospect, path, paths.odds(path), leads, prospect.calls(outlook)));
         }
       }
     }
     return candidates;
   }
 
-  /** A fork's premises, and that each barrier before it is skipped; null if one will not be. */
-  private @Nullable Premises pastBarriers(ForkLevel level, Fork fork) {
-    Premises premises = fork.premises();
-    for (int barrier : level.links.barriers) {
-      if (barrier >= turn && premises != null && !real.isSkipped(barrier)) {
-        Premises skipped = levels.get(barrier - turn).skipped;
-        premises = skipped == null ? null : premises.and(skipped);
+  /** A fork's path, on which each barrier before it is skipped too; none if one will not be. */
+  private int pastBarriers(GuessableFacets.Links links, int fork) {
+    int path = fork;
+    for (int barrier : links.barriers) {
+      if (barrier >= turn && path != END && !real.isSkipped(barrier)) {
+        int skipped = level(barrier - turn).skipped;
+        path = skipped == END ? END : paths.both(path, skipped);
       }
     }
-    return premises;
-  }
-
-  private boolean guessesMarkedArgument(Step step) {
-    Tool tool = outlook.tool(step);
-    for (Use use : tool.neverGuessArgs().isEmpty() ? List.<Use>of() : step.uses()) {
-      if (use.feedsMarkedArgument(tool) && scope.view(use.step()) == null) {
-        return true;
-      }
-    }
-    return false;
+    return path;
   }
 }

@@ -1,11 +1,24 @@
 package dev.forkline.core.speculation;
 
+import static java.util.Objects.requireNonNull;
+import dev.forkline.core.state.Submission;
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
+import dev.forkline.runbook.json.LazyView;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.Json;
+import java.util.stream.IntStream;
+import com.fasterxml.jackson.databind.node.IntNode;
+import java.util.HashSet;
+import java.util.stream.Collectors;
+import dev.forkline.core.predictor.ClueNames;
+import dev.forkline.core.predictor.Clue;
+import dev.forkline.core.port.Catalog;
+import java.util.Arrays;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.Use;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,14 +30,18 @@ import java.util.TreeMap;
 final class GuessableFacets {
   /** One step's connections. Never changed once the wiring is built. */
   static final class Links {
+    final Step step;
+    final int index;
+    final String id;
+
     /** What its condition reads, by earlier step; empty if that decides no early read. */
-    List<Facet> condition = List.of();
+    Facet[] condition = Facet.NONE;
 
     /** What its condition and arguments read, by earlier step; empty unless {@link #evaluated}. */
-    List<Facet> needs = List.of();
+    Facet[] needs = Facet.NONE;
 
     /** What later steps read of it. */
-    final List<Facet> offers = new ArrayList<>(0);
+    Facet[] offers = Facet.NONE;
 
     /** Whether its arguments are worth working out, to call it or to guess its output. */
     boolean evaluated;
@@ -33,85 +50,166 @@ final class GuessableFacets {
     boolean early;
 
     /** The earlier steps within reach that must have ended, or be skipped, before it starts. */
-    final List<Integer> barriers = new ArrayList<>(0);
+    int[] barriers = {};
 
     /** Whether it is among some later step's barriers. */
     boolean holdsBack;
+
+    /** Each tool counts once, so that runbooks which share their tools pay about the same. */
+    double shareOfTypicalRead;
+
+    private Links(Step step) {
+      this.step = step;
+      index = step.index();
+      id = step.id();
+    }
+
+    int lastBarrier() {
+      return barriers.length == 0 ? -1 : barriers[barriers.length - 1];
+    }
   }
 
   /** How many steps ahead of the turn guesses go. A set of them fits the bits of an int. */
   static final int REACH = 32;
 
+  private static final int MAX_ARGS_BYTES = 8_192;
+
+  /** The rules for these tools, which were the current ones in this edition of the catalog. */
+  private record KnownRules(long edition, List<Json> tools, GuessingRules rules) {}
+
   final String program;
-  private final List<Links> links = new ArrayList<>();
-  private final Map<String, Facet> facets = new HashMap<>();
+  private final Links[] links;
+  private final Facet[] facets;
   private final List<Step> earlyReads;
+
+  /** A step for each tool. */
+  private final List<Step> callers;
+
+  private final ClueNames inputNames = new ClueNames("input");
+  private final ClueNames argumentNames = new ClueNames("args");
+  private volatile @Nullable KnownRules known;
 
   GuessableFacets(Outlook outlook) {
     program = outlook.submission().program();
     List<Step> steps = outlook.runbook().steps();
-    steps.forEach(_ -> links.add(new Links()));
+    links = steps.stream().map(Links::new).toArray(Links[]::new);
+    var found = new LinkedHashMap<String, Facet>();
     // Backwards, since an output matters only if a later step that matters reads it.
-    steps.reversed().forEach(step -> connect(outlook, step));
+    steps.reversed().forEach(step -> connect(outlook, step, found));
+    facets = found.values().toArray(Facet.NONE);
     earlyReads = steps.stream().filter(step -> of(step.index()).early).toList();
+    var byTool = earlyReads.stream().collect(Collectors.groupingBy(step -> requireNonNull(step.tool())));
+    for (List<Step> reads : byTool.values()) {
+      reads.forEach(it -> of(it.index()).shareOfTypicalRead = 1.0 / reads.size() / byTool.size());
+    }
+    var tools = new HashSet<String>();
+    callers = steps.stream().filter(it -> it.tool() != null && tools.add(it.tool())).toList();
   }
 
-  private void connect(Outlook outlook, Step step) {
-    Links own = links.get(step.index());
+  private void connect(Outlook outlook, Step step, Map<String, Facet> found) {
+    Links own = links[step.index()];
     own.early = Ordering.mayStartEarly(outlook::tool, step);
     boolean reads = step.tool() != null && outlook.tool(step).effect() != ToolEffect.WRITE;
-    own.evaluated = own.early || (reads && !own.offers.isEmpty());
+    own.evaluated = own.early || (reads && own.offers.length > 0);
     if (own.evaluated) {
-      own.needs = facets(outlook, step.uses());
+      own.needs = facets(outlook, step.uses(), found);
     }
-    if (own.evaluated || own.holdsBack || !own.offers.isEmpty()) {
-      own.condition = facets(outlook, step.uses().stream().filter(Use::inCondition).toList());
+    if (own.evaluated || own.holdsBack || own.offers.length > 0) {
+      own.condition = facets(outlook, step.uses().stream().filter(Use::inCondition).toList(), found);
     }
-    for (int index = Math.max(0, step.index() - REACH); index < step.index(); index++) {
-      Step earlier = outlook.runbook().steps().get(index);
-      if (own.early && Ordering.holdsBack(outlook::tool, earlier, step)) {
-        own.barriers.add(index);
-        links.get(index).holdsBack = true;
-      }
+    if (own.early) {
+      own.barriers =
+          IntStream.range(Math.max(0, step.index() - REACH), step.index())
+              .filter(index -> Ordering.holdsBack(outlook::tool, links[index].step, step))
+              .toArray();
+      Arrays.stream(own.barriers).forEach(index -> links[index].holdsBack = true);
     }
   }
 
-  private List<Facet> facets(Outlook outlook, List<Use> uses) {
+  private Facet[] facets(Outlook outlook, List<Use> uses, Map<String, Facet> found) {
     var byStep = new TreeMap<Integer, Map<String, Use>>();
     for (Use use : uses) {
       byStep.computeIfAbsent(use.step(), _ -> new TreeMap<>()).put(use.text(), use);
     }
     return byStep.values().stream()
-        .map(distinct -> facet(outlook, List.copyOf(distinct.values())))
-        .toList();
+        .map(distinct -> facet(outlook.submission(), List.copyOf(distinct.values()), found))
+        .toArray(Facet[]::new);
   }
 
-  private Facet facet(Outlook outlook, List<Use> uses) {
-    Step source = outlook.runbook().steps().get(uses.getFirst().step());
-    String key = source.id() + ":" + Facet.textOf(uses);
-    Facet facet = facets.get(key);
+  private Facet facet(Submission workflow, List<Use> uses, Map<String, Facet> found) {
+    Links source = links[uses.getFirst().step()];
+    String key = source.id + ":" + Facet.textOf(uses);
+    Facet facet = found.get(key);
     if (facet == null) {
-      String namespace = outlook.submission().key().namespace();
-      facet = new Facet(facets.size(), namespace, outlook.submission().runbook(), source, uses);
-      facets.put(key, facet);
-      links.get(source.index()).offers.add(facet);
+      int rank = source.offers.length;
+      String namespace = workflow.key().namespace();
+      facet = new Facet(found.size(), rank, namespace, workflow.runbook(), source.step, uses);
+      found.put(key, facet);
+      source.offers = Arrays.copyOf(source.offers, rank + 1);
+      source.offers[rank] = facet;
     }
     return facet;
   }
 
-  Links of(int step) {
-    return links.get(step);
+  /** The rules for the tools as a workflow of this program would call them now. */
+  GuessingRules rules(Outlook outlook) {
+    KnownRules latest = known;
+    long edition = outlook.toolsEdition();
+    if (latest == null || latest.edition() != edition || edition == Catalog.NO_EDITION) {
+      List<Json> tools = callers.stream().map(step -> outlook.tool(step).source()).toList();
+      GuessingRules rules =
+          latest != null && latest.tools().equals(tools)
+              ? latest.rules()
+              : new GuessingRules(outlook, this);
+      latest = new KnownRules(edition, tools, rules);
+      known = latest;
+    }
+    return latest.rules();
   }
 
-  boolean hasEarlyReadsFrom(int step) {
-    return !earlyReads.isEmpty() && step <= earlyReads.getLast().index();
+  /** An input that is too large to be parsed at once gives none. */
+  List<Clue> cluesOfInput(JsonNode input) {
+    LazyView lazy = LazyView.in(input);
+    if (lazy != null) {
+      return lazy.isQuick() ? inputNames.fieldsOf(lazy.tree()) : List.of();
+    }
+    return inputNames.fieldsOf(input);
+  }
+
+  /** Arguments that come without their tree, or do not show their fields, are only told apart. */
+  List<Clue> cluesOf(Json args, @Nullable JsonNode tree) {
+    return tree != null && showsFields(args)
+        ? argumentNames.fieldsOf(tree)
+        : List.of(Clue.of("args", IntNode.valueOf(args.hashCode())));
+  }
+
+  /** False for the list of a {@code for_each}, and for anything large. */
+  static boolean showsFields(Json args) {
+    return args.size() <= MAX_ARGS_BYTES && args.bytes()[0] == '{';
+  }
+
+  Links of(int step) {
+    return links[step];
+  }
+
+  Facet facet(int id) {
+    return facets[id];
+  }
+
+  /** The index after that of the last read which may start early. */
+  int endOfEarlyReads() {
+    return earlyReads.isEmpty() ? 0 : earlyReads.getLast().index() + 1;
   }
 
   List<Step> earlyReads() {
     return earlyReads;
   }
 
+  int stepCount() {
+    return links.length;
+  }
+
   int facetCount() {
-    return facets.size();
+    return facets.length;
   }
 }

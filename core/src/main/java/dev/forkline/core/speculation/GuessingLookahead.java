@@ -1,12 +1,10 @@
 package dev.forkline.core.speculation;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.port.Admission.Luxury;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Planner.Plan;
 import dev.forkline.core.state.StepRecord;
-import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +22,14 @@ final class GuessingLookahead implements Planner.Lookahead {
   private final GuessableFacets wiring;
   private final RealPath real;
   private final Guesser guesser;
+  private final Teacher teacher;
   private final WorkflowPrices quotes;
   private final Account account;
   private final LateHedger lateHedger;
   private final Refutations refutations = new Refutations();
 
   /** Whether it asks and teaches the predictor. If not, it only hedges late calls. */
-  private final boolean guesses;
+  private boolean guesses;
 
   private @Nullable ParallelEstimate parallel;
 
@@ -40,16 +39,17 @@ final class GuessingLookahead implements Planner.Lookahead {
   private long turnAt;
 
   GuessingLookahead(
-      Outlook outlook, Learning learning, Catalog catalog, Tactics tactics, boolean guesses) {
+      Outlook outlook, Learning learning, TrackRecord record, Catalog catalog, Tactics tactics, boolean guesses) {
     this.guesses = guesses;
     this.outlook = outlook;
     this.learning = learning;
-    record =
-        learning.record(outlook.submission().key().namespace(), outlook.submission().runbook());
+    this.record = record;
     wiring = record.wiring(outlook);
     real = new RealPath(outlook);
-    guesser = new Guesser(outlook, real, wiring, learning, record);
-    quotes = new WorkflowPrices(wiring.earlyReads(), catalog, record, tactics);
+    quotes = new WorkflowPrices(wiring, catalog, record, tactics);
+    int width = quotes.unlimited() ? 1 : tactics.width();
+    guesser = new Guesser(outlook, real, wiring, learning, record, width);
+    teacher = new Teacher(outlook, real, guesser, learning, record);
     account = new Account(learning, record, quotes);
     lateHedger = new LateHedger(outlook, record, quotes, account);
   }
@@ -66,7 +66,6 @@ final class GuessingLookahead implements Planner.Lookahead {
     var draft = new PlanDraft(real.advance(), now);
     Luxury luxury = outlook.luxury();
     List<Candidate> running = learns() && luxury == Luxury.GUESSES ? guess(draft) : List.of();
-    refutations.watch(running);
     if (quotes.hedges() && luxury != Luxury.NONE) {
       lateHedger.hedge(draft, running, now - turnAt);
     }
@@ -74,13 +73,15 @@ final class GuessingLookahead implements Planner.Lookahead {
   }
 
   private boolean learns() {
+    // Once a tool has moved, the pool that each value in hand came from is no longer known.
+    guesses &= guesser.followTools();
     return guesses && !outlook.isTooDear();
   }
 
   /** Adds the forks that are worth their price, and returns all that are running. */
   private List<Candidate> guess(PlanDraft draft) {
-    teachEarlyResults();
-    if (!wiring.hasEarlyReadsFrom(outlook.turn())) {
+    teacher.teachEarlyResults();
+    if (outlook.turn() >= wiring.endOfEarlyReads()) {
       return List.of();
     }
     if (quotes.typicalMillis() < QUICK_MILLIS && draft.now < turnAt + QUICK_MILLIS) {
@@ -88,22 +89,11 @@ final class GuessingLookahead implements Planner.Lookahead {
       return List.of();
     }
     guesser.calibrate();
-    var tree = new ForkTree(outlook, real, wiring, guesser, quotes);
-    return new Bidder(outlook, tree, record, quotes, account, draft, draft.now - racingSince).bid();
-  }
-
-  /** A sure result is taught as it lands, so that a change at a tool is noticed without delay. */
-  private void teachEarlyResults() {
-    for (int index = outlook.turn() + 1; index < real.end(); index++) {
-      JsonNode view = real.scope().view(index);
-      Step step = outlook.runbook().steps().get(index);
-      if (view != null
-          && !view.isNull()
-          && !guesser.hasTaught(index)
-          && real.demand(step) instanceof Demand.Calls calls) {
-        guesser.teach(step, calls.args());
-      }
-    }
+    var tree = new ForkTree(outlook, real, guesser, !quotes.unlimited());
+    List<Candidate> running =
+        new Bidder(outlook, tree, record, quotes, account, draft, draft.now - racingSince).bid();
+    refutations.watch(running, tree.space.paths);
+    return running;
   }
 
   @Override
@@ -116,15 +106,16 @@ final class GuessingLookahead implements Planner.Lookahead {
     if (!real.confirm(step)) {
       guesser.reset();
     }
+    boolean learns = learns();
     if (result.result() == StepRecord.Result.COMPLETED) {
-      if (learns()) {
-        guesser.teach(step, wiring.of(step.index()).evaluated ? result.args() : null);
+      if (learns) {
+        teacher.teach(step.index(), wiring.of(step.index()).evaluated ? result.args() : null);
       }
       long millis = tookMillis(result.timing(), calls);
       learning.teach(record, new Lesson.Timed(record.namespace, record.runbook, step.id(), millis));
     }
-    if (!outlook.isTooDear()) {
-      guesser.teachRefuted(step, calls);
+    if (learns) {
+      teacher.teachRefuted(step.index(), calls);
       refutations.confirmed(step.index(), outlook, guesser);
     }
     account.confirmed(step, result, calls, parallel == null ? 0 : parallel.confirmed(step, result));
@@ -137,14 +128,18 @@ final class GuessingLookahead implements Planner.Lookahead {
   }
 
   private void retire(Step step, List<Outlook.Call> used) {
-    account.refuted(step, guesser.evaluations(step.index()).retire(outlook, used));
+    account.refuted(step, guesser.evaluations.retire(step.index(), outlook, used));
+    for (Facet facet : wiring.of(step.index()).offers) {
+      guesser.values.retire(facet);
+    }
   }
 
   private static long tookMillis(StepRecord.Timing timing, List<Outlook.Call> calls) {
-    return calls.stream()
-        .mapToLong(Outlook.Call::tookMillis)
-        .max()
-        .orElse(timing.confirmedAt() - timing.turnAt());
+    long longest = calls.isEmpty() ? timing.confirmedAt() - timing.turnAt() : 0;
+    for (Outlook.Call call : calls) {
+      longest = Math.max(longest, call.tookMillis());
+    }
+    return longest;
   }
 
   @Override

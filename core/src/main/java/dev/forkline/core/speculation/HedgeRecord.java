@@ -46,8 +46,8 @@ final class HedgeRecord {
   private final HedgeTime time;
   private volatile Payoff payoff = Payoff.NONE;
 
-  private double callsSinceLastHedge;
-  private long started;
+  private volatile double callsSinceLastHedge;
+  private volatile long started;
   private double lateHedges = CALLS_PER_LATE_HEDGE;
 
   HedgeRecord(HedgeTime time) {
@@ -77,7 +77,7 @@ final class HedgeRecord {
     lateHedges = Math.min(lateHedges + calls / CALLS_PER_LATE_HEDGE, CALLS_PER_LATE_HEDGE);
   }
 
-  synchronized boolean isTrialDue() {
+  boolean isTrialDue() {
     return callsSinceLastHedge >= CALLS_PER_TRIAL || (payoff.hedges() < FIRST_TRIALS && isNew());
   }
 

@@ -106,7 +106,7 @@ final class LateHedger {
       return false;
     }
     double odds = odds(draft, call, candidates);
-    double mean = timing.latency().meanMillis();
+    double mean = timing.meanMillis();
     // A trial bids as if its call would take as long again.
     boolean trial = before == 0 && !call.isFree() && odds > 0.5 && seen.isTrialDue();
     double saved = odds * call.waiting() * (trial ? age : seen.payoff().saves(mean));

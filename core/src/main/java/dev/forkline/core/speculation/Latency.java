@@ -62,13 +62,21 @@ record Latency(int calls, double logMean, double logVariance) {
     return Math.exp(logMean + logVariance / 2);
   }
 
-  /** {@link #SAMPLES} equally likely times, shortest first. */
-  float[] quantiles() {
-    var millis = new float[SAMPLES];
+  /** Whether any plan would be much the same with the other. */
+  boolean isCloseTo(Latency other) {
+    return isKnown()
+        && other.isKnown()
+        && Math.abs(logMean - other.logMean) < 0.01
+        && Math.abs(logVariance - other.logVariance) <= 0.04 * logVariance;
+  }
+
+  /** {@link #SAMPLES} equally likely times, shortest first, in the ticks of {@link Samples}. */
+  int[] quantiles() {
+    var ticks = new int[SAMPLES];
     double deviation = Math.sqrt(logVariance);
     for (int rank = 0; rank < SAMPLES; rank++) {
-      millis[rank] = (float) Math.exp(logMean + deviation * NORMAL[rank]);
+      ticks[rank] = Math.max(1, Samples.ticks(Math.exp(logMean + deviation * NORMAL[rank])));
     }
-    return millis;
+    return ticks;
   }
 }

@@ -64,11 +64,6 @@ final class Learning {
     if (!learn(record.isOut ? record(record.namespace, record.runbook) : record, lesson)) {
       return;
     }
-    // A node that sees a step often enough soon knows its time without help.
-    if (lesson instanceof Lesson.Timed timed
-        && record.timing(timed.step()).latency().calls() > MAX_TIMES_TOLD) {
-      return;
-    }
     synchronized (news) {
       if (newsCount < MAX_NEWS) {
         List<Lesson> own = news.computeIfAbsent(record, _ -> new ArrayList<>());
@@ -89,7 +84,10 @@ final class Learning {
         }
         record.guessed(question.topic(), predictor.learn(question, answer));
       }
-      case Lesson.Timed timed -> record.timed(timed.step(), timed.millis());
+      case Lesson.Timed timed -> {
+        // A node that sees a step often enough soon knows its time without help.
+        return record.timed(timed.step(), timed.millis()) <= MAX_TIMES_TOLD;
+      }
       case Lesson.Hedged hedged ->
           record.shared.hedges(hedged.tool(), hedged.time()).learn(hedged.payoff());
     }

@@ -1,28 +1,40 @@
 package dev.forkline.core.speculation;
 
+import static java.util.Objects.requireNonNull;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** What the runbooks of one namespace share on this node. */
 final class NamespaceRecord {
   /** Deleted tools leave names behind. Past this many, it starts afresh. */
-  private static final int MAX_HEDGE_RECORDS = 8_192;
-
-  record Hedges(String tool, HedgeTime time) {}
+  private static final int MAX_TOOLS = 4_096;
 
   final Calibration calibration = new Calibration();
   final WastePrice price = new WastePrice(calibration);
-  final Map<Hedges, HedgeRecord> hedges = new ConcurrentHashMap<>();
+
+  /** By tool. */
+  final Map<String, Map<HedgeTime, HedgeRecord>> hedges = new ConcurrentHashMap<>();
 
   /** How many of its runbooks have a record. The lock of {@link TrackRecords} guards it. */
   int runbooks;
 
   HedgeRecord hedges(String tool, HedgeTime time) {
-    var key = new Hedges(tool, time);
-    HedgeRecord known = hedges.get(key);
-    if (known == null && hedges.size() >= MAX_HEDGE_RECORDS) {
-      hedges.clear();
+    Map<HedgeTime, HedgeRecord> known = hedges.get(tool);
+    if (known == null) {
+      if (hedges.size() >= MAX_TOOLS) {
+        hedges.clear();
+      }
+      known = hedges.computeIfAbsent(tool, _ -> blankRecords());
     }
-    return known != null ? known : hedges.computeIfAbsent(key, _ -> new HedgeRecord(time));
+    return requireNonNull(known.get(time));
+  }
+
+  private static Map<HedgeTime, HedgeRecord> blankRecords() {
+    var records = new EnumMap<HedgeTime, HedgeRecord>(HedgeTime.class);
+    for (HedgeTime time : HedgeTime.values()) {
+      records.put(time, new HedgeRecord(time));
+    }
+    return records;
   }
 }

@@ -13,7 +13,6 @@ import dev.forkline.runbook.Tool;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a planner may know of one workflow. */
@@ -24,6 +23,9 @@ public interface Outlook {
 
   /** The definition that a call of this step would use now. */
   Tool tool(Step step);
+
+  /** The {@link dev.forkline.core.port.Catalog#edition} of the definitions. */
+  long toolsEdition();
 
   /** The index of the first step that is not confirmed. Its own calls need no plan. */
   int turn();
@@ -39,24 +41,23 @@ public interface Outlook {
   Version version(Step step, Json args);
 
   /** The same for each of a step's items, in order. */
-  default Stream<Version> versions(Step step, List<Invocation> items) {
+  default List<Version> versions(Step step, List<Invocation> items) {
+    if (items.size() == 1) {
+      return List.of(version(step, items.getFirst().args()));
+    }
     var equal = new EqualItems();
     return items.stream()
-        .map(item -> version(step, item.args()))
-        .map(
-            it ->
-                new Version(
-                    it.workflow(),
-                    it.nonce(),
-                    it.step(),
-                    equal.before(it.args()),
-                    it.tool(),
-                    it.args(),
-                    it.after()));
+        .map(item -> version(step, item.args()).inRound(equal.before(item.args())))
+        .toList();
   }
 
   /** The call for a version; null if none was asked for. */
   @Nullable Call call(Version version);
+
+  /** The call for the {@link #version} of these arguments. */
+  default @Nullable Call call(Step step, Json args) {
+    return call(version(step, args));
+  }
 
   /** The calls of the steps that are not confirmed, refuted ones too. */
   Collection<? extends Call> calls();

@@ -34,7 +34,9 @@ final class ParallelEstimate {
         follow(index, earlier);
       }
       if (!skipped) {
-        wiring.of(index).barriers.forEach(barrier -> follow(index, barrier));
+        for (int barrier : wiring.of(index).barriers) {
+ follow(index, barrier);
+}
         // A call that left after it was sure has queued or been retried, as it would in parallel.
         long began = Math.clamp(timing.sentAt() - startedAt, 0, sureAfter[index]);
         long replied = Math.max(0, timing.repliedAt() - startedAt);

@@ -1,53 +1,80 @@
 package dev.forkline.core.speculation;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.core.protocol.Version;
-import dev.forkline.runbook.Demand;
-import dev.forkline.runbook.Invocation;
-import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
-import java.util.ArrayList;
-import java.util.List;
+import dev.forkline.runbook.Scope;
 import org.jspecify.annotations.Nullable;
-
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.util.List;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Demand;
+import dev.forkline.core.predictor.Clue;
+import java.util.Arrays;
 /** One set of arguments that a step may be called with, and what is known of the output. */
 final class Prospect {
-  /** A value, with its odds if the step is called like this. */
-  record Chance(FacetValue value, double odds) {}
+  /** How many values it can hold for one facet. */
+  static final int MAX_CHANCES = 5;
 
-  /** A facet's values. They are asked for again once more than {@code goodFor} steps are sure. */
-  record Chances(Facet facet, List<Chance> list, int goodFor) {}
+  // A facet's part of the chances. Each value is followed by the bits of its odds.
+  private static final int STALE_AT = 0;
+  private static final int COUNT = 1;
+  private static final int VALUES = 2;
+  private static final int PART = VALUES + 2 * MAX_CHANCES;
+  private static final int[] NO_CHANCES = {};
 
   final Step step;
+  final int number;
+
+  /** The prospect of the same step that was made before it. */
+  final @Nullable Prospect earlier;
 
   /** Null stands for any arguments that no fork has foreseen. */
   final Demand.@Nullable Calls demand;
 
+  /** Null if they are not foreseen, or nothing is asked of the output. */
+  final @Nullable List<Clue> arguments;
+
+  final int itemCount;
+
   /** A refuted job is dropped before its step is confirmed, and is waste all the same. */
   int callsWhenRefuted;
 
-  private @Nullable JsonNode view;
+  /** Whether {@link Refutations} follow it. */
+  boolean isWatched;
 
-  /** One for each facet, so seldom more than one. A map would be most of a workflow's memory. */
-  private List<Chances> chances = List.of();
+  private final int offers;
+  private final int argsHash;
+  private @Nullable JsonNode view;
+  private int[] chances = NO_CHANCES;
 
   /** Whether those chances are guesses, and not what its real output means. */
   private boolean guessed;
 
   /** Most prospects never get a call, and are not looked up again. */
-  private boolean mayBeCalled = true;
+  private boolean mayBeCalled;
 
-  Prospect(Step step, Demand.@Nullable Calls demand) {
-    this.step = step;
+  Prospect(
+      GuessableFacets.Links links,
+      int number,
+      @Nullable Prospect earlier,
+      Demand.@Nullable Calls demand,
+      @Nullable List<Clue> arguments) {
+    step = links.step;
+    offers = links.offers.length;
+    this.number = number;
+    this.earlier = earlier;
     this.demand = demand;
+    this.arguments = arguments;
+    itemCount = items().size();
+    argsHash = demand == null ? 0 : demand.args().hashCode();
+    mayBeCalled = demand != null;
   }
 
-  static Prospect skipped(Step step) {
-    var prospect = new Prospect(step, null);
-    prospect.view = NullNode.getInstance();
-    return prospect;
+  boolean has(Json args) {
+    return argsHash == args.hashCode() && demand != null && demand.args().equals(args);
   }
 
   /** The real output, once the calls have ended. */
@@ -57,38 +84,61 @@ final class Prospect {
 
   /** A real result replaces the guesses at once, though its own arguments may yet be refuted. */
   void lookForResult(Outlook outlook, Scope scope) {
-    if (view != null || demand == null || !mayBeCalled) {
+    if (view != null || !mayBeCalled || demand == null) {
       return;
     }
     Result result = Result.of(outlook, step, demand, scope);
     mayBeCalled = result.asked();
-    JsonNode failure = step.continuesOnError() ? NullNode.getInstance() : MissingNode.getInstance();
-    view = result.failed() ? failure : result.view();
+    view = result.failed() ? failure() : result.view();
   }
 
-  @Nullable Chances chances(Facet facet) {
-    for (Chances known : chances) {
-      if (known.facet().equals(facet)) {
-        return known;
-      }
-    }
-    return null;
+  private JsonNode failure() {
+    return step.continuesOnError() ? NullNode.getInstance() : MissingNode.getInstance();
   }
 
-  void remember(Chances latest) {
-    var all = new ArrayList<>(chances);
-    all.removeIf(known -> known.facet().equals(latest.facet()));
-    all.add(latest);
-    chances = List.copyOf(all);
+  /** Whether it holds a facet's values, and they are still good now that so many steps are sure. */
+  boolean knows(Facet facet, int sureSteps) {
+    return chances.length > 0 && sureSteps < chances[facet.rank * PART + STALE_AT];
+  }
+
+  /** Empties a facet's list of values. The new one is good until so many steps are sure. */
+  void beginChances(Facet facet, int staleAt) {
+    chances = chances.length > 0 ? chances : new int[offers * PART];
+    chances[facet.rank * PART + STALE_AT] = staleAt;
+    chances[facet.rank * PART + COUNT] = 0;
     guessed = view == null;
   }
 
-  /** Hands over the guesses at its output, which it then forgets. */
-  List<Chances> takeGuesses() {
-    List<Chances> guesses = guessed ? chances : List.of();
-    chances = guessed ? List.of() : chances;
+  /** Adds a value, with its odds if the step is called like this. */
+  void addChance(Facet facet, int value, double odds) {
+    int at = placeOf(facet, chances[facet.rank * PART + COUNT]++);
+    chances[at] = value;
+    chances[at + 1] = Float.floatToRawIntBits((float) odds);
+  }
+
+  int chanceCount(Facet facet) {
+    return chances[facet.rank * PART + COUNT];
+  }
+
+  int value(Facet facet, int rank) {
+    return chances[placeOf(facet, rank)];
+  }
+
+  double odds(Facet facet, int rank) {
+    return Float.intBitsToFloat(chances[placeOf(facet, rank) + 1]);
+  }
+
+  private static int placeOf(Facet facet, int rank) {
+    return facet.rank * PART + VALUES + 2 * rank;
+  }
+
+  boolean holdsGuesses() {
+    return guessed;
+  }
+
+  void forgetGuesses() {
+    Arrays.fill(chances, 0);
     guessed = false;
-    return guesses;
   }
 
   void expectCalls() {
@@ -100,7 +150,7 @@ final class Prospect {
   }
 
   List<Version> versions(Outlook outlook) {
-    return outlook.versions(step, items()).toList();
+    return outlook.versions(step, items());
   }
 
   /** Those of its calls that are open or have a result. */
@@ -108,13 +158,17 @@ final class Prospect {
     if (!mayBeCalled) {
       return List.of();
     }
-    var calls = new ArrayList<Outlook.Call>(1);
-    for (Version version : versions(outlook)) {
-      Outlook.Call call = outlook.call(version);
-      if (call != null && (call.open() > 0 || call.output() != null)) {
-        calls.add(call);
-      }
+    if (itemCount == 1) {
+      Outlook.Call call = outlook.call(step, items().getFirst().args());
+      return call != null && hasStarted(call) ? List.of(call) : List.of();
     }
-    return calls;
+    return versions(outlook).stream()
+        .map(outlook::call)
+        .filter(call -> call != null && hasStarted(call))
+        .toList();
+  }
+
+  private static boolean hasStarted(Outlook.Call call) {
+    return call.output() != null || call.open() > 0;
   }
 }

@@ -1,5 +1,7 @@
 package dev.forkline.core.speculation;
 
+import dev.forkline.runbook.Tool;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,6 +22,8 @@ final class RealPath {
   private static final int MAX_STEPS_AHEAD = 256;
 
   private final Outlook outlook;
+  private final Function<Step, Tool> tools;
+  private final List<Step> steps;
   private final @Nullable Demand[] demands;
   private final boolean[] isBarrier;
   private Scope scope;
@@ -30,12 +34,13 @@ final class RealPath {
 
   RealPath(Outlook outlook) {
     this.outlook = outlook;
-    demands = new @Nullable Demand[outlook.runbook().steps().size()];
+    tools = outlook::tool;
+    steps = outlook.runbook().steps();
+    demands = new @Nullable Demand[steps.size()];
     isBarrier = new boolean[demands.length];
-    outlook
-        .runbook()
-        .steps()
-        .forEach(step -> isBarrier[step.index()] = Ordering.isBarrier(outlook::tool, step));
+    for (Step step : steps) {
+      isBarrier[step.index()] = Ordering.isBarrier(tools, step);
+    }
     scope = outlook.scope();
   }
 
@@ -46,17 +51,16 @@ final class RealPath {
 
   /** The same, for the steps from {@code first} up to {@code limit}. */
   List<Want> advance(int first, int limit) {
-    var wants = new ArrayList<Want>(0);
-    var barriers = new ArrayList<Step>(0);
+    var wants = new ArrayList<Want>();
+    var barriers = new ArrayList<Step>();
     int turn = outlook.turn();
     end = Math.min(limit, turn + MAX_STEPS_AHEAD);
     for (int index = turn; index < end; index++) {
-      Step step = outlook.runbook().steps().get(index);
       if (index >= first && scope.view(index) == null) {
-        follow(step, barriers, wants);
+        follow(steps.get(index), barriers, wants);
       }
       if (isBarrier[index] && !isSkipped(index)) {
-        barriers.add(step);
+        barriers.add(steps.get(index));
       }
     }
     return wants;
@@ -108,8 +112,8 @@ final class RealPath {
     return demands[step.index()];
   }
 
-  private boolean knows(int[] steps) {
-    for (int step : steps) {
+  private boolean knows(int[] sources) {
+    for (int step : sources) {
       if (scope.view(step) == null) {
         return false;
       }
@@ -151,11 +155,11 @@ final class RealPath {
 
   /** Whether a step may be called now, although these barriers before it have not finished. */
   private boolean mayPass(List<Step> barriers, Step step) {
-    if (!Ordering.mayStartEarly(outlook::tool, step)) {
+    if (!Ordering.mayStartEarly(tools, step)) {
       return false;
     }
     for (Step barrier : barriers) {
-      if (Ordering.holdsBack(outlook::tool, barrier, step)) {
+      if (Ordering.holdsBack(tools, barrier, step)) {
         return false;
       }
     }

@@ -1,5 +1,6 @@
 package dev.forkline.core.speculation;
 
+import dev.forkline.runbook.Invocation;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.ItemRows;
@@ -17,9 +18,24 @@ record Result(boolean asked, @Nullable JsonNode view, boolean failed) {
   private static final Result FAILED = new Result(true, null, true);
 
   static Result of(Outlook outlook, Step step, Demand.Calls demand, Scope scope) {
+    if (demand.forEach()) {
+      return ofItems(outlook, step, demand, scope);
+    }
+    Outlook.Call call = outlook.call(step, demand.items().getFirst().args());
+    if (call == null || call.hasFailed()) {
+      return call == null ? NOT_ASKED : FAILED;
+    }
+    return call.output() != null && ends(step.poll(), scope, call.output())
+        ? new Result(true, call.view(), false)
+        : AWAITED;
+  }
+
+  private static Result ofItems(Outlook outlook, Step step, Demand.Calls demand, Scope scope) {
     var outputs = new ArrayList<Json>();
-    for (var versions = outlook.versions(step, demand.items()).iterator(); versions.hasNext(); ) {
-      Outlook.Call call = outlook.call(versions.next());
+    var equal = new EqualItems();
+    for (Invocation item : demand.items()) {
+      Outlook.Call call =
+          outlook.call(outlook.version(step, item.args()).inRound(equal.before(item.args())));
       if (call == null) {
         return NOT_ASKED;
       }
@@ -29,11 +45,6 @@ record Result(boolean asked, @Nullable JsonNode view, boolean failed) {
       }
       if (call.output() == null) {
         return AWAITED;
-      }
-      if (!demand.forEach()) {
-        return ends(step.poll(), scope, call.output())
-            ? new Result(true, call.view(), false)
-            : AWAITED;
       }
       outputs.add(call.output());
     }

@@ -16,20 +16,45 @@ enum SampleShuffle {
   FOLLOWS,
   SECOND_ATTEMPT;
 
-  private static final int[][] SHUFFLES =
-      IntStream.range(0, values().length * GuessableFacets.REACH)
-          .mapToObj(SampleShuffle::shuffle)
-          .toArray(int[][]::new);
+  private static final int ROWS = values().length * GuessableFacets.REACH;
 
-  /** For each sample, a rank from 0 to {@code SAMPLES - 1}. Nobody may change the array. */
-  @SuppressWarnings("EnumOrdinal") // Only picks a row; nothing is stored.
-  int[] ranks(int place) {
-    return SHUFFLES[ordinal() * GuessableFacets.REACH + place];
+  /** By row and sample, a rank; and by row and rank, the sample. */
+  private static final byte[][] RANKS = new byte[ROWS][SAMPLES];
+
+  private static final byte[][] BY_RANK = new byte[ROWS][SAMPLES];
+
+  static {
+    for (int row = 0; row < ROWS; row++) {
+      int[] ranks = shuffle(row);
+      for (int sample = 0; sample < SAMPLES; sample++) {
+        RANKS[row][sample] = (byte) ranks[sample];
+        BY_RANK[row][ranks[sample]] = (byte) sample;
+      }
+    }
   }
 
-  /** Whether something with these odds happens at this rank. */
-  static boolean happens(int rank, double odds) {
-    return rank + 0.5 < odds * SAMPLES;
+  /** For each sample, a rank from 0 to {@code SAMPLES - 1}. Nobody may change the array. */
+  byte[] ranks(int place) {
+    return RANKS[row(place)];
+  }
+
+  /** Raises some times to others, in the samples where this, which has these odds, happens. */
+  void raise(int place, double odds, int[] times, int[] floors) {
+    int count = (int) Math.ceil(odds * SAMPLES - 0.5);
+    if (count >= SAMPLES) {
+      Samples.raise(times, floors);
+      return;
+    }
+    byte[] samples = BY_RANK[row(place)];
+    for (int rank = 0; rank < count; rank++) {
+      int sample = samples[rank];
+      times[sample] = Math.max(times[sample], floors[sample]);
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Only picks a row; nothing is stored.
+  private int row(int place) {
+    return ordinal() * GuessableFacets.REACH + place;
   }
 
   private static int[] shuffle(int seed) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's planner. Every method may be called from any thread. */
 public final class Speculator implements Planner {
   /** Of a hopeless runbook's workflows, one in this many goes on trying, to notice a change. */
-  private static final int SCOUT_ONE_IN = 8;
+  private static final int TRYING_ONE_IN = 8;
 
   private final Catalog catalog;
   private final Learning learning;
@@ -40,10 +40,15 @@ public final class Speculator implements Planner {
     return switch (outlook.submission().mode()) {
       case SERIAL -> SerialLookahead.INSTANCE;
       case PARALLEL -> new ParallelLookahead(new RealPath(outlook));
-      case SPECULATIVE ->
-          new GuessingLookahead(
-              outlook, learning, catalog, tactics, isWorthTrying(outlook.submission()));
+      case SPECULATIVE -> guessing(outlook);
     };
+  }
+
+  private Lookahead guessing(Outlook outlook) {
+    Submission submission = outlook.submission();
+    TrackRecord record = learning.record(submission.key().namespace(), submission.runbook());
+    boolean tries = !record.isHopeless() || submission.key().id().hashCode() % TRYING_ONE_IN == 0;
+    return new GuessingLookahead(outlook, learning, record, catalog, tactics, tries);
   }
 
   /** From now on, tells this of each workflow for which it has thrown. */
@@ -54,11 +59,6 @@ public final class Speculator implements Planner {
   @Override
   public void onFailed(Submission workflow, Throwable bug) {
     failures.accept(workflow, bug);
-  }
-
-  private boolean isWorthTrying(Submission submission) {
-    return submission.key().id().hashCode() % SCOUT_ONE_IN == 0
-        || !learning.record(submission.key().namespace(), submission.runbook()).isHopeless();
   }
 
   /**

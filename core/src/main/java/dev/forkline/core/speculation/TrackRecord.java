@@ -37,33 +37,12 @@ final class TrackRecord {
   }
 
   /** A latency, with what is dear to work out from it for every plan. */
-  static final class Timing {
+  @SuppressWarnings("ArrayRecordComponent") // Nobody changes it, or compares two.
+  record Timing(Latency latency, double meanMillis, double lateMillis, int[] quantiles) {
     static final Timing UNKNOWN = new Timing(Latency.UNKNOWN);
 
-    private final Latency latency;
-    private final double lateMillis;
-    private volatile float @Nullable [] quantiles;
-
     Timing(Latency latency) {
-      this.latency = latency;
-      lateMillis = latency.lateMillis();
-    }
-
-    double lateMillis() {
-      return lateMillis;
-    }
-
-    Latency latency() {
-      return latency;
-    }
-
-    float[] quantiles() {
-      float[] known = quantiles;
-      if (known == null) {
-        known = latency.quantiles();
-        quantiles = known;
-      }
-      return known;
+      this(latency, latency.meanMillis(), latency.lateMillis(), latency.quantiles());
     }
   }
 
@@ -91,7 +70,11 @@ final class TrackRecord {
   /** Whether it has left {@link TrackRecords}, though a long workflow may still hold it. */
   volatile boolean isOut;
 
+  private final Map<String, Latency> latencies = new ConcurrentHashMap<>();
+
+  /** They follow the latencies in small jumps, so that most calls leave them as they are. */
   private final Map<String, Timing> timings = new ConcurrentHashMap<>();
+
   private final Map<Topic, Rate> accuracies = new ConcurrentHashMap<>();
   private volatile long missesInARow;
   private volatile @Nullable GuessableFacets wiring;
@@ -113,9 +96,19 @@ final class TrackRecord {
     return known;
   }
 
-  synchronized void timed(String step, long millis) {
+  /** Returns how many calls the step's latency now rests on. */
+  synchronized int timed(String step, long millis) {
     forgetIfFull();
-    timings.put(step, new Timing(timing(step).latency().plus(millis)));
+    Latency latency = latency(step).plus(millis);
+    latencies.put(step, latency);
+    if (!latency.isCloseTo(timing(step).latency())) {
+      timings.put(step, new Timing(latency));
+    }
+    return latency.calls();
+  }
+
+  private Latency latency(String step) {
+    return latencies.getOrDefault(step, Latency.UNKNOWN);
   }
 
   synchronized void guessed(Topic topic, boolean right) {
@@ -126,6 +119,7 @@ final class TrackRecord {
 
   private void forgetIfFull() {
     if (size() > MAX_NAMES) {
+      latencies.clear();
       timings.clear();
       accuracies.clear();
     }
@@ -139,9 +133,10 @@ final class TrackRecord {
   List<Lesson.Hedged> hedgesSeen() {
     var lessons = new ArrayList<Lesson.Hedged>();
     shared.hedges.forEach(
-        (of, seen) ->
-            lessons.add(
-                new Lesson.Hedged(namespace, runbook, of.tool(), of.time(), seen.payoff())));
+        (tool, records) ->
+            records.forEach(
+                (time, seen) ->
+                    lessons.add(new Lesson.Hedged(namespace, runbook, tool, time, seen.payoff()))));
     return lessons;
   }
 
@@ -164,8 +159,8 @@ final class TrackRecord {
     return missesInARow > HOPELESS_AFTER;
   }
 
-  double accuracy(Facet facet) {
-    return accuracies.getOrDefault(facet.topic, Rate.NONE).mean();
+  double accuracy(Topic topic) {
+    return accuracies.getOrDefault(topic, Rate.NONE).mean();
   }
 
   /** A step with several facets shows the one that is hardest to guess. */
@@ -186,7 +181,7 @@ final class TrackRecord {
     var rows = new ArrayList<StepStatistics>();
     hardest.forEach(
         (step, rate) -> {
-          long median = Math.round(timing(step).latency().medianMillis());
+          long median = Math.round(latency(step).medianMillis());
           rows.add(
               new StepStatistics(
                   runbook,
@@ -200,14 +195,13 @@ final class TrackRecord {
   }
 
   Saved save() {
-    var latencies = new TreeMap<String, Latency>();
-    timings.forEach((step, timing) -> latencies.put(step, timing.latency()));
     var rates = new ArrayList<Accuracy>();
     accuracies.forEach((topic, rate) -> rates.add(new Accuracy(topic, rate)));
-    return new Saved(namespace, runbook, latencies, rates, Rate.NONE);
+    return new Saved(namespace, runbook, new TreeMap<>(latencies), rates, Rate.NONE);
   }
 
   synchronized void load(Saved saved) {
+    latencies.putAll(saved.latencies());
     saved.latencies().forEach((step, time) -> timings.put(step, new Timing(time)));
     saved.accuracies().forEach(each -> accuracies.put(each.topic(), each.rate()));
   }

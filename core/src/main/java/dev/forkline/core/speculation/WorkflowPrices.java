@@ -2,14 +2,10 @@ package dev.forkline.core.speculation;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.stream.Collectors.averagingDouble;
-import static java.util.stream.Collectors.groupingBy;
 
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.runbook.Step;
-import java.util.List;
-import java.util.TreeMap;
 
 /** What a wasted call costs one workflow: the {@link WastePrice}, under the operator's settings. */
 final class WorkflowPrices {
@@ -22,24 +18,22 @@ final class WorkflowPrices {
   private final double typicalMillis;
   private final boolean unlimited;
 
-  WorkflowPrices(List<Step> earlyReads, Catalog catalog, TrackRecord record, Tactics tactics) {
+  WorkflowPrices(GuessableFacets wiring, Catalog catalog, TrackRecord record, Tactics tactics) {
     this.catalog = catalog;
     this.record = record;
     this.tactics = tactics;
-    // Each tool counts once, so that runbooks which share their tools pay about the same.
-    typicalMillis =
-        earlyReads.stream()
-            .collect(
-                groupingBy(WorkflowPrices::tool, TreeMap::new, averagingDouble(this::meanMillis)))
-            .values()
-            .stream()
-            .collect(averagingDouble(millis -> millis));
-    unlimited =
-        !earlyReads.isEmpty() && earlyReads.stream().allMatch(step -> guessing(step).unlimited());
+    double millis = 0;
+    boolean all = !wiring.earlyReads().isEmpty();
+    for (Step step : wiring.earlyReads()) {
+      millis += wiring.of(step.index()).shareOfTypicalRead * meanMillis(step);
+      all = all && guessing(step).unlimited();
+    }
+    typicalMillis = millis;
+    unlimited = all;
   }
 
   double meanMillis(Step step) {
-    return record.timing(step.id()).latency().meanMillis();
+    return record.timing(step.id()).meanMillis();
   }
 
   Tactics tactics() {

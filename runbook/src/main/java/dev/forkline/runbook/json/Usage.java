@@ -94,6 +94,53 @@ public final class Usage {
     return requireNonNull(readWithin(text, Long.MAX_VALUE));
   }
 
+  /** The same for a tree with no masks. The result may share nodes with it. */
+  public JsonNode cut(JsonNode tree) {
+    if (whole || (sized && !tree.isArray())) {
+      return tree;
+    }
+    return switch (tree.getNodeType()) {
+      case OBJECT -> cutObject(tree);
+      case ARRAY -> cutArray(tree);
+      case STRING -> NODES.textNode("");
+      case NUMBER -> tree.isIntegralNumber() ? NODES.numberNode(0) : NODES.numberNode(0.0);
+      case BOOLEAN -> NODES.booleanNode(false);
+      case NULL, MISSING, BINARY, POJO -> NODES.nullNode();
+    };
+  }
+
+  private JsonNode cutObject(JsonNode tree) {
+    ObjectNode object = newObject();
+    for (var field : tree.properties()) {
+      Usage part = parts.get(field.getKey());
+      if (part != null) {
+        object.set(field.getKey(), part.cut(field.getValue()));
+      }
+    }
+    return object;
+  }
+
+  private JsonNode cutArray(JsonNode tree) {
+    ArrayNode array = NODES.arrayNode();
+    for (int i = 0; i < tree.size(); i++) {
+      Usage part = parts.get(Integer.toString(i));
+      while (array.size() <= i && (part != null || sized)) {
+        array.addNull();
+      }
+      if (part != null) {
+        array.set(i, part.cut(tree.get(i)));
+      }
+    }
+    return array;
+  }
+
+  /** Most views have a field or two, and every live workflow holds several. */
+  private ObjectNode newObject() {
+    return whole
+        ? NODES.objectNode()
+        : new ObjectNode(NODES, LinkedHashMap.newLinkedHashMap(parts.size()));
+  }
+
   /** Null as soon as the tree passes a size, as {@link TreeSize} measures it. */
   @Nullable JsonNode readWithin(byte[] text, long size) {
     try (JsonParser parser = JsonText.parser(text)) {
@@ -151,7 +198,7 @@ public final class Usage {
   }
 
   private JsonNode object(JsonParser parser, byte[] text, SizeLeft left) throws IOException {
-    ObjectNode object = NODES.objectNode();
+    ObjectNode object = newObject();
     Set<String> masked = null;
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
       Usage part = part(key);

@@ -79,6 +79,11 @@ public final class RunOutlook implements Outlook {
   }
 
   @Override
+  public long toolsEdition() {
+    return context.node.catalog().edition();
+  }
+
+  @Override
   public int turn() {
     return prefix.length();
   }

@@ -1,5 +1,6 @@
 package dev.forkline.core.shard.progress;
 
+import dev.forkline.core.port.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -48,6 +49,11 @@ public final class Prefix {
   private long bytes;
   private long confirmedAt;
   private boolean lastSucceeded;
+
+  /** By step, the tools that have been looked up in this edition of the catalog. */
+  private @Nullable Tool[] tools = {};
+
+  private long toolsEdition = Catalog.NO_EDITION;
 
   /** The workflow's output, once an {@code end} step has completed it. */
   private @Nullable Json earlyOutput;
@@ -195,7 +201,18 @@ public final class Prefix {
   }
 
   public Tool tool(Step step) {
-    return tool(requireNonNull(step.tool()));
+    long edition = context.node.catalog().edition();
+    if (edition == Catalog.NO_EDITION) {
+      return tool(requireNonNull(step.tool()));
+    }
+    if (edition != toolsEdition) {
+      tools = new @Nullable Tool[runbook.steps().size()];
+      toolsEdition = edition;
+    }
+    if (tools[step.index()] == null) {
+      tools[step.index()] = tool(requireNonNull(step.tool()));
+    }
+    return requireNonNull(tools[step.index()]);
   }
 
   public Tool tool(String name) {

@@ -1,0 +1,92 @@
+package dev.forkline.core.speculation;
+
+import dev.forkline.runbook.Use;
+import dev.forkline.core.predictor.Topic;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.Step;
+import java.util.Set;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.MarkedValues;
+import java.util.List;
+/** What the tools of a runbook, as they are defined now, allow to be guessed. Immutable. */
+final class GuessingRules {
+  // By facet.
+  private final boolean[] guessable;
+  private final Topic[] topics;
+
+  // By step.
+  private final boolean[] hidesArguments;
+  private final int[][] neverGuessedSources;
+  private final List<Set<String>> pools;
+
+  GuessingRules(Outlook outlook, GuessableFacets wiring) {
+    List<Step> steps = outlook.runbook().steps();
+    var marked = new MarkedValues(outlook::tool, steps);
+    pools = PoolOrigins.of(outlook::tool, steps);
+    guessable = new boolean[wiring.facetCount()];
+    topics = new Topic[guessable.length];
+    hidesArguments = new boolean[steps.size()];
+    for (int id = 0; id < guessable.length; id++) {
+      Facet facet = wiring.facet(id);
+      Step source = steps.get(facet.step);
+      guessable[id] = facet.mayBeGuessed(source, marked);
+      topics[id] = facet.topicIn(pools.get(facet.step));
+      hidesArguments[facet.step] = marked.feed(source);
+    }
+    neverGuessedSources =
+        steps.stream()
+            .map(
+                step ->
+                    wiring.of(step.index()).early
+                        ? neverGuessedSources(step, outlook.tool(step))
+                        : new int[0])
+            .toArray(int[][]::new);
+  }
+
+  private int[] neverGuessedSources(Step step, Tool tool) {
+    return step.uses().stream()
+        .filter(use -> use.feedsMarkedArgument(tool) || crossesPools(use, tool))
+        .mapToInt(Use::step)
+        .distinct()
+        .toArray();
+  }
+
+  private boolean crossesPools(Use use, Tool tool) {
+    String pool = PoolOrigins.poolOf(tool);
+    return pool != null && !use.inCondition() && !Set.of(pool).containsAll(pools.get(use.step()));
+  }
+
+  boolean allowGuess(Facet facet) {
+    return guessable[facet.id];
+  }
+
+  Topic topic(Facet facet) {
+    return topics[facet.id];
+  }
+
+  /** A guess may repeat its clues, so none comes from a pool that the step itself does not read. */
+  boolean allowClue(Facet clue, Facet guessed) {
+    Set<String> origins = pools.get(clue.step);
+    return guessable[clue.id]
+        && (origins.isEmpty() || pools.get(guessed.step).containsAll(origins));
+  }
+
+  /** Whether a marked value may be among a step's arguments. */
+  boolean hideArguments(int step) {
+    return hidesArguments[step];
+  }
+
+  /** Whether a step may be called on guesses, when only the outputs in this scope are sure. */
+  boolean allowFork(int step, Scope sure) {
+    for (int source : neverGuessedSources[step]) {
+      if (sure.view(source) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean hasPoolsOf(GuessingRules other) {
+    return pools.equals(other.pools);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.forkline.core.speculation;
+
+import dev.forkline.runbook.Use;
+import java.util.TreeSet;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.Step;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.function.Function;
+import java.util.ArrayList;
+/**
+ * Finds the pools whose values each step's output may hold: its own tool's, and those that reach
+ * its arguments, since a reply may repeat them.
+ */
+final class PoolOrigins {
+  private PoolOrigins() {}
+
+  static @Nullable String poolOf(Tool tool) {
+    return null;
+  }
+
+  /** By step. Each set is sorted. */
+  static List<Set<String>> of(Function<Step, Tool> tools, List<Step> steps) {
+    var origins = new ArrayList<Set<String>>(steps.size());
+    for (Step step : steps) {
+      var pools = new TreeSet<String>();
+      String own = step.tool() == null ? null : poolOf(tools.apply(step));
+      if (own != null) {
+        pools.add(own);
+      }
+      for (int source : step.dependencies()) {
+        if (!origins.get(source).isEmpty() && !onlyTests(step, source)) {
+          pools.addAll(origins.get(source));
+        }
+      }
+      origins.add(pools.isEmpty() ? Set.of() : pools);
+    }
+    return origins;
+  }
+
+  /** A step that is read by a computed id may have no use listed. */
+  private static boolean onlyTests(Step step, int source) {
+    List<Use> uses = step.uses().stream().filter(use -> use.step() == source).toList();
+    return !uses.isEmpty() && uses.stream().allMatch(Use::inCondition);
+  }
+}
