@@ -64,6 +64,11 @@ public final class UsersPredictor implements Predictor {
   }
 
   @Override
+  public boolean isShortOfLessons(Question question) {
+    return attempt(() -> predictor.isShortOfLessons(question), true);
+  }
+
+  @Override
   public List<byte[]> save() {
     return predictor.save();
   }

@@ -1,9 +1,9 @@
 package dev.forkline.core.predictor;
 
+import java.util.function.Supplier;
+import java.util.Arrays;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import dev.forkline.runbook.Json;
-import java.util.ArrayList;
-import java.util.List;
 
 /** The commonest answers for one value of one clue, heaviest first. Older ones weigh less. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
@@ -15,10 +15,27 @@ final class AnswerCounts {
   private static final float KEPT_IF_FORGETFUL = 0.5f;
   private static final float TOO_LUCKY = 0.001f;
 
-  /** An answer, known by the hash of its meaning, with its latest example as a pattern. */
-  record Entry(int meaning, Json pattern, float weight) {}
+  /** An answer, known by the hash of its meaning, with an example as a pattern. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class Entry {
+    private int meaning;
+    private Json pattern = Json.NULL;
+    private float weight;
 
-  private final List<Entry> entries = new ArrayList<>(1);
+    int meaning() {
+      return meaning;
+    }
+
+    Json pattern() {
+      return pattern;
+    }
+
+    float weight() {
+      return weight;
+    }
+  }
+
+  private Entry[] entries = {};
   private float total;
   private int latest;
   private int streak;
@@ -26,8 +43,13 @@ final class AnswerCounts {
   private float shareBeforeStreak;
   private long taughtAt;
 
-  /** Counts an answer. {@code forgetful} says that old counts are of little use. */
-  void add(int meaning, Json pattern, boolean forgetful, long lesson) {
+  /**
+   * Counts an answer, and returns by how much its {@link #bytes} grew.
+   *
+   * @param pattern is asked for only if the answer is new here
+   * @param forgetful says that old counts are of little use
+   */
+  int add(int meaning, Supplier<Json> pattern, boolean forgetful, long lesson) {
     if (!isLatest(meaning)) {
       streak = 0;
       shareBeforeStreak = (weightOf(meaning) + 0.3f) / (total + 1.5f);
@@ -37,26 +59,26 @@ final class AnswerCounts {
     taughtAt = lesson;
     boolean drifts = isDrifting();
     float kept = drifts ? KEPT / streak : forgetful ? KEPT_IF_FORGETFUL : KEPT;
-    float weight = 1;
     total = total * kept + 1;
-    for (var each = entries.listIterator(); each.hasNext(); ) {
-      Entry entry = each.next();
-      if (entry.meaning() == meaning) {
-        float own = drifts ? entry.weight() : entry.weight() * kept;
-        total += own - entry.weight() * kept;
-        weight += own;
-        each.remove();
+    int place = -1;
+    for (int i = 0; i < entries.length; i++) {
+      Entry entry = entries[i];
+      place = entry.meaning == meaning ? i : place;
+      if (entry.meaning == meaning && drifts) {
+        total += entry.weight - entry.weight * kept;
       } else {
-        each.set(new Entry(entry.meaning(), entry.pattern(), entry.weight() * kept));
+        entry.weight *= kept;
       }
     }
-    insert(new Entry(meaning, pattern, weight));
+    int grown = place < 0 ? append(meaning, pattern.get()) : 0;
+    promote(place < 0 ? entries.length - 1 : place);
+    return grown;
   }
 
   /** Whether an unusual answer has come more times in a row than chance explains. */
   private boolean isDrifting() {
     return streak > 2
-        && entries.getFirst().meaning() != latest
+        && entries[0].meaning != latest
         && Math.pow(shareBeforeStreak, streak) < TOO_LUCKY;
   }
 
@@ -69,19 +91,37 @@ final class AnswerCounts {
     return 0;
   }
 
-  private void insert(Entry entry) {
-    if (entries.size() == MAX_ENTRIES) {
-      entries.removeLast();
+  /** The lightest makes way if there is no room. Returns the bytes that this adds. */
+  private int append(int meaning, Json pattern) {
+    int grown = ENTRY_BYTES + pattern.size();
+    if (entries.length == MAX_ENTRIES) {
+      grown -= ENTRY_BYTES + entries[MAX_ENTRIES - 1].pattern.size();
+    } else {
+      entries = Arrays.copyOf(entries, entries.length + 1);
     }
-    int place = 0;
-    while (place < entries.size() && entries.get(place).weight() > entry.weight()) {
-      place++;
-    }
-    entries.add(place, entry);
+    var entry = new Entry();
+    entry.meaning = meaning;
+    entry.pattern = pattern;
+    entries[entries.length - 1] = entry;
+    return grown;
   }
 
-  List<Entry> entries() {
+  private void promote(int from) {
+    Entry entry = entries[from];
+    entry.weight++;
+    for (int place = from; place > 0 && entries[place - 1].weight <= entry.weight; place--) {
+      entries[place] = entries[place - 1];
+      entries[place - 1] = entry;
+    }
+  }
+
+  /** Nobody may change the array. */
+  Entry[] entries() {
     return entries;
+  }
+
+  Entry first() {
+    return entries[0];
   }
 
   /** The weight of all answers, those that have dropped out included. */

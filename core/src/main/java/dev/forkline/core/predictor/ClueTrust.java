@@ -50,7 +50,7 @@ final class ClueTrust {
 
   /** Scores a tally against the real answer, before the tally counts it. */
   void score(AnswerCounts tally, int meaning) {
-    AnswerCounts.Entry first = tally.entries().getFirst();
+    AnswerCounts.Entry first = tally.first();
     horizon.score(tally.taughtAt(), odds(tally, first), first.meaning() == meaning);
     for (AnswerCounts.Entry entry : tally.entries()) {
       int kind = kind(tally, entry);
@@ -126,6 +126,11 @@ final class ClueTrust {
       newInARow = seenBefore ? 0 : Math.min(newInARow + 1, MAX_NEW_IN_A_ROW);
     }
     return keeps;
+  }
+
+  /** Whether it has had its chance, and has neither mattered nor been repeated in answers. */
+  boolean isIdle() {
+    return lessons == PROBATION_LESSONS && !matters() && !echoes();
   }
 
   /** Whether this clue's values ever come back. */

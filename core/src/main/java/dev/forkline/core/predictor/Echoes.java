@@ -37,6 +37,13 @@ final class Echoes {
     return pattern == null ? output : pattern;
   }
 
+  /** Whether a pattern has a place for any clue. */
+  static boolean areIn(JsonNode pattern) {
+    return pattern.isTextual()
+        ? pattern.textValue().contains(MARK)
+        : pattern.valueStream().anyMatch(Echoes::areIn);
+  }
+
   /** Puts this question's clues into a pattern; null if one of them is missing. */
   static @Nullable JsonNode fill(JsonNode pattern, List<Clue> clues) {
     return mapLeaves(pattern, leaf -> fillLeaf(leaf, clues));

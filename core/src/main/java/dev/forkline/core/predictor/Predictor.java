@@ -23,6 +23,14 @@ public interface Predictor {
     return false;
   }
 
+  /**
+   * Whether it has seen too few answers to questions like this. Other coordinators are sent each
+   * lesson of which it says so, and a sample of the rest. It is asked before it learns the answer.
+   */
+  default boolean isShortOfLessons(Question question) {
+    return true;
+  }
+
   /** All that it has learned, in pieces that {@link #load} takes one by one. */
   default List<byte[]> save() {
     return List.of();

@@ -81,6 +81,17 @@ public final class TablePredictor implements Predictor {
     return useful;
   }
 
+  @Override
+  public boolean isShortOfLessons(Question question) {
+    Slot slot = slots.get(question.topic());
+    if (slot == null) {
+      return true;
+    }
+    synchronized (slot) {
+      return slot.tables.isShortOfLessons(question);
+    }
+  }
+
   private void recount(Slot slot) {
     long size = slot.dropped ? 0 : slot.tables.bytes();
     bytes.addAndGet(size - slot.countedBytes);

@@ -62,6 +62,13 @@ final class HedgeRecord {
     return payoff;
   }
 
+  /** Trials are rare, so each counts. Where hedges pay, a node soon has enough of its own. */
+  boolean isShortOfLessons() {
+    Payoff seen = payoff;
+    return seen.hedges() < MEMORY / 2.0
+        || seen.savedMillis() <= WastePrice.LOWEST * seen.tookMillis();
+  }
+
   synchronized void learn(Payoff hedge) {
     double kept = 1 - 1.0 / MEMORY;
     payoff =

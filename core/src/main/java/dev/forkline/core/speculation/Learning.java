@@ -1,5 +1,6 @@
 package dev.forkline.core.speculation;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
@@ -25,6 +26,12 @@ final class Learning {
 
   private static final int MAX_NEWS = 2_048;
 
+  /**
+   * Of the lessons that nobody is short of, a message has only so many. That is all of them on a
+   * quiet cluster, and on a busy one each node soon sees a change for itself.
+   */
+  private static final int MAX_ROUTINE_NEWS = 16;
+
   private static final int MAX_TIMES_TOLD = 50;
 
   /** Nobody could guess more than this, and the predictor would drop it. */
@@ -40,6 +47,7 @@ final class Learning {
   final TrackRecords records;
   private final Map<TrackRecord, List<Lesson>> news = new LinkedHashMap<>();
   private int newsCount;
+  private final AtomicInteger routineCount = new AtomicInteger();
 
   Learning(Predictor predictor, LessonArchive archive) {
 
@@ -61,7 +69,13 @@ final class Learning {
         && !TreeSize.isWithin(answer.example(), MAX_ANSWER_SIZE)) {
       return;
     }
+    boolean wanted = isShortOf(record, lesson);
     if (!learn(record.isOut ? record(record.namespace, record.runbook) : record, lesson)) {
+      return;
+    }
+    if (!wanted
+        && (routineCount.get() >= MAX_ROUTINE_NEWS
+            || routineCount.incrementAndGet() > MAX_ROUTINE_NEWS)) {
       return;
     }
     synchronized (news) {
@@ -73,6 +87,16 @@ final class Learning {
         }
       }
     }
+  }
+
+  /** It never goes by the answer, or the others would count surprises too often. */
+  private boolean isShortOf(TrackRecord record, Lesson lesson) {
+    return switch (lesson) {
+      case Lesson.Answered answered -> predictor.isShortOfLessons(answered.question());
+      case Lesson.Timed _ -> true;
+      case Lesson.Hedged hedged ->
+          record.shared.hedges(hedged.tool(), hedged.time()).isShortOfLessons();
+    };
   }
 
   /** Says whether the lesson was of any use. */
@@ -100,6 +124,7 @@ final class Learning {
       news.values().forEach(lessons::addAll);
       news.clear();
       newsCount = 0;
+      routineCount.set(0);
     }
     return lessons.isEmpty() ? null : News.encode(lessons);
   }

@@ -49,6 +49,11 @@ final class LabCatalog implements Catalog {
   }
 
   @Override
+  public long edition() {
+    return 0;
+  }
+
+  @Override
   public @Nullable Program program(String namespace, String runbook) {
     return in(namespace).programs.get(runbook);
   }
