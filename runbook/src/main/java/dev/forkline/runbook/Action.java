@@ -1,6 +1,5 @@
 package dev.forkline.runbook;
 
-import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
@@ -11,6 +10,7 @@ import dev.forkline.runbook.expression.WorkRation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

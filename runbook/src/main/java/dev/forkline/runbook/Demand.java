@@ -26,7 +26,9 @@ public sealed interface Demand {
 
     /** The arguments as the step's record shows them. */
     public Json args() {
-      return forEach ? args(items.stream().map(Invocation::args).toList()) : items.getFirst().args();
+      return forEach
+          ? args(items.stream().map(Invocation::args).toList())
+          : items.getFirst().args();
     }
 
     /** The same, given what each call really sent. */

@@ -29,9 +29,7 @@ final class Rendering {
     if (!value.isObject()) {
       throw wrongKind("args", "an object", value);
     }
-    Json json =
-        withinLimits(
-            "args", () -> KeyOrder.ofValue(value, dialect, Limits.MAX_ARGS_BYTES));
+    Json json = withinLimits("args", () -> KeyOrder.ofValue(value, dialect, Limits.MAX_ARGS_BYTES));
     Expression.refuseMasks("args", value);
     return json;
   }

@@ -1,6 +1,5 @@
 package dev.forkline.runbook;
 
-import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.runbook.expression.Expression;
@@ -8,6 +7,7 @@ import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Usage;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a runbook. */

@@ -1,13 +1,13 @@
 package dev.forkline.runbook;
 
-import dev.forkline.runbook.expression.Dialect;
-import dev.forkline.runbook.expression.Budget;
-import dev.forkline.runbook.expression.Bindings;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.forkline.runbook.expression.AccessPath;
+import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.Budget;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Questions;
@@ -136,7 +136,8 @@ public final class Use {
   /** Its answer if its step has this view, or a missing node if it has none. */
   public JsonNode answer(Scope scope, JsonNode view) {
     try {
-      return Masks.omit(question.evaluate(new OneView(new ScopeBindings(scope, outline, step), view)));
+      return Masks.omit(
+          question.evaluate(new OneView(new ScopeBindings(scope, outline, step), view)));
     } catch (ExpressionException e) {
       return MissingNode.getInstance();
     }

@@ -204,7 +204,14 @@ class StepsTest {
     Scope scope = scope(runbook, "{'limit':5}", "{'hits':9,'n':1}", "{'l':[0],'owner':'ann'}");
     assertThat(runbook.steps().getLast().uses())
         .map(
-            use -> use.step() + " " + use.argument() + " " + use.text() + " = " + use.answer(scope, requireNonNull(scope.view(use.step()))))
+            use ->
+                use.step()
+                    + " "
+                    + use.argument()
+                    + " "
+                    + use.text()
+                    + " = "
+                    + use.answer(scope, requireNonNull(scope.view(use.step()))))
         .containsExactly(
             "0 null steps.a.hits > input.limit = true",
             "1 null steps.b.l.exists(x, x > 1) = false",

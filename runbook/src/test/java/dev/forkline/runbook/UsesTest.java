@@ -1,8 +1,8 @@
 package dev.forkline.runbook;
 
-import static java.util.Objects.requireNonNull;
 import static dev.forkline.runbook.Fixtures.runbook;
 import static dev.forkline.runbook.Fixtures.scope;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 

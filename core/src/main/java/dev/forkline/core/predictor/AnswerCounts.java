@@ -1,9 +1,9 @@
 package dev.forkline.core.predictor;
 
-import java.util.function.Supplier;
-import java.util.Arrays;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import dev.forkline.runbook.Json;
+import java.util.Arrays;
+import java.util.function.Supplier;
 
 /** The commonest answers for one value of one clue, heaviest first. Older ones weigh less. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)

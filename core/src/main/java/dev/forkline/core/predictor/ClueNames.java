@@ -1,11 +1,12 @@
 package dev.forkline.core.predictor;
 
-import java.util.Map;
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.ArrayList;
+
 /**
  * Makes clues of objects' fields. It keeps the names that it has made, so that each is built and
  * hashed once. Thread-safe.

@@ -1,11 +1,14 @@
 package dev.forkline.core.predictor;
 
-import dev.forkline.runbook.json.TreeSize;
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.json.TreeSize;
 import java.util.HashMap;
-/** The patterns that one topic has lately been guessed by, as trees, so that a guess parses none. */
+import java.util.Map;
+
+/**
+ * The patterns that one topic has lately been guessed by, as trees, so that a guess parses none.
+ */
 final class ParsedPatterns {
   /** About the heap that a tree takes for each unit of its {@link TreeSize}. */
   private static final int BYTES_PER_SIZE = 10;

@@ -144,8 +144,7 @@ final class Bidder {
     double gain = Math.max(0, seen.payoff().saves(timing.meanMillis()) - age / 2.0);
     gain *= candidate.calls().isEmpty() ? 1 : candidate.calls().getFirst().waiting();
     boolean joined = !candidate.calls().isEmpty() && candidate.calls().getFirst().isFree();
-    boolean trial =
-        !tried && !joined && age == 0 && candidate.isSure() && seen.isTrialDue();
+    boolean trial = !tried && !joined && age == 0 && candidate.isSure() && seen.isTrialDue();
     if ((!trial && gain == 0) || !quotes.allows(step)) {
       return;
     }

@@ -2,6 +2,7 @@ package dev.forkline.core.speculation;
 
 import dev.forkline.runbook.Step;
 import java.util.List;
+
 /**
  * A fork that has no result yet, and that nothing forbids to start.
  *

@@ -1,16 +1,18 @@
 package dev.forkline.core.speculation;
 
 import static java.util.Objects.requireNonNull;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Scope;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Demand;
 import dev.forkline.core.predictor.Clue;
-import java.util.Arrays;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Step;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Remembers what one workflow's expressions gave, so that each runs once for a combination of
  * values. An outcome is one of the constants here, or the number of a {@link Prospect}.

@@ -1,6 +1,5 @@
 package dev.forkline.core.speculation;
 
-import java.util.Set;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,6 +17,7 @@ import dev.forkline.runbook.json.Masks;
 import dev.forkline.runbook.json.TreeSize;
 import dev.forkline.runbook.json.Usage;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What one later step asks of one output: the unit that is guessed. Each facet is guessed by
@@ -56,7 +56,9 @@ final class Facet {
   /** Where its step's values come from these pools. What came from others is another topic. */
   Topic topicIn(Set<String> pools) {
     String uses = "in " + String.join(", ", pools) + ": " + topic.uses();
-    return pools.isEmpty() ? topic : new Topic(topic.namespace(), topic.runbook(), topic.step(), uses);
+    return pools.isEmpty()
+        ? topic
+        : new Topic(topic.namespace(), topic.runbook(), topic.step(), uses);
   }
 
   static String textOf(List<Use> uses) {

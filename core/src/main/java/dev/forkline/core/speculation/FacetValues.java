@@ -1,14 +1,16 @@
 package dev.forkline.core.speculation;
 
 import static java.util.Objects.requireNonNull;
-import dev.forkline.runbook.Scope;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.NullNode;
-import java.util.List;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.core.predictor.Clue;
-import java.util.Arrays;
+import dev.forkline.runbook.Scope;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Numbers the meanings that facets have in one workflow, so that a plan compares only integers.
  * Each keeps a view that stands for it until its step is confirmed.

@@ -1,11 +1,12 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.runbook.Scope;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.ArrayList;
 import static dev.forkline.core.speculation.Paths.END;
 import static dev.forkline.core.speculation.Paths.SURE;
+
+import dev.forkline.runbook.Scope;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The likely futures of a workflow, grown afresh from the real results after each change. A tree
@@ -194,7 +195,8 @@ final class ForkTree {
       }
     }
     if (unforeseen >= MIN_ODDS && (prunes || level.forks == END)) {
-      list = follow(evaluations.unforeseen(facet.step), paths.add(0, 0, unforeseen, 0), facet, list);
+      list =
+          follow(evaluations.unforeseen(facet.step), paths.add(0, 0, unforeseen, 0), facet, list);
     }
     int skipped = level.skipped;
     return skipped == END
@@ -251,7 +253,8 @@ final class ForkTree {
         if (path != END && (paths.isSure(path) || guesser.rules().allowFork(links.index, scope))) {
           boolean leads = fork == level.forks;
           candidates.add(
-              new Candidate(level, prospect, path, paths.odds(path), leads, prospect.calls(outlook)));
+              new Candidate(
+                  level, prospect, path, paths.odds(path), leads, prospect.calls(outlook)));
         }
       }
     }

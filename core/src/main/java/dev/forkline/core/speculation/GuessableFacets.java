@@ -1,27 +1,28 @@
 package dev.forkline.core.speculation;
 
 import static java.util.Objects.requireNonNull;
-import dev.forkline.core.state.Submission;
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashMap;
-import dev.forkline.runbook.json.LazyView;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.Json;
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.databind.node.IntNode;
-import java.util.HashSet;
-import java.util.stream.Collectors;
-import dev.forkline.core.predictor.ClueNames;
-import dev.forkline.core.predictor.Clue;
 import dev.forkline.core.port.Catalog;
-import java.util.Arrays;
+import dev.forkline.core.predictor.Clue;
+import dev.forkline.core.predictor.ClueNames;
+import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.Use;
+import dev.forkline.runbook.json.LazyView;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The facets of one program that are worth guessing: those that lead to a read which could start
@@ -98,7 +99,8 @@ final class GuessableFacets {
     steps.reversed().forEach(step -> connect(outlook, step, found));
     facets = found.values().toArray(Facet.NONE);
     earlyReads = steps.stream().filter(step -> of(step.index()).early).toList();
-    var byTool = earlyReads.stream().collect(Collectors.groupingBy(step -> requireNonNull(step.tool())));
+    var byTool =
+        earlyReads.stream().collect(Collectors.groupingBy(step -> requireNonNull(step.tool())));
     for (List<Step> reads : byTool.values()) {
       reads.forEach(it -> of(it.index()).shareOfTypicalRead = 1.0 / reads.size() / byTool.size());
     }
@@ -115,7 +117,8 @@ final class GuessableFacets {
       own.needs = facets(outlook, step.uses(), found);
     }
     if (own.evaluated || own.holdsBack || own.offers.length > 0) {
-      own.condition = facets(outlook, step.uses().stream().filter(Use::inCondition).toList(), found);
+      own.condition =
+          facets(outlook, step.uses().stream().filter(Use::inCondition).toList(), found);
     }
     if (own.early) {
       own.barriers =

@@ -39,7 +39,12 @@ final class GuessingLookahead implements Planner.Lookahead {
   private long turnAt;
 
   GuessingLookahead(
-      Outlook outlook, Learning learning, TrackRecord record, Catalog catalog, Tactics tactics, boolean guesses) {
+      Outlook outlook,
+      Learning learning,
+      TrackRecord record,
+      Catalog catalog,
+      Tactics tactics,
+      boolean guesses) {
     this.guesses = guesses;
     this.outlook = outlook;
     this.learning = learning;

@@ -1,13 +1,14 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.runbook.Use;
 import dev.forkline.core.predictor.Topic;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.Step;
-import java.util.Set;
-import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.MarkedValues;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.Use;
 import java.util.List;
+import java.util.Set;
+
 /** What the tools of a runbook, as they are defined now, allow to be guessed. Immutable. */
 final class GuessingRules {
   // By facet.

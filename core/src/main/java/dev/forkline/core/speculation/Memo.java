@@ -1,6 +1,7 @@
 package dev.forkline.core.speculation;
 
 import java.util.Arrays;
+
 /**
  * Small integers by key, each in one long. Only 40 bits of a key are kept. Should two keys ever be
  * taken for one, a plan would be worse, and no more.

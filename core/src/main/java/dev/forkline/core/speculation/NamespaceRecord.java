@@ -1,6 +1,7 @@
 package dev.forkline.core.speculation;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -35,8 +35,8 @@ final class ParallelEstimate {
       }
       if (!skipped) {
         for (int barrier : wiring.of(index).barriers) {
- follow(index, barrier);
-}
+          follow(index, barrier);
+        }
         // A call that left after it was sure has queued or been retried, as it would in parallel.
         long began = Math.clamp(timing.sentAt() - startedAt, 0, sureAfter[index]);
         long replied = Math.max(0, timing.repliedAt() - startedAt);

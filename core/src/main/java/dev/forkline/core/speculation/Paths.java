@@ -1,6 +1,7 @@
 package dev.forkline.core.speculation;
 
 import java.util.Arrays;
+
 /**
  * The paths of one {@link ForkTree}. A path leads to a value or a fork, on some guesses, with some
  * odds. It is a row in these arrays, and a list of paths is known by its first row.

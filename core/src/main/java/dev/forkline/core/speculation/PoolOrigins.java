@@ -1,14 +1,15 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.runbook.Use;
-import java.util.TreeSet;
-import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.Step;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.function.Function;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.Use;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the pools whose values each step's output may hold: its own tool's, and those that reach
  * its arguments, since a reply may repeat them.

@@ -1,18 +1,19 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.core.protocol.Version;
-import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Scope;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.NullNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Invocation;
-import dev.forkline.runbook.Demand;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.core.predictor.Clue;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Step;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** One set of arguments that a step may be called with, and what is known of the output. */
 final class Prospect {
   /** How many values it can hold for one facet. */

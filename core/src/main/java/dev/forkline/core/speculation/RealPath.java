@@ -1,7 +1,5 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.runbook.Tool;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,9 +9,11 @@ import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What real results alone say about the steps ahead of a workflow's turn. */

@@ -1,9 +1,10 @@
 package dev.forkline.core.speculation;
 
 import dev.forkline.core.protocol.Version;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Finds which step's result was the first to refute each fork that has started. */
 final class Refutations {
   private static final class Wager {

@@ -1,8 +1,8 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.runbook.Invocation;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.ItemRows;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Poll;

@@ -1,9 +1,10 @@
 package dev.forkline.core.speculation;
 
-import java.util.List;
-import java.util.Arrays;
 import static dev.forkline.core.speculation.GuessableFacets.REACH;
 import static dev.forkline.core.speculation.Latency.SAMPLES;
+
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * A few dozen ways in which the steps ahead may go: how long each takes, and which guesses miss.

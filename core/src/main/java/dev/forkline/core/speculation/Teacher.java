@@ -1,16 +1,18 @@
 package dev.forkline.core.speculation;
 
 import static java.util.Objects.requireNonNull;
-import dev.forkline.runbook.expression.WorkRation;
-import dev.forkline.runbook.Step;
-import dev.forkline.core.predictor.Question;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Demand;
-import dev.forkline.core.predictor.Clue;
 import dev.forkline.core.predictor.Answer;
+import dev.forkline.core.predictor.Clue;
+import dev.forkline.core.predictor.Question;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.expression.WorkRation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Teaches the predictor one workflow's real results. */
 final class Teacher {
   private final Outlook outlook;
@@ -66,7 +68,8 @@ final class Teacher {
           return;
         }
         var answer = new Answer(meaning, facet.cut(view));
-        learning.teach(record, new Lesson.Answered(guesser.question(facet, arguments), answer, false));
+        learning.teach(
+            record, new Lesson.Answered(guesser.question(facet, arguments), answer, false));
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.forkline.core.speculation;
 
 import java.util.Arrays;
+
 /**
  * The memory in which one thread makes its plans. No plan reads what an earlier one left. It holds
  * only numbers, so it keeps no workflow alive, and the collector need not watch it.

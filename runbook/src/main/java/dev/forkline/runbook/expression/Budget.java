@@ -35,6 +35,15 @@ public final class Budget {
     }
   }
 
+  /** Spends it only if it has so much. */
+  boolean trySpending(long cost) {
+    if (cost > left) {
+      return false;
+    }
+    spend(cost);
+    return true;
+  }
+
   /** Fails before a value is built that would be charged at least this, and so fail afterwards. */
   void foresee(long cost) {
     if (cost > left) {

@@ -1,5 +1,7 @@
 package dev.forkline.runbook.expression;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
@@ -37,6 +39,7 @@ public final class Expression {
   private record Program(
       CelExpr tree,
       WorkCosts tariff,
+      @Nullable Shortcut shortcut,
       MaskWatch masks,
       Supplier<Set<Long>> written,
       @Nullable Function<Dialect, CelRuntime.Program> withQuotients,
@@ -46,6 +49,7 @@ public final class Expression {
       return new Program(
           hoisting.rewritten().getExpr(),
           new WorkCosts(hoisting.rewritten()),
+          Shortcut.of(hoisting),
           new MaskWatch(hoisting.rewritten()),
           Suppliers.memoize(() -> KeyBindings.writtenIn(hoisting.rewritten().getExpr())),
           QuotientLinker.dividesAndCompares(hoisting.rewritten()) ? withQuotients(hoisting) : null,
@@ -193,6 +197,15 @@ public final class Expression {
   }
 
   private Object run(Program program, Bindings bindings) {
+    // Only the library's run watches for a null on its way into a key.
+    Shortcut shortcut = bindings instanceof KeyBindings ? null : program.shortcut();
+    Object plain = shortcut == null ? null : shortcut.evaluate(bindings);
+    return plain != null ? plain : runInLibrary(bindings);
+  }
+
+  /** Not for a bare path. */
+  Object runInLibrary(Bindings bindings) {
+    Program program = requireNonNull(this.program);
     Budget budget = bindings.budget();
     var evaluation =
         new Evaluation(

@@ -16,6 +16,9 @@ public final class TreeSize {
   /** What is left of {@code room} after the tree; negative if it does not fit. */
   public static int roomAfter(JsonNode tree, int room) {
     int left = room - NODE - (tree.isTextual() ? tree.textValue().length() : 0);
+    if (!tree.isContainerNode()) {
+      return left;
+    }
     for (var names = tree.fieldNames(); left >= 0 && names.hasNext(); ) {
       left -= names.next().length();
     }

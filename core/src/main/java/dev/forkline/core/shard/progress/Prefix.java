@@ -1,12 +1,12 @@
 package dev.forkline.core.shard.progress;
 
-import dev.forkline.core.port.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.history.ValueId;
+import dev.forkline.core.port.Catalog;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.Digests;
