@@ -56,6 +56,14 @@ public final class JsonText {
    * The text without byte order mark or spacing, or an IllegalArgumentException if it is not JSON.
    */
   public static byte[] checked(byte[] given) {
+    return switch (CommonJson.in(given)) {
+      case COMPACT -> given;
+      case SPACED -> withoutSpace(given);
+      case UNSURE -> checkedByParser(given);
+    };
+  }
+
+  static byte[] checkedByParser(byte[] given) {
     int mark = BYTE_ORDER_MARK.length;
     boolean marked =
         given.length >= mark && Arrays.equals(given, 0, mark, BYTE_ORDER_MARK, 0, mark);

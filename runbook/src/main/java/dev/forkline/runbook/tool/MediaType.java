@@ -50,7 +50,7 @@ public record MediaType(String name, String parameters) {
 
   /** The same, but null if Java does not know it. */
   @Nullable Charset knownCharset() {
-    return Charset.forName(charsetName(), null);
+    return parameters.isEmpty() ? UTF_8 : Charset.forName(charsetName(), null);
   }
 
   private String charsetName() {

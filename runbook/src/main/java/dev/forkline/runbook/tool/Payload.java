@@ -18,7 +18,6 @@ import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a reply's body holds. */
@@ -79,7 +78,8 @@ public sealed interface Payload {
   }
 
   private static boolean isLines(MediaType type) {
-    return Stream.of("ndjson", "jsonl", "json-seq").anyMatch(type.name()::contains);
+    String name = type.name();
+    return name.contains("ndjson") || name.contains("jsonl") || name.contains("json-seq");
   }
 
   private static Payload undeclared(

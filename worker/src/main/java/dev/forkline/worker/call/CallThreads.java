@@ -4,18 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.RoundRobin;
+import dev.forkline.runbook.expression.WorkRation;
 import dev.forkline.worker.http.Codings;
 import dev.forkline.worker.http.RequestEnding;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Where a call's work runs, so that none of it holds up a heartbeat. Lines take turns there. */
 final class CallThreads {
   /** The worker's own thread, for what is quick. */
   static final Executor INLINE = Runnable::run;
 
-  /** For expressions, secret files and certificates. */
+  /** For what has proved slow, or may block. */
   static final CallThreads ASIDE = new CallThreads("calls", 4);
 
   /** For replies that are large, or may turn out to be: their values take many times their size. */
@@ -23,6 +26,11 @@ final class CallThreads {
 
   private static final ByteBudget.Line OF_NO_CALL = new ByteBudget.Line("", "");
   private static final int MAX_ASIDE_BYTES = 1 << 20;
+
+  /** Enough for an expression to go through a small reply a few times. */
+  private static final long RATION = 256 << 10;
+
+  private static final long RATION_NANOS = 2_000_000;
 
   private final Executor threads;
   private final RoundRobin<ByteBudget.Line, Runnable> tasks = new RoundRobin<>();
@@ -37,6 +45,14 @@ final class CallThreads {
       return ONE_BY_ONE.of(line);
     }
     return reply.body().length > ByteBudget.SMALL_BYTES ? ASIDE.of(line) : usual;
+  }
+
+  /** Null if it was too much for the worker's own thread. So it must have no effect. */
+  static <T> @Nullable T ifQuick(Supplier<T> work) {
+    long until = System.nanoTime() + RATION_NANOS;
+    var ration = new WorkRation(RATION, () -> System.nanoTime() - until > 0);
+    T result = ration.feed(work);
+    return ration.hasRunOut() ? null : result;
   }
 
   Executor ofNoCall() {

@@ -1,9 +1,11 @@
 package dev.forkline.worker.call;
 
 import static dev.forkline.worker.call.CallThreads.INLINE;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
@@ -18,6 +20,7 @@ import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.RequestEnding;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -103,39 +106,45 @@ final class HttpCall {
       report.accept(paging.verdicts().of(ending));
       return;
     }
-    Runnable read =
-        () -> {
-          Outcome outcome;
-          try {
-            outcome = paging.verdicts().brokenOff(reply);
-            outcome = outcome != null ? outcome : next(request, paging.verdicts().read(reply));
-          } catch (RuntimeException | StackOverflowError e) {
-            outcome = Verdicts.unreadable(e);
-          }
-          if (outcome != null) {
-            report.accept(late ? Verdicts.afterTimeOut(outcome) : outcome);
-          }
-        };
-    readWhenThereIsRoom(reply, read);
+    Consumer<Outcome> told =
+        outcome -> report.accept(late ? Verdicts.afterTimeOut(outcome) : outcome);
+    ReplyRoom room = first.room();
+    Executor reading = CallThreads.forReply(reply, room.line(), thread);
+    // Only a redirect has an effect, since a tool with pages is never read inline.
+    if (reading.equals(INLINE) && !REDIRECTS.contains(reply.status())) {
+      Outcome quick = CallThreads.ifQuick(() -> requireNonNull(read(request, reply)));
+      if (quick != null && (quick.bytes() <= ByteBudget.SMALL_BYTES || room.isAmple())) {
+        told.accept(quick);
+        return;
+      }
+    }
+    readWhenThereIsRoom(
+        reply,
+        reading.equals(INLINE) ? CallThreads.ASIDE.of(room.line()) : reading,
+        () -> Optional.ofNullable(read(request, reply)).ifPresent(told));
+  }
+
+  /** The call's outcome, or null if another request has been sent. */
+  private @Nullable Outcome read(ToolRequest request, RequestEnding.Replied reply) {
+    try {
+      Outcome broken = paging.verdicts().brokenOff(reply);
+      return broken != null ? broken : next(request, paging.verdicts().read(reply));
+    } catch (RuntimeException | StackOverflowError e) {
+      return Verdicts.unreadable(e);
+    }
   }
 
   /** Inflating, expressions and pages can make an output much larger than the reply that came. */
-  private void readWhenThereIsRoom(RequestEnding.Replied reply, Runnable read) {
+  private void readWhenThereIsRoom(RequestEnding.Replied reply, Executor reader, Runnable read) {
     ReplyRoom room = first.room();
-    Executor reader = CallThreads.forReply(reply, room.line(), thread);
     boolean mayGrow =
         paging.verdicts().tool().endpoint().output() != null
             || paging.pages() > 0
             || !Codings.of(reply.headers()).isEmpty();
-    boolean queues = !reader.equals(INLINE);
-    if (queues) {
-      room.beginWait();
-    }
+    room.beginWait();
     reader.execute(
         () -> {
-          if (queues) {
-            room.endWait();
-          }
+          room.endWait();
           int more = Math.max(0, Limits.MAX_OUTPUT_BYTES - reply.body().length);
           if (!mayGrow
               || room.isAmple()
@@ -146,7 +155,6 @@ final class HttpCall {
         });
   }
 
-  /** The call's outcome, or null if another request has been sent. */
   private @Nullable Outcome next(ToolRequest request, ToolReply reply) {
     String location = REDIRECTS.contains(reply.status()) ? reply.headers().apply("Location") : null;
     if (location != null && !first.write() && !paging.verdicts().isJudged(reply)) {

@@ -3,6 +3,7 @@ package dev.forkline.worker.call;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.expression.WorkRation;
 import dev.forkline.worker.http.Origin;
 import dev.forkline.worker.secret.Keyring;
 import io.netty.handler.ssl.SslContext;
@@ -35,6 +36,7 @@ public final class Origins {
     var pems = new Pems(pem(tls.ca(), keyring), pem(tls.cert(), keyring), pem(tls.key(), keyring));
     SslContext context = CONTEXTS.get(pems);
     if (context == null) {
+      WorkRation.spendHere(Integer.MAX_VALUE); // Not on the worker's own thread.
       if (CONTEXTS.size() >= MAX_CONTEXTS) {
         CONTEXTS.clear();
       }

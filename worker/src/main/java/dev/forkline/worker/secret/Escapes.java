@@ -2,6 +2,7 @@ package dev.forkline.worker.secret;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.forkline.runbook.expression.WorkRation;
 import java.net.URLDecoder;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -41,7 +42,18 @@ final class Escapes {
     return mayBeEscaped ? new Escapes(plain, secret).replace(mask) : plain;
   }
 
+  /** Whether this JSON text, or a string in it, may hold an escaped ASCII letter or digit. */
+  static boolean mayHideLetters(String json) {
+    for (int at = json.indexOf('%'); at >= 0; at = json.indexOf('%', at + 1)) {
+      if (at + 1 < json.length() && Character.isDigit(json.charAt(at + 1))) {
+        return true;
+      }
+    }
+    return json.contains("\\u00") || json.contains("\\x") || json.contains("&#");
+  }
+
   private String replace(String mask) {
+    WorkRation.spendHere((long) text.length() * secret.length() / 16);
     var masked = new StringBuilder();
     int copied = 0;
     for (int start = 0; start < text.length(); start++) {

@@ -1,9 +1,9 @@
 package dev.forkline.worker.secret;
 
 import static dev.forkline.runbook.json.Masks.MIN_SECRET_CHARS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.expression.Variable;
@@ -11,10 +11,7 @@ import dev.forkline.runbook.json.Masks;
 import dev.forkline.runbook.tool.ToolRequest;
 import java.io.IOException;
 import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -27,13 +24,17 @@ import org.jspecify.annotations.Nullable;
 /** Hands one call its secrets, and then takes them out of whatever the tool says back. */
 public final class Keyring {
 
+  /** A skim copies the reply. */
+  private static final int MAX_SKIMMED_BYTES = 1 << 20;
+
+  /** So that a secret that holds another goes whole. */
+  private static final Comparator<SecretEcho> LONGEST_FIRST =
+      Comparator.<SecretEcho>comparingInt(it -> -it.text().length())
+          .thenComparing(SecretEcho::text);
+
   private final Function<String, @Nullable String> source;
 
-  // Longest first, so that a secret that holds another goes whole.
-  private final Set<String> spellings =
-      new TreeSet<>(
-          Comparator.comparing(String::length).reversed().thenComparing(Comparator.naturalOrder()));
-
+  private final Set<SecretEcho> spellings = new TreeSet<>(LONGEST_FIRST);
   private final Set<String> shortOnes = new HashSet<>();
 
   Keyring(Function<String, @Nullable String> source) {
@@ -67,7 +68,23 @@ public final class Keyring {
 
   /** For a reply. What is masked in it is marked, so that no expression takes it for the truth. */
   public Json scrub(Json reply) {
-    return spellings.isEmpty() ? reply : Json.trusted(Masks.apply(reply.bytes(), this::maskValue));
+    return mayEcho(reply) ? scrubEachValue(reply) : reply;
+  }
+
+  Json scrubEachValue(Json reply) {
+    return Json.trusted(Masks.apply(reply.bytes(), this::maskValue));
+  }
+
+  private boolean mayEcho(Json reply) {
+    if (spellings.isEmpty()) {
+      return false;
+    }
+    if (reply.size() > MAX_SKIMMED_BYTES) {
+      return true;
+    }
+    String raw = new String(reply.bytes(), ISO_8859_1);
+    return Escapes.mayHideLetters(raw)
+        || spellings.stream().anyMatch(it -> raw.contains(it.anchor()));
   }
 
   /** For a body that an error will quote. JSON can spell a string in many ways. */
@@ -84,35 +101,29 @@ public final class Keyring {
 
   private String maskValue(String text) {
     String whole = text.strip();
-    return !whole.isEmpty() && whole.length() < MIN_SECRET_CHARS && spellings.contains(whole)
+    return !shortOnes.isEmpty()
+            && !whole.isEmpty()
+            && whole.length() < MIN_SECRET_CHARS
+            && spellings.stream().anyMatch(it -> it.text().equals(whole))
         ? Masks.TEXT
         : mask(text, MIN_SECRET_CHARS);
   }
 
   private String mask(String text, int minChars) {
     String masked = text;
-    for (String spelling : spellings) {
-      if (spelling.length() >= minChars) {
-        masked = Escapes.replace(/* text= */ masked, spelling, Masks.TEXT);
+    for (SecretEcho spelling : spellings) {
+      if (spelling.text().length() >= minChars) {
+        masked = Escapes.replace(/* text= */ masked, spelling.text(), Masks.TEXT);
       }
     }
     return masked;
   }
 
-  /** A tool may echo a secret as it got it: in a URL, in JSON inside JSON, or in Basic auth. */
   public void remember(String value) {
-    String inUrl = URLEncoder.encode(value, UTF_8);
-    String quoted = TextNode.valueOf(value).toString();
-    spellings.add(value);
-    spellings.add(inUrl);
-    spellings.add(quoted.substring(1, quoted.length() - 1));
+    spellings.addAll(SecretEcho.allOf(value));
     if (value.length() < MIN_SECRET_CHARS) {
       shortOnes.add(value);
-      spellings.add(Base64.getEncoder().encodeToString(value.getBytes(UTF_8)));
-      spellings.add(quoted);
     }
-    rememberInBase64(value);
-    rememberInBase64(inUrl); // As OAuth's Basic auth has it.
   }
 
   /**
@@ -137,22 +148,14 @@ public final class Keyring {
                 parts.add(value);
               }
             });
-    parts.stream().filter(part -> part.length() >= MIN_SECRET_CHARS).forEach(spellings::add);
+    parts.stream()
+        .filter(part -> part.length() >= MIN_SECRET_CHARS)
+        .map(SecretEcho::of)
+        .forEach(spellings::add);
   }
 
   private boolean holdsShortOne(String part) {
     return Stream.of(part.split("[/=]"))
         .anyMatch(value -> shortOnes.contains(URLDecoder.decode(value, UTF_8)));
-  }
-
-  /** Base 64 spells a text in one of three ways, according to what comes before it. */
-  private void rememberInBase64(String value) {
-    byte[] bytes = value.getBytes(UTF_8);
-    for (int skip = 0; skip < 3 && bytes.length - skip >= MIN_SECRET_CHARS; skip++) {
-      int end = bytes.length - (bytes.length - skip) % 3;
-      byte[] part = Arrays.copyOfRange(bytes, skip, end);
-      spellings.add(Base64.getEncoder().encodeToString(part));
-      spellings.add(Base64.getUrlEncoder().encodeToString(part));
-    }
   }
 }

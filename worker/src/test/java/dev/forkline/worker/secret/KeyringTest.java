@@ -1,0 +1,39 @@
+package dev.forkline.worker.secret;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.runbook.Json;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyringTest {
+  private static final List<String> ESCAPES =
+      List.of("%%%02x", "%%25%02X", "\\u%04x", "\\x%02x", "&#%d;", "&#x%x;");
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"plainToken0123456789abc", "a b/c&d\"e\\f\ng", "pässwört-1", "!#$%&()*", "1234"})
+  void aSkimPassesOverNoReplyThatHoldsTheSecret(String secret) {
+    var keyring = new Keyring(_ -> null);
+    keyring.remember(secret);
+    var random = new Random(1);
+    int masked = 0;
+    for (int round = 0; round < 2_000; round++) {
+      String escape = ESCAPES.get(random.nextInt(ESCAPES.size()));
+      var echo = new StringBuilder();
+      secret
+          .chars()
+          .mapToObj(it -> random.nextInt(8) == 0 ? escape.formatted(it) : Character.toString(it))
+          .forEach(echo::append);
+      String text = random.nextBoolean() ? echo.toString() : echo.toString().replace(' ', '+');
+      Json reply = Json.of(TextNode.valueOf(text));
+
+      assertThat(keyring.scrub(reply)).isEqualTo(keyring.scrubEachValue(reply));
+      masked += keyring.scrub(reply).equals(reply) ? 0 : 1;
+    }
+    assertThat(masked).isGreaterThan(500);
+  }
+}
