@@ -26,6 +26,7 @@ public final class RequestShape {
   private static final List<String> CURRENT =
       List.of(
           "description",
+          "pool",
           "url",
           "tls",
           "oauth",

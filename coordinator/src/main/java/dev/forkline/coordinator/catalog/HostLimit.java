@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 public record HostLimit(List<String> allow) {
   public static final int MAX_PATTERNS = 200;
 
-  /** Why this tool may not be called, or null if it may. */
+  /** Why this tool may not be called, or null if it may. A pool's workers have their own list. */
   public @Nullable String objection(Tool tool) {
+    if (tool.pool() != null) {
+      return null;
+    }
     List<HostPattern> patterns =
         allow.stream().map(HostPattern::parse).filter(Objects::nonNull).toList();
     for (Destination to : tool.endpoint().destinations()) {

@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.catalog;
 
+import dev.forkline.core.state.PoolId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.forkline.core.codec.Formats;
@@ -31,6 +32,11 @@ public record Token(
 
   public Token(String name, @Nullable String namespace, Role role, String by, long at) {
     this(name, namespace, role, by, at, null, null);
+  }
+
+  /** The pool whose workers hold it, if any. */
+  public @Nullable PoolId pool() {
+    return PoolId.ofToken(name);
   }
 
   /** Whether it opens nothing until an operator keeps it. */

@@ -1,5 +1,7 @@
 package dev.forkline.coordinator.catalog;
 
+import dev.forkline.core.state.PoolId;
+import dev.forkline.core.state.WorkerId;
 import dev.forkline.transport.TokenStanding;
 import java.util.AbstractMap;
 import java.util.List;
@@ -69,15 +71,36 @@ public final class TokenTable extends AbstractMap<String, Token> {
     return hashByName.get(name);
   }
 
-  /** Whether a worker that names this hash may link. */
+  public boolean has(PoolId pool) {
+    return hashByName.containsKey(pool.tokenName());
+  }
+
+  /** Whether this worker of a pool holds the token that the pool has now. */
+  public boolean admits(WorkerId worker) {
+    PoolId pool = worker.pool();
+    String hash = pool == null ? null : hashByName.get(pool.tokenName());
+    return pool != null && hash != null && pool.holderOf(hash).equals(worker.token());
+  }
+
+  /** Whether a worker that names this hash may link as one of the cluster's own. */
   public TokenStanding standingOf(String hash) {
+    return standingOf(hash, false);
+  }
+
+  /** The same for a worker that comes to the API's port, as one of a pool. */
+  public TokenStanding standingInPoolOf(String hash) {
+    return standingOf(hash, true);
+  }
+
+  private TokenStanding standingOf(String hash, boolean inPool) {
     Token token = byHash.get(hash);
-    if (token == null || token.keys() == null) {
+    PoolId pool = token == null ? null : token.pool();
+    if (token == null || token.keys() == null || inPool != (pool != null)) {
       return TokenStanding.Refused.UNKNOWN;
     }
     return token.awaitsKeeping()
         ? TokenStanding.Refused.RESTORED
-        : new TokenStanding.Valid(token.name(), token.keys());
+        : new TokenStanding.Valid(pool == null ? token.name() : pool.holderOf(hash), token.keys());
   }
 
   /** Those whose names follow this one, in order. */

@@ -15,4 +15,9 @@ public record WorkerId(
   public WorkerId(String name, String incarnation) {
     this(name, incarnation, null);
   }
+
+  /** Null for one of the cluster's own workers. */
+  public @Nullable PoolId pool() {
+    return PoolId.ofToken(token);
+  }
 }
