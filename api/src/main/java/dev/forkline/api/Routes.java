@@ -21,6 +21,7 @@ import dev.forkline.api.admin.AuditRoutes;
 import dev.forkline.api.admin.ClusterRoutes;
 import dev.forkline.api.admin.ControlRoutes;
 import dev.forkline.api.admin.NamespaceRoutes;
+import dev.forkline.api.admin.PoolRoutes;
 import dev.forkline.api.admin.QuotaRoutes;
 import dev.forkline.api.admin.RunbookRoutes;
 import dev.forkline.api.admin.ServerLimits;
@@ -46,6 +47,7 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
   private static final String WORKFLOW = NAMESPACE + "/workflows/{id}";
   private static final String TOOL = NAMESPACE + "/tools/{name}";
   private static final String RUNBOOK = NAMESPACE + "/runbooks/{name}";
+  private static final String POOL = NAMESPACE + "/pools/{name}";
   private static final String CLUSTER = "/v1/cluster";
   private static final String[] PAGE = {"limit", "cursor"};
   private static final String[] LISTING = {
@@ -118,6 +120,12 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
         Route.of(GET, RUNBOOK, READ, blocking(RunbookRoutes::get)).withQuery("version"),
         Route.of(PUT, RUNBOOK, ADMIN, blocking(RunbookRoutes::put)).takingTurns().withLargeBody(),
         Route.of(DELETE, RUNBOOK, ADMIN, blocking(RunbookRoutes::delete)),
+        Route.of(GET, NAMESPACE + "/pools", READ, blocking(PoolRoutes::list))
+            .takingTurns()
+            .withQuery(PAGE),
+        Route.of(GET, POOL, READ, blocking(PoolRoutes::get)),
+        Route.of(PUT, POOL, ADMIN, blocking(PoolRoutes::put)),
+        Route.of(DELETE, POOL, ADMIN, blocking(PoolRoutes::delete)),
         Route.of(GET, NAMESPACE + "/alert-routes", READ, blocking(AlertRoutes::get)).takingTurns(),
         Route.of(PUT, NAMESPACE + "/alert-routes", ADMIN, blocking(AlertRoutes::put)),
         Route.of(GET, NAMESPACE + "/controls", READ, blocking(ControlRoutes::list)).takingTurns(),

@@ -9,6 +9,7 @@ import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.RollCall;
 import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.pools.Pools;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
@@ -205,6 +206,9 @@ public interface Coordinator extends AutoCloseable {
 
   /** How much this node asks of its workers, and who waits for that. */
   ReplyIntake intake();
+
+  /** Lets pools' workers in, and knows where all of them are linked. */
+  Pools pools();
 
   /** For other packages' messages between coordinators. */
   Peers peers();

@@ -44,6 +44,7 @@ import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.pools.Pools;
 import dev.forkline.coordinator.preload.Preloader;
 import dev.forkline.coordinator.process.Halt;
 import dev.forkline.coordinator.process.Threads;
@@ -125,6 +126,7 @@ final class CoordinatorWiring {
   private final WorkerSilence workerSilence;
   final HealthMonitor health;
   private final Shards shards;
+  final Pools pools;
   final Router router;
   final PieceFinder pieces;
   final ShardListing listing;
@@ -212,6 +214,14 @@ final class CoordinatorWiring {
                         speculator,
                         sharingMail.sharedReads(),
                         observer)));
+    pools =
+        new Pools(
+            mesh,
+            metadata.catalog(),
+            new ClusterTokens(config.token()),
+            shards,
+            ClusterClock::monotonicMillis);
+    shards.workers().reachPoolsBy(pools.reach());
     admission.watchBulkWork(shards.workers().intake()::queuedMillis);
     workerSilence = new WorkerSilence(mesh, shards.workers(), this::members);
     health = own(new HealthMonitor(mesh, metadata, admission));
@@ -260,6 +270,7 @@ final class CoordinatorWiring {
     schedule(pulse);
     pulse.every(Erasure.EVERY_MILLIS, new Erasure(mesh, host, stores, shards)::check);
     metadataReplica.schedule(pulse);
+    pools.schedule(pulse);
     pulse.start(network.bootstrap().config().group());
     metadata.start();
     health.start(host::syncMillis, workerSilence::isDeaf);
@@ -502,6 +513,7 @@ final class CoordinatorWiring {
     if (!stopping) {
       stopping = true;
       mesh.beat(false); // Or the others would hand the leaderships straight back.
+      pools.handOff();
       mover.close();
       host.handOff();
     }

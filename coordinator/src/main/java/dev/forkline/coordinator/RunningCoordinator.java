@@ -8,6 +8,7 @@ import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.metadata.Proposal;
 import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.pools.Pools;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.status.Survey;
@@ -171,6 +172,11 @@ final class RunningCoordinator implements Coordinator {
   @Override
   public ReplyIntake intake() {
     return parts.intake();
+  }
+
+  @Override
+  public Pools pools() {
+    return parts.pools;
   }
 
   @Override

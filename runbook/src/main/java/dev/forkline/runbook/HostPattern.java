@@ -17,12 +17,16 @@ public final class HostPattern {
   private static final Pattern NAME = Pattern.compile("(\\*\\.)?[a-z0-9_-]++(\\.[a-z0-9_-]++)*+");
   private static final Pattern BLOCK = Pattern.compile("([^/]+)(?:/([0-9]{1,3}))?");
 
+  private static final InetAddress AWS_METADATA = InetAddress.ofLiteral("fd00:ec2::254");
+
+  private final String host;
   private final Predicate<String> hosts;
 
   /** 0 for any. */
   private final int port;
 
-  private HostPattern(Predicate<String> hosts, int port) {
+  private HostPattern(String host, Predicate<String> hosts, int port) {
+    this.host = host;
     this.hosts = hosts;
     this.port = port;
   }
@@ -40,7 +44,18 @@ public final class HostPattern {
       }
     }
     Predicate<String> hosts = host.equals("*") ? _ -> true : hosts(plain(host));
-    return hosts == null ? null : new HostPattern(hosts, port);
+    return hosts == null ? null : new HostPattern(host, hosts, port);
+  }
+
+  /** Whether an address is one of those where clouds serve a machine's credentials. */
+  public static boolean isLinkLocal(InetAddress address) {
+    return address.isLinkLocalAddress() || address.equals(AWS_METADATA);
+  }
+
+  /** Whether it spells out such an address or block, where {@code *} would only include it. */
+  public boolean namesLinkLocal() {
+    String base = host.split("/", -1)[0];
+    return address(base) != null && isLinkLocal(InetAddress.ofLiteral(base));
   }
 
   public boolean matches(String host, int hostPort) {

@@ -205,7 +205,7 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
       send(context, answer);
     }
     context.channel().attr(TROUBLE).set(null);
-    frames.allow(Link.MAX_MESSAGE_BYTES);
+    frames.allow(peer.pool() == null ? Link.MAX_MESSAGE_BYTES : PoolSocket.MAX_PLAIN_BYTES);
     context.pipeline().remove(this);
     OpenLink.begin(context.channel(), peer, handler);
   }

@@ -3,6 +3,7 @@ package dev.forkline.transport;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.room.ByteBudget;
+import dev.forkline.core.state.PoolId;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
@@ -14,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 final class IncomingParcels {
   private static final class Arrival {
     final ByteBudget.Reservation portion;
+    final int maxBytes;
     final Runnable go;
     volatile boolean accepted;
     @Nullable ByteBuf message;
 
-    Arrival(ByteBudget.Reservation portion, Runnable go) {
+    Arrival(ByteBudget.Reservation portion, int maxBytes, Runnable go) {
+      this.maxBytes = maxBytes;
       this.portion = portion;
       this.go = go;
     }
@@ -44,8 +47,22 @@ final class IncomingParcels {
   }
 
   void offered(Signal.Offer offer) {
-    ByteBudget.Reservation portion = handler.room(link).portion(offer.line());
-    var arrival = new Arrival(portion, () -> signals.accept(new Signal.Go(offer.id())));
+    ByteBudget.Line line = offer.line();
+    int maxBytes = Link.MAX_MESSAGE_BYTES;
+    PoolId pool = link.peer().pool();
+    if (pool != null) {
+      if (offer.bytes() < ByteBudget.SMALL_BYTES
+          || offer.bytes() > PoolSocket.MAX_PARCEL_BYTES
+          || arrivals.containsKey(offer.id())) {
+        throw new IllegalArgumentException("it offers what it may not send");
+      }
+      // Whatever it says, it gets only its own namespace's share.
+      line =
+          new ByteBudget.Line(pool.namespace(), pool.name() + (line.ofWrites() ? " writes" : ""));
+      maxBytes = offer.bytes() + PoolSocket.MAX_WRAPPING_BYTES;
+    }
+    ByteBudget.Reservation portion = handler.room(link).portion(line);
+    var arrival = new Arrival(portion, maxBytes, () -> signals.accept(new Signal.Go(offer.id())));
     arrivals.put(offer.id(), arrival);
     if (portion.growTo(offer.bytes(), arrival::accept)) {
       arrival.accept();
@@ -55,7 +72,7 @@ final class IncomingParcels {
   void received(Signal.Piece piece) {
     Arrival arrival = requireNonNull(arrivals.get(piece.id()), "it sends what it did not offer");
     if (arrival.message == null) {
-      if (piece.wholeBytes() > Link.MAX_MESSAGE_BYTES) {
+      if (!arrival.accepted || piece.wholeBytes() > arrival.maxBytes) {
         throw new IllegalArgumentException("it sends " + piece.wholeBytes() + " bytes at once");
       }
       arrival.portion.resize(piece.wholeBytes());
@@ -70,10 +87,12 @@ final class IncomingParcels {
 
   /**
    * The sender has fallen silent. If it keeps others out of the room, its parcels stop counting,
-   * and may all come when it wakes. It never offers more than a few at a time.
+   * and may all come when it wakes. It never offers more than a few at a time, unless it is a
+   * pool's worker.
    */
   void letOthersIn() {
-    if (arrivals.values().stream().anyMatch(arrival -> arrival.accepted)) {
+    if (link.peer().pool() == null
+        && arrivals.values().stream().anyMatch(arrival -> arrival.accepted)) {
       arrivals.values().forEach(arrival -> arrival.portion.close());
       arrivals.values().forEach(Arrival::accept);
     }

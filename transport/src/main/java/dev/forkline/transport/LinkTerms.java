@@ -26,6 +26,11 @@ final class LinkTerms {
     }
   }
 
+  LinkTerms(Hello hello, Credential own) {
+    this.hello = hello;
+    this.own = own;
+  }
+
   /** Null until this node knows. */
   @Nullable TokenStanding standingOf(String tokenHash) {
     Function<String, TokenStanding> known = workerTokens;

@@ -29,6 +29,7 @@ final class OutgoingParcels {
   private static final class Transfer {
     final long id;
     final Parcel parcel;
+    boolean accepted;
     @Nullable ByteBuf rest;
 
     Transfer(long id, Parcel parcel) {
@@ -61,6 +62,10 @@ final class OutgoingParcels {
 
   void accept(long id) {
     Transfer transfer = requireNonNull(offered.get(id), "it accepts what was not offered");
+    if (transfer.accepted) {
+      throw new IllegalArgumentException("it accepts an offer twice");
+    }
+    transfer.accepted = true;
     accepted.add(transfer.parcel.line(), transfer);
   }
 

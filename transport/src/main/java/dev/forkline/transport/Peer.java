@@ -1,6 +1,7 @@
 package dev.forkline.transport;
 
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.state.PoolId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,11 @@ public record Peer(
   /** A node of this release. */
   public Peer(String id, NodeRole role, String zone, String incarnation) {
     this(id, role, zone, incarnation, Formats.NEWEST);
+  }
+
+  /** Null unless it is a pool's worker, which is trusted with nothing. */
+  public @Nullable PoolId pool() {
+    return PoolId.ofToken(token);
   }
 
   Peer holding(String name) {

@@ -37,7 +37,7 @@ final class Coordinators {
   }
 
   void closed(Link link) {
-    links.remove(link.peer().id(), link);
+    links.computeIfPresent(link.peer().id(), (_, latest) -> latest.isOpen() ? latest : null);
   }
 
   @Nullable Link link(String coordinator) {

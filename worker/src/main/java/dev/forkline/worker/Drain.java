@@ -19,13 +19,22 @@ final class Drain {
 
   private static final long GIVE_UP_MILLIS = 60_000;
 
+  /**
+   * A leader hears a pool's worker before it lets each write leave, and takes the write back if it
+   * does not. So that worker need only outlast an election, for an intent whose leader has just
+   * died.
+   */
+  private static final long POOL_MILLIS = 3_000;
+
   private final long beganAt;
+  private final boolean pooled;
   private final Set<String> answered = new HashSet<>();
   private final BitSet clearShards = new BitSet();
   private int shardCount = Integer.MAX_VALUE;
   private long busyAt;
 
-  Drain(long now) {
+  Drain(long now, boolean pooled) {
+    this.pooled = pooled;
     beganAt = now;
 
     busyAt = now;
@@ -48,8 +57,10 @@ final class Drain {
   /** A shard that is stalled may still commit an intent, however long ago it was logged. */
   boolean isClean(WorkerState state, Coordinators coordinators, long now) {
     boolean allClear =
-        clearShards.cardinality() >= shardCount
-            && (answered.containsAll(coordinators.linked()) || now - beganAt >= ANSWER_MILLIS);
+        pooled
+            ? now - beganAt >= POOL_MILLIS
+            : clearShards.cardinality() >= shardCount
+                && (answered.containsAll(coordinators.linked()) || now - beganAt >= ANSWER_MILLIS);
     return state.isSettled() && (allClear || coordinators.unlinkedForMillis(now) >= ALONE_MILLIS);
   }
 }

@@ -59,23 +59,30 @@ public final class WorkerMain {
 
   /** Runs the config's workers, and ends the process when they have drained. It never returns. */
   public static void run(NodeConfig config) {
-    if (!(config.duties() instanceof NodeConfig.Worker(var directory, var count, var locks))) {
+    if (!(config.duties() instanceof NodeConfig.Worker duties)) {
       throw new IllegalArgumentException(config.id() + " is not a worker");
     }
     // The HTTP client keeps names for a few seconds itself, and the JVM would add half a minute.
     Security.setProperty("networkaddress.cache.ttl", "0");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
-    if (locks != null) {
-      meetAt(locks);
+    if (duties.locks() != null) {
+      meetAt(duties.locks());
     }
     rehearse();
     Thread.ofPlatform().name("heap").daemon().start(new HeapKeeper());
-    var secrets = new Secrets(directory, System.getenv());
+    Secrets secrets =
+        duties.pool() == null
+            ? new Secrets(duties.secrets(), System.getenv())
+            : Secrets.ofPool(duties.secrets());
+    int count = duties.count();
     List<Worker> workers =
         IntStream.range(0, count)
             .mapToObj(i -> count == 1 ? config.id() : config.id() + "." + i)
             .map(name -> Worker.start(name, config, secrets))
             .toList();
+    if (duties.health() != null) {
+      new HealthCheck(workers).serve(duties.health());
+    }
     var ends = workers.stream().map(WorkerMain::supervise).toList();
     Thread main = Thread.currentThread();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(workers, main), "drain"));

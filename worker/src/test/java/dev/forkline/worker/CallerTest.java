@@ -11,6 +11,7 @@ import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
 import dev.forkline.worker.call.Caller;
 import dev.forkline.worker.call.Originals;
+import dev.forkline.worker.call.OwnersRules;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Proxies;
 import dev.forkline.worker.http.ReplyRoom;
@@ -48,7 +49,13 @@ class CallerTest {
     EventLoop loop = network.bootstrap().config().group().next();
     var http = new Http(network.bootstrap(), new Proxies(environment), loop, clock::get);
     var originals = new Originals(List.of(StandInLeader.TOKEN), _ -> {});
-    return new Caller(http, new Secrets(null, Map.of()), new McpCarrier(), originals, loop);
+    return new Caller(
+        http,
+        new Secrets(null, Map.of()),
+        new McpCarrier(),
+        originals,
+        new OwnersRules(null),
+        loop);
   }
 
   private static ToolCall call(Json tool, @Nullable String key) {

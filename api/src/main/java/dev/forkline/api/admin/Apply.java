@@ -3,6 +3,7 @@ package dev.forkline.api.admin;
 import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
+import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.runbook.RequestShape;
@@ -35,7 +36,8 @@ public final class Apply {
     }
     Namespace before = apiRequest.definitions();
     List<Document> documents = DefinitionBodies.readAll(apiRequest, before);
-    apiRequest.change(ProposedDefinitions.judge(apiRequest.namespace(), before, documents));
+    Change.Define change = ProposedDefinitions.judge(apiRequest.namespace(), before, documents);
+    apiRequest.change(PoolRoutes.requirePools(change, apiRequest));
 
     Namespace after = apiRequest.definitions();
     return ApiAnswer.ok(

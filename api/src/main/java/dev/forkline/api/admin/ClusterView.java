@@ -7,6 +7,7 @@ import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.health.HealthMonitor;
+import dev.forkline.coordinator.pools.PoolRoster;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
 import java.util.List;
@@ -23,7 +24,8 @@ record ClusterView(
     List<String> removed,
     ClusterStatus.@Nullable Group metadata,
     List<ClusterStatus.Group> shards,
-    List<WorkerView> workers) {
+    List<WorkerView> workers,
+    List<PoolView> pools) {
 
   enum State {
     READY,
@@ -96,7 +98,10 @@ record ClusterView(
     }
   }
 
+  record PoolView(String namespace, String name, List<PoolRoster.Linked> workers) {}
+
   static ClusterView of(ClusterStatus status, Coordinator node) {
+    PoolRoster roster = node.pools().roster();
     return new ClusterView(
         status.clusterId(),
         node.catalog().format(),
@@ -106,6 +111,12 @@ record ClusterView(
         status.removed(),
         status.metadata(),
         status.shards(),
-        status.workers().stream().map(WorkerView::of).toList());
+        status.workers().stream().map(WorkerView::of).toList(),
+        node.catalog()
+            .state()
+            .tokenTable()
+            .pools()
+            .map(pool -> new PoolView(pool.namespace(), pool.name(), roster.workersOf(pool)))
+            .toList());
   }
 }

@@ -30,7 +30,8 @@ final class DefinitionBodies {
     List<Document> one =
         read(
             apiRequest, room -> Documents.readBody(kind, name, body, in.effects(), in::tool, room));
-    return ProposedDefinitions.judge(apiRequest.namespace(), in, one);
+    return PoolRoutes.requirePools(
+        ProposedDefinitions.judge(apiRequest.namespace(), in, one), apiRequest);
   }
 
   /** Reads the documents of an apply. */

@@ -6,10 +6,14 @@ import dev.forkline.runbook.Names;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Pages through things in the order of their names. */
 final class NamePages {
+  /** A pool's token is named by its namespace and its pool. */
+  private static final Pattern CURSOR = Pattern.compile(Names.NAME + "(/" + Names.NAME + ")?");
+
   private NamePages() {}
 
   /**
@@ -24,7 +28,7 @@ final class NamePages {
       Function<String, Stream<T>> after,
       Function<T, String> name) {
     int size = query.has("limit") ? query.pageSize() : usualSize;
-    String cursor = query.has("cursor") ? query.text("cursor", Names.NAME) : "";
+    String cursor = query.has("cursor") ? query.text("cursor", CURSOR) : "";
     List<T> found = after.apply(cursor).limit(size + 1L).toList();
     return ApiAnswer.ok(
         found.size() > size

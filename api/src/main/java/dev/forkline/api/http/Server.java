@@ -2,6 +2,7 @@ package dev.forkline.api.http;
 
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.transport.Address;
+import dev.forkline.transport.PoolSocket;
 import dev.forkline.transport.TlsFiles;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
@@ -80,6 +81,9 @@ public final class Server implements AutoCloseable {
     var server = new Server(settings);
     var dispatcher = new Dispatcher(coordinator, gatekeeper, settings, server.parking, listener);
     Router router = server.router(routes, dispatcher);
+    router
+        .get(PoolSocket.PATH)
+        .handler(new PoolLinkUpgrade(coordinator.pools(), dispatcher)::handle);
     Supplier<Deployable> onEachLoop = () -> _ -> server.listen(settings, router);
     try {
       server

@@ -2,6 +2,7 @@ package dev.forkline.coordinator.catalog;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkflowKey;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -231,6 +232,11 @@ final class Edit {
     if (create.namespace() != null) {
       requireExists(Level.namespace(create.namespace()));
     }
+    PoolId pool = PoolId.ofToken(name);
+    if (pool != null && tokens.has(pool)) {
+      throw Refusal.conflict(
+          "Pool %s exists. For a new token, delete it and make it again.".formatted(pool.name()));
+    }
     if (name.equals(Token.ROOT) || tokens.named(name) != null) {
       throw Refusal.conflict("The token name %s is taken. Choose another.".formatted(name));
     }
@@ -251,16 +257,22 @@ final class Edit {
     created = true;
     log(
         token.namespace(),
-        "created token " + name + " with role " + token.role().name().toLowerCase(Locale.ROOT));
+        pool != null
+            ? "created pool " + pool.name()
+            : "created token "
+                + name
+                + " with role "
+                + token.role().name().toLowerCase(Locale.ROOT));
   }
 
   private void revokeToken(String name, @Nullable String in) {
     Token token = tokens.named(name);
+    PoolId pool = PoolId.ofToken(name);
     if (token == null || (in != null && !in.equals(token.namespace()))) {
-      throw Refusal.missing("token " + name);
+      throw Refusal.missing(pool != null ? "pool " + pool.name() : "token " + name);
     }
     tokens = tokens.without(token);
-    log(token.namespace(), "revoked token " + name);
+    log(token.namespace(), pool != null ? "deleted pool " + pool.name() : "revoked token " + name);
   }
 
   private void keepRestoredTokens() {

@@ -1,10 +1,10 @@
 package dev.forkline.coordinator.catalog;
 
-import dev.forkline.core.state.PoolId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.transport.LinkKeys;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

@@ -6,6 +6,7 @@ import dev.forkline.transport.TokenStanding;
 import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -101,6 +102,16 @@ public final class TokenTable extends AbstractMap<String, Token> {
     return token.awaitsKeeping()
         ? TokenStanding.Refused.RESTORED
         : new TokenStanding.Valid(pool == null ? token.name() : pool.holderOf(hash), token.keys());
+  }
+
+  /** The tokens of a namespace's pools whose names follow this one, in order. */
+  public Stream<Token> poolsAfter(PoolId pool) {
+    String prefix = new PoolId(pool.namespace(), "").tokenName();
+    return after(pool.tokenName()).takeWhile(token -> token.name().startsWith(prefix));
+  }
+
+  public Stream<PoolId> pools() {
+    return hashByName.keySet().stream().map(PoolId::ofToken).filter(Objects::nonNull);
   }
 
   /** Those whose names follow this one, in order. */

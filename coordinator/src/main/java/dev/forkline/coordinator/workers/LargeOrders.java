@@ -1,6 +1,5 @@
 package dev.forkline.coordinator.workers;
 
-import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
@@ -12,6 +11,7 @@ import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -25,15 +25,16 @@ final class LargeOrders {
   private static final int SMALL_ARGS_BYTES = 4 << 10;
 
   private record Waiting(ToWorker order, BooleanSupplier mayLeave) {
-    byte[] encode() {
+    byte[] encode(Link link) {
       Downlink packed = OrderPacker.packAlone(order);
-      return Codec.encode(mayLeave.getAsBoolean() ? packed : packed.withdrawn());
+      return link.encode(mayLeave.getAsBoolean() ? packed : packed.withdrawn());
     }
   }
 
   private final Link link;
   private final Consumer<FromWorker> leaders;
   private final Map<CallId, Waiting> waiting = new ConcurrentHashMap<>();
+  private final AtomicLong waitingBytes = new AtomicLong();
 
   LargeOrders(Link link, Consumer<FromWorker> leaders) {
     this.link = link;
@@ -68,13 +69,19 @@ final class LargeOrders {
     }
     var entry = new Waiting(order, mayLeave);
     waiting.put(call.id(), entry);
-    link.send(
-        new Parcel(
-            call.line(),
-            call.args().size() + call.tool().size(),
-            entry::encode,
-            () -> waiting.remove(call.id())));
+    int bytes = call.args().size() + call.tool().size();
+    waitingBytes.addAndGet(bytes);
+    Runnable onGone =
+        () -> {
+          waiting.remove(call.id());
+          waitingBytes.addAndGet(-bytes);
+        };
+    link.send(new Parcel(call.line(), bytes, () -> entry.encode(link), onGone));
     return true;
+  }
+
+  long waitingBytes() {
+    return waitingBytes.get();
   }
 
   /** Keeps the leaders from giving up on the reads. */

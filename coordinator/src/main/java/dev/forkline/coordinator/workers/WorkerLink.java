@@ -1,17 +1,13 @@
 package dev.forkline.coordinator.workers;
 
 import dev.forkline.coordinator.clock.Pulse;
-import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.FromWorker;
-import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
-import dev.forkline.core.worker.OrderPacker;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.Link;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 
 /** One worker over one link, and what its heartbeats say. */
 final class WorkerLink {
@@ -19,8 +15,7 @@ final class WorkerLink {
 
   final Link link;
   final WorkerId id;
-  final LargeOrders largeOrders;
-  private final OrderPacker packer = new OrderPacker();
+  final LinkOrders orders;
   final CallsPerBeat callsPerBeat = new CallsPerBeat();
   private final AtomicInteger silentPulses = new AtomicInteger();
 
@@ -38,29 +33,11 @@ final class WorkerLink {
   WorkerLink(Link link, BiConsumer<WorkerId, FromWorker> leaders) {
     this.link = link;
     id = new WorkerId(link.peer().id(), link.peer().incarnation(), link.peer().token());
-    largeOrders = new LargeOrders(link, report -> leaders.accept(id, report));
-  }
-
-  void order(ToWorker order, BooleanSupplier mayLeave) {
-    if (order instanceof ToWorker.Forget) {
-      // Among hundreds of workers each names about one call, and nobody waits for it.
-      link.sendWithNext(Codec.encode(new Downlink.Order(order)));
-
-    } else if (!largeOrders.take(order, mayLeave)) {
-      synchronized (packer) {
-        send(packer.pack(order), mayLeave);
-      }
-    }
-  }
-
-  private void send(Downlink order, BooleanSupplier mayLeave) {
-    link.send(
-        Codec.encode(order),
-        bytes -> mayLeave.getAsBoolean() ? bytes : Codec.encode(order.withdrawn()));
+    orders = new LinkOrders(link, report -> leaders.accept(id, report));
   }
 
   void send(Downlink message) {
-    link.send(Codec.encode(message));
+    link.send(link.encode(message));
   }
 
   void heard() {

@@ -8,12 +8,14 @@ import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.SealKey;
+import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
@@ -84,6 +86,7 @@ public final class WorkerPool implements Workers, Link.Handler {
   private final LostWorkers departed = new LostWorkers();
   private volatile Roster roster;
   private Downlink.@Nullable Coordinators coordinators;
+  private volatile @Nullable PoolReach pools;
   private volatile boolean usesKeys;
   private volatile boolean cutOff;
   private volatile long usualLateMillis;
@@ -95,6 +98,25 @@ public final class WorkerPool implements Workers, Link.Handler {
     self = peers.self();
     roster = new Roster(List.of(), new WorkerOrder(self, List.of()));
     workerRelay = new WorkerRelay(peers, this, listener);
+  }
+
+  /** Called once, before this node leads. */
+  public void reachPoolsBy(PoolReach reach) {
+    pools = reach;
+  }
+
+  private PoolReach pools() {
+    return requireNonNull(pools);
+  }
+
+  @Override
+  public WorkerGroup pool(PoolId pool) {
+    return pools().group(pool);
+  }
+
+  @Override
+  public boolean isBelieved(WorkerId worker) {
+    return worker.pool() == null || pools().isBelieved(worker);
   }
 
   public ReplyIntake intake() {
@@ -185,12 +207,16 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   /** A write is withdrawn unless {@code mayLeave} says so after all its waits in this node. */
   public void send(WorkerId worker, ToWorker message, BooleanSupplier mayLeave) {
+    if (worker.pool() != null) {
+      pools().send(worker, message, mayLeave);
+      return;
+    }
     if (!hears(worker)) {
       workerRelay.send(worker, message);
     }
     WorkerLink link = byId.get(worker);
     if (link != null) {
-      link.order(message, mayLeave);
+      link.orders.send(message, mayLeave);
     }
   }
 
@@ -199,6 +225,8 @@ public final class WorkerPool implements Workers, Link.Handler {
     WorkerLink link = byId.get(worker);
     if (link != null) {
       link.send(message);
+    } else if (worker.pool() != null) {
+      pools().advise(worker, message);
     }
   }
 
@@ -335,7 +363,7 @@ public final class WorkerPool implements Workers, Link.Handler {
     }
     worker.heartbeatAt = ClusterClock.monotonicMillis();
     worker.heartbeat = heartbeat;
-    worker.largeOrders.reportDelays();
+    worker.orders.reportDelays();
     worker.callsPerBeat.renew(heartbeat.strain(), worker.lateMillis, usualLateMillis);
     worker.load.set(heartbeat.openCalls());
     if (changed) {

@@ -34,8 +34,8 @@ class WorkerLinkTest {
             });
     var link = new WorkerLink(wire, (_, _) -> {});
 
-    link.order(release(1), () -> false);
-    link.order(release(2), () -> true);
+    link.orders.send(release(1), () -> false);
+    link.orders.send(release(2), () -> true);
 
     assertThat(orders).containsExactly(release(1).withdrawn(), release(2));
   }

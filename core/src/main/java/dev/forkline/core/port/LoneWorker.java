@@ -1,5 +1,6 @@
 package dev.forkline.core.port;
 
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -26,6 +27,11 @@ public record LoneWorker(LongSupplier clock) implements Workers {
   @Override
   public long clockMillis(WorkerId worker) {
     return clock.getAsLong();
+  }
+
+  @Override
+  public WorkerGroup pool(PoolId pool) {
+    return this;
   }
 
   @Override

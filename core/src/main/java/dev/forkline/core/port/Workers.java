@@ -2,27 +2,30 @@ package dev.forkline.core.port;
 
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Tool;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The workers that this node has links to. */
-public interface Workers {
-  /** A worker that is up and not draining, for one call; null if there is none. */
-  @Nullable WorkerId pick();
+/** The cluster's own workers that this node has links to, and the way to those of pools. */
+public interface Workers extends WorkerGroup {
+  WorkerGroup pool(PoolId pool);
 
-  /** Those that are up, draining or not, in a repeatable order. */
-  List<WorkerId> all();
+  /** The only workers that may be sent this tool's calls. */
+  default WorkerGroup groupFor(String namespace, Tool tool) {
+    PoolId pool = PoolId.of(namespace, tool);
+    return pool == null ? this : pool(pool);
+  }
 
-  /** Whether it is up and not draining. */
-  boolean takesCalls(WorkerId worker);
+  default WorkerGroup groupOf(WorkerId worker) {
+    PoolId pool = worker.pool();
+    return pool == null ? this : pool(pool);
+  }
 
-  /** The last reading of the worker's own monotonic clock that reached this node. */
-  long clockMillis(WorkerId worker);
-
-  /** Whether this node hears no worker and the fault may be its own, so silence says nothing. */
-  default boolean isCutOff() {
-    return false;
+  /** False for a worker whose pool has been deleted, or may have been for all this node knows. */
+  default boolean isBelieved(WorkerId worker) {
+    return true;
   }
 
   /** What the reads of the node's leaders may hold together. A leader asks for it once. */
@@ -45,7 +48,4 @@ public interface Workers {
   default @Nullable String unloggedDigest(CallId original) {
     return null;
   }
-
-  /** Whether this incarnation is known for certain to have exited. Asking may start a check. */
-  boolean hasStopped(WorkerId worker);
 }

@@ -2,6 +2,7 @@ package dev.forkline.core.state;
 
 import dev.forkline.runbook.Tool;
 import org.jspecify.annotations.Nullable;
+
 /** One pool of workers. Each namespace names its own. */
 public record PoolId(String namespace, String name) {
   /** No name holds it, so a pool's token and workers can be mistaken for no others. */
@@ -20,7 +21,8 @@ public record PoolId(String namespace, String name) {
     }
     int second = token.indexOf(SEPARATOR, first + 1);
     return new PoolId(
-        token.substring(0, first), token.substring(first + 1, second < 0 ? token.length() : second));
+        token.substring(0, first),
+        token.substring(first + 1, second < 0 ? token.length() : second));
   }
 
   /** A pool exists for as long as the catalog has a token of this name. */

@@ -79,4 +79,12 @@ public sealed interface Downlink {
       return "the keys of digests";
     }
   }
+
+  /**
+   * Shows a pool's worker that its only link works, in answer to each heartbeat.
+   *
+   * @param asks if so, the worker is to send a heartbeat at once
+   */
+  @Since(Formats.FOURTH)
+  record Echo(boolean asks) implements Downlink {}
 }

@@ -17,6 +17,15 @@ public final class OrderUnpacker {
     } else if (packed.slot() != OrderPacker.NO_SLOT) {
       slots[packed.slot()] = order.definition();
     }
+    return withCopyOfArgs(order);
+  }
+
+  /** Undoes {@link OrderPacker#packAlone}. */
+  public static ToWorker unpackAlone(Downlink.Packed packed) {
+    return withCopyOfArgs(packed.message());
+  }
+
+  private static ToWorker withCopyOfArgs(ToWorker order) {
     return order instanceof ToWorker.Read(var call, var version, long deadline)
         ? new ToWorker.Read(call, version.withArgs(call.args()), deadline)
         : order;

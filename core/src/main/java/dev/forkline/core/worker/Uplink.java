@@ -16,6 +16,12 @@ public sealed interface Uplink {
   /** A worker that has sent nothing for this long is down. */
   long SILENCE_MILLIS = 3 * HEARTBEAT_MILLIS;
 
+  /** A pool's worker beats only this often while it has no call, since most have none. */
+  long IDLE_HEARTBEAT_MILLIS = 2_000;
+
+  /** Either end of a pool's link closes it when a beat is this late. It may cross the internet. */
+  long POOL_SILENCE_MILLIS = 2_500;
+
   /**
    * A link's first message. It is repeated every {@link #HEARTBEAT_MILLIS}, and at once when the
    * worker starts to drain.

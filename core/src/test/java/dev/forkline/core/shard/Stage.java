@@ -14,6 +14,7 @@ import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
@@ -83,6 +84,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   private final Map<String, Json> tools = new HashMap<>();
   private Map<String, Json> besideRunbook = tools;
+  private final Map<PoolId, StagePool> pools = new HashMap<>();
   private final List<Guess> guesses = new ArrayList<>();
   private final Json runbook;
   private final LongSupplier clock;
@@ -231,6 +233,17 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public long clockMillis(WorkerId worker) {
     return clock.getAsLong();
+  }
+
+  @Override
+  public StagePool pool(PoolId pool) {
+    return pools.computeIfAbsent(pool, StagePool::new);
+  }
+
+  @Override
+  public boolean isBelieved(WorkerId worker) {
+    PoolId pool = worker.pool();
+    return pool == null || !pool(pool).deleted;
   }
 
   @Override

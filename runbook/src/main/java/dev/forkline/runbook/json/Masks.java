@@ -116,6 +116,24 @@ public final class Masks {
     return node.isArray() ? nodes.arrayNode().addAll(items.toList()) : nodes.nullNode();
   }
 
+  /**
+   * Checks text that should be {@linkplain JsonText#checked checked} JSON, but for its marks.
+   *
+   * @throws IllegalArgumentException if it is not
+   */
+  public static void checkMarked(byte[] text) {
+    int spaces = text.length - JsonText.checked(text).length;
+    for (int i = 0; spaces > 0 && i < text.length; i++) {
+      if (text[i] == '"') {
+        i = JsonText.endOfString(text, i);
+        spaces -= i + 1 < text.length && text[i + 1] == MARK ? 1 : 0;
+      }
+    }
+    if (spaces > 0) {
+      throw new IllegalArgumentException("it has spacing that marks no mask");
+    }
+  }
+
   /** Whether the string or key at which a parser of this text stands is masked. */
   static boolean isMarked(JsonParser parser, String token, byte[] text) {
     if (!token.contains(TEXT)) {

@@ -1,13 +1,19 @@
 package dev.forkline.transport.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Durations;
+import dev.forkline.runbook.HostPattern;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.SourceFile;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.TlsFiles;
 import dev.forkline.transport.WorkerToken;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one config file, and gathers all its mistakes. */
 final class ConfigReader {
-  private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}";
   private static final Pattern SIZE = Pattern.compile("([1-9][0-9]{0,5}) ?([MGT])iB");
   private static final Address DEFAULT_API = Address.parse("7400");
   private static final Address DEFAULT_LISTEN = Address.parse("7401");
@@ -48,15 +53,20 @@ final class ConfigReader {
     if (!role.equals("worker") && !role.equals("coordinator")) {
       throw new IllegalArgumentException(file + ": \"role\" must be coordinator or worker");
     }
+    boolean worker = role.equals("worker");
+    boolean pooled = worker && !field("connect").isMissingNode();
     var config =
         new NodeConfig(
-            name("id", ""),
+            name("id", worker && !root.has("id") ? hostName() : ""),
             name("zone", "default"),
-            coordinators(),
+            pooled ? List.of() : coordinators(),
             token(role),
-            tls(),
-            role.equals("worker") ? worker() : coordinator());
-    checkWhole(config, role);
+            pooled ? null : tls(),
+            pooled ? workerOfPool() : worker ? worker() : coordinator());
+    if (pooled && local && !config.token().isBlank() && !WorkerToken.isIn(config.token())) {
+      mistake("token", "must be a pool's. `forkline pool create` makes one");
+    }
+    checkWhole(config, pooled ? "pool's worker" : role);
     if (!mistakes.isEmpty()) {
       throw new IllegalArgumentException(String.join("\n", mistakes));
     }
@@ -65,7 +75,9 @@ final class ConfigReader {
 
   private void checkWhole(NodeConfig config, String role) {
     if (role.equals("worker") && config.coordinators().isEmpty()) {
-      mistake("coordinators", "must list at least one address");
+      mistake(
+          "coordinators",
+          "must list at least one address. A pool's worker has \"connect\" instead");
     }
     if (config.tls() == null && !exposed.isEmpty()) {
       mistake(
@@ -83,8 +95,91 @@ final class ConfigReader {
   }
 
   private NodeConfig.Worker worker() {
+    List<HostPattern> linkLocal = hosts("link_local");
+    if (!linkLocal.stream().allMatch(HostPattern::namesLinkLocal)) {
+      mistake("link_local", "must list link-local addresses or blocks, such as 169.254.10.0/24");
+    }
     return new NodeConfig.Worker(
-        directory("secrets"), number("count", 1, 1_000), directory("locks"));
+        directory("secrets"),
+        number("count", 1, 1_000),
+        directory("locks"),
+        health(),
+        linkLocal,
+        null);
+  }
+
+  private NodeConfig.Worker workerOfPool() {
+    JsonNode connect = field("connect");
+    if (!connect.isArray() || connect.isEmpty()) {
+      mistake("connect", "must list addresses of the API, such as [https://forkline.example.com]");
+    }
+    JsonNode tls = field("tls");
+    if (tls.size() > 1) {
+      mistake("tls", "has only the field ca, since a pool's worker proves itself by its token");
+    }
+    var pool =
+        new PoolConfig(
+            connect.valueStream().map(this::apiAddress).toList(),
+            tls.isMissingNode() ? null : pem(tls, "ca"),
+            hosts("allow"));
+    List<HostPattern> linkLocal =
+        pool.allow().stream().filter(HostPattern::namesLinkLocal).toList();
+    return new NodeConfig.Worker(
+        directory("secrets"), number("count", 1, 1_000), null, health(), linkLocal, pool);
+  }
+
+  private URI apiAddress(JsonNode value) {
+    try {
+      var url = new URI(value.asText().replaceFirst("/+$", ""));
+      Destination to = Destination.of(url);
+      if (url.getRawUserInfo() != null || url.getRawQuery() != null || url.getFragment() != null) {
+        mistake("connect", "takes no user, query or fragment");
+      } else if (!to.tls() && !new Address(to.host(), to.port()).isLoopback()) {
+        mistake("connect", "must use https for %s, which is not on loopback".formatted(to.host()));
+      }
+      return url;
+    } catch (URISyntaxException | IllegalArgumentException e) {
+      mistake("connect", "has %s, which is not an https:// address".formatted(value));
+      return URI.create("");
+    }
+  }
+
+  private List<HostPattern> hosts(String name) {
+    JsonNode list = field(name);
+    if (!list.isArray() && !list.isMissingNode()) {
+      mistake(name, "must be a list");
+    }
+    var patterns = new ArrayList<HostPattern>();
+    for (JsonNode item : list) {
+      HostPattern pattern = item.isTextual() ? HostPattern.parse(item.asText()) : null;
+      if (pattern == null) {
+        mistake(name, "has %s, which is no name, *.domain, address or CIDR block".formatted(item));
+      } else {
+        patterns.add(pattern);
+      }
+    }
+    return List.copyOf(patterns);
+  }
+
+  /** It tells nothing of any call, so it needs no TLS. */
+  private @Nullable Address health() {
+    JsonNode value = field("health");
+    try {
+      return value.isMissingNode() ? null : Address.parse(value.asText());
+    } catch (IllegalArgumentException e) {
+      mistake("health", "is wrong: " + e.getMessage());
+      return null;
+    }
+  }
+
+  private String hostName() {
+    try {
+      String name = InetAddress.getLocalHost().getHostName();
+      return NodeConfig.NAME.matcher(name).matches() ? name : name.split("\\.", -1)[0];
+    } catch (UnknownHostException e) {
+      mistake("id", "must be given, since this host's name does not resolve: " + e.getMessage());
+      return "unknown";
+    }
   }
 
   private @Nullable Path directory(String name) {
@@ -229,7 +324,7 @@ final class ConfigReader {
 
   private String name(String name, String fallback) {
     String value = text(name, fallback);
-    if (!value.matches(NAME)) {
+    if (!NodeConfig.NAME.matcher(value).matches()) {
       mistake(name, "must be a name of 1 to 63 letters, digits, dots, dashes and underscores");
     }
     return value;

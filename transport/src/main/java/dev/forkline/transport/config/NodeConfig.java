@@ -1,10 +1,12 @@
 package dev.forkline.transport.config;
 
+import dev.forkline.runbook.HostPattern;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.TlsFiles;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,9 @@ public record NodeConfig(
     @Nullable TlsFiles tls,
     Duties duties) {
   public static final int MAX_SHARDS = 512;
+
+  /** Of a node or a zone. */
+  public static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
   /** The fields that only one role has. */
   public sealed interface Duties {}
@@ -54,13 +59,24 @@ public record NodeConfig(
   }
 
   /**
-   * @param secrets a directory with a directory of secrets for each namespace
+   * @param secrets a directory with a directory of secrets for each namespace, or with those of its
+   *     pool
    * @param count how many workers the process hosts
    * @param locks a directory that workers in other containers of this host share
+   * @param health where it answers health checks
+   * @param linkLocal the link-local addresses that tools may call
+   * @param pool null for one of the cluster's own workers
    */
-  public record Worker(@Nullable Path secrets, int count, @Nullable Path locks) implements Duties {
+  public record Worker(
+      @Nullable Path secrets,
+      int count,
+      @Nullable Path locks,
+      @Nullable Address health,
+      List<HostPattern> linkLocal,
+      @Nullable PoolConfig pool)
+      implements Duties {
     public Worker(@Nullable Path secrets, int count) {
-      this(secrets, count, null);
+      this(secrets, count, null, null, List.of(), null);
     }
   }
 

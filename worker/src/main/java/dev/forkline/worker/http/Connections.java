@@ -39,6 +39,7 @@ final class Connections {
 
   private final Bootstrap bootstrap;
   private final Resolutions resolutions;
+  private final LinkLocal linkLocal;
   private final UnacceptedWrites backlogs;
   private final EventLoop loop;
   private final LongSupplier clock;
@@ -50,6 +51,7 @@ final class Connections {
   Connections(
       Bootstrap bootstrap,
       Resolutions resolutions,
+      LinkLocal linkLocal,
       UnacceptedWrites backlogs,
       EventLoop loop,
       LongSupplier clock) {
@@ -59,6 +61,7 @@ final class Connections {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .handler(new Unattended());
     this.resolutions = resolutions;
+    this.linkLocal = linkLocal;
     this.backlogs = backlogs;
     this.loop = loop;
     this.clock = clock;
@@ -144,10 +147,11 @@ final class Connections {
 
   private void openSpare(Origin origin) {
     var found = resolutions.find(origin.firstHop(), clock.getAsLong() + SWEEP_MILLIS);
-    if (found.isSuccess()) {
+    List<InetSocketAddress> addresses =
+        found.isSuccess() ? linkLocal.permitted(origin, found.getNow()) : List.of();
+    if (!addresses.isEmpty()) {
       spares.computeIfAbsent(
-          origin,
-          _ -> new Parked(open(origin, found.getNow()), clock.getAsLong() + MAX_SPARE_MILLIS));
+          origin, _ -> new Parked(open(origin, addresses), clock.getAsLong() + MAX_SPARE_MILLIS));
     }
   }
 

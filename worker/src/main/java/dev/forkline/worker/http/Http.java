@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A worker's HTTP client. Any thread may call it; it works and answers on the worker's own. */
 public final class Http {
   private final Proxies proxies;
+  private final LinkLocal linkLocal;
   private final EventLoop loop;
   private final LongSupplier clock;
   private final UnacceptedWrites backlogs = new UnacceptedWrites();
@@ -21,12 +22,22 @@ public final class Http {
   private final PacedTasks dialling;
 
   public Http(Bootstrap bootstrap, Proxies proxies, EventLoop loop, LongSupplier clock) {
+    this(bootstrap, proxies, LinkLocal.BARRED, loop, clock);
+  }
+
+  public Http(
+      Bootstrap bootstrap,
+      Proxies proxies,
+      LinkLocal linkLocal,
+      EventLoop loop,
+      LongSupplier clock) {
+    this.linkLocal = linkLocal;
     this.proxies = proxies;
     this.loop = loop;
     this.clock = clock;
     this.dialling = new PacedTasks(loop);
     this.resolutions = new Resolutions(bootstrap.config().resolver(), loop, clock);
-    this.connections = new Connections(bootstrap, resolutions, backlogs, loop, clock);
+    this.connections = new Connections(bootstrap, resolutions, linkLocal, backlogs, loop, clock);
   }
 
   /** The listener hears once, or twice if a write's reply comes after its time-out. */
@@ -87,10 +98,15 @@ public final class Http {
 
   private void start(
       Order order,
-      List<InetSocketAddress> addresses,
+      List<InetSocketAddress> found,
       long halfTime,
       @Nullable BodySink tap,
       Consumer<RequestEnding> listener) {
+    List<InetSocketAddress> addresses = linkLocal.permitted(order.origin(), found);
+    if (addresses.isEmpty()) {
+      listener.accept(new RequestEnding.Barred(LinkLocal.refusal(order.origin())));
+      return;
+    }
     ToolConnection connection =
         order.write()
             ? connections.forWrite(order.origin(), addresses)

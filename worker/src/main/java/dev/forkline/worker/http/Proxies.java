@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Proxies {
   /** An HTTP proxy, and the {@code Proxy-Authorization} that it wants. */
   public record Proxy(Address address, @Nullable String authorization) {
-    void authorize(HttpHeaders headers) {
+    public void authorize(HttpHeaders headers) {
       if (authorization != null) {
         headers.set("Proxy-Authorization", authorization);
       }
@@ -57,14 +57,20 @@ public final class Proxies {
    * @throws IOException if that proxy cannot be used. To go round it would be worse.
    */
   Origin route(Origin origin) throws IOException {
-    String url = origin.tls() == null ? plain : secure;
-    Address to = origin.address();
-    if (url.isEmpty()
-        || to.isLoopback()
-        || exempt.stream().anyMatch(each -> each.matches(to.host(), to.port()))) {
-      return origin;
-    }
-    return new Origin(to, origin.authority(), origin.tls(), proxy(url));
+    Proxy proxy = proxyFor(origin.address(), origin.tls() != null);
+    return proxy == null
+        ? origin
+        : new Origin(origin.address(), origin.authority(), origin.tls(), proxy);
+  }
+
+  /** Null if the address is dialled directly. It throws as {@link #route} does. */
+  public @Nullable Proxy proxyFor(Address to, boolean tls) throws IOException {
+    String url = tls ? secure : plain;
+    boolean direct =
+        url.isEmpty()
+            || to.isLoopback()
+            || exempt.stream().anyMatch(each -> each.matches(to.host(), to.port()));
+    return direct ? null : proxy(url);
   }
 
   /** What the origin's proxy is told, and may echo: its login in Base64, and plainly. */

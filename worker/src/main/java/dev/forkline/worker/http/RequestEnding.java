@@ -12,6 +12,7 @@ public sealed interface RequestEnding {
     return switch (this) {
       case Replied reply -> reply.tooLarge() ? "the reply is too large" : "HTTP " + reply.status();
       case NoConnection(var reason) -> reason;
+      case Barred(var reason) -> reason;
       case Broken(var reason) -> reason;
       case TimedOut _, TooLate _ -> "no answer in time";
     };
@@ -46,6 +47,9 @@ public sealed interface RequestEnding {
 
   /** No byte of the request was sent. */
   record NoConnection(String reason) implements RequestEnding {}
+
+  /** Nothing was dialled, because this worker may not call that address. */
+  record Barred(String reason) implements RequestEnding {}
 
   /** No byte was sent, because {@link Order#sendBy} had passed. */
   record TooLate() implements RequestEnding {}

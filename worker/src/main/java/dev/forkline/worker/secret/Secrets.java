@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A secret is the file {@code DIRECTORY/namespace/name}, or else the variable {@code
- * FORKLINE_SECRET_NAMESPACE__NAME}. No name reaches another file, variable or namespace.
+ * FORKLINE_SECRET_NAMESPACE__NAME}. A pool's worker serves one namespace, and has only the files
+ * {@code DIRECTORY/name}. No name reaches another file, variable or namespace.
  */
 public final class Secrets {
   private static final String PREFIX = "FORKLINE_SECRET_";
@@ -32,8 +33,18 @@ public final class Secrets {
 
   private final @Nullable Path directory;
   private final Map<String, String> environment;
+  private final boolean byNamespace;
 
   public Secrets(@Nullable Path directory, Map<String, String> environment) {
+    this(directory, environment, true);
+  }
+
+  public static Secrets ofPool(@Nullable Path directory) {
+    return new Secrets(directory, Map.of(), false);
+  }
+
+  private Secrets(@Nullable Path directory, Map<String, String> environment, boolean byNamespace) {
+    this.byNamespace = byNamespace;
     this.directory = directory;
     this.environment = environment;
   }
@@ -47,7 +58,10 @@ public final class Secrets {
     if (!NAME.matcher(namespace).matches() || !NAME.matcher(name).matches()) {
       return null;
     }
-    String value = directory == null ? null : read(directory.resolve(namespace).resolve(name));
+    String value =
+        directory == null
+            ? null
+            : read(directory.resolve(byNamespace ? namespace : "").resolve(name));
     if (value == null && SPELLABLE.matcher(namespace).matches()) {
       String variable = PREFIX + namespace + "__" + name;
       value = environment.get(variable.toUpperCase(Locale.ROOT).replace('-', '_'));

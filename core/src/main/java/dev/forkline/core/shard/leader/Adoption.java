@@ -2,7 +2,7 @@ package dev.forkline.core.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.guard.SeatLog;
+import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.shard.permits.Allowances;
@@ -11,6 +11,7 @@ import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.shard.workflow.Runs;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Uplink;
 import java.util.HashMap;
@@ -18,8 +19,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Takes over the reads that earlier leaders left at workers, so that they are not made again. */
+/**
+ * Takes over the reads that earlier leaders left with one group of workers, so that they are not
+ * made again.
+ */
 final class Adoption {
   /**
    * A worker may hold a {@code Retry-After} that is in no log, so new reads wait until each has
@@ -36,6 +41,7 @@ final class Adoption {
   private final Allowances allowances;
   private final OpenReadAttempts attempts;
   private final Runs runs;
+  private final @Nullable PoolId pool;
   private final long askUntil;
   private final boolean inherits;
   private final Map<WorkerId, Long> firstAskedAt = new HashMap<>();
@@ -58,7 +64,9 @@ final class Adoption {
       Allowances allowances,
       OpenReadAttempts attempts,
       Runs runs,
+      @Nullable PoolId pool,
       List<WorkerId> asked) {
+    this.pool = pool;
     this.context = context;
     this.allowances = allowances;
     this.attempts = attempts;
@@ -68,22 +76,19 @@ final class Adoption {
 
     asked.forEach(this::await);
     inherits = runs.count() > 0;
-    attempts.setAdopting(inherits && !awaited.isEmpty());
+    attempts.setAdopting(pool, inherits && !awaited.isEmpty());
   }
 
   /** Starts the wait. Loading the shard took time, so it counts from the first event. */
-  void begin(SeatLog log) {
-    context.node.gate().seated(context.seat.shard(), context.seat.term(), log, context.now());
-    List<WorkerId> up = context.node.workers().all();
+  void begin() {
+    Workers workers = context.node.workers();
+    List<WorkerId> up = (pool == null ? workers : workers.pool(pool)).all();
     up.stream().filter(worker -> !firstAskedAt.containsKey(worker)).forEach(this::onJoined);
     // No event tells of one that was lost while the shard was loaded.
     if (awaited.retainAll(up) && awaited.isEmpty()) {
       finish();
     }
-    // The inheritance counts what earlier leaders left, unless this one is itself out of date.
-    context.pendingFacts.afterAll(
-        () -> context.node.gate().tookOver(context.seat.shard(), context.now()));
-    if (attempts.isAdopting()) {
+    if (attempts.isAdopting(pool)) {
       patience.ringBy(context.now() + PATIENCE_MILLIS);
     }
   }
@@ -93,7 +98,7 @@ final class Adoption {
     boolean isFirst = inherits && firstAskedAt.isEmpty();
     boolean isNew = !firstAskedAt.containsKey(worker) && context.now() < askUntil;
     if (isFirst) {
-      attempts.setAdopting(true);
+      attempts.setAdopting(pool, true);
       patience.ringBy(context.now() + PATIENCE_MILLIS);
     }
     if (isFirst || isNew || unanswered.contains(worker)) {
@@ -151,6 +156,10 @@ final class Adoption {
     }
   }
 
+  boolean awaits(WorkerId worker) {
+    return awaited.contains(worker);
+  }
+
   void expectNothingFrom(WorkerId worker) {
     if (awaited.remove(worker) && awaited.isEmpty()) {
       finish();
@@ -159,9 +168,11 @@ final class Adoption {
 
   private void finish() {
     patience.clear();
-    if (attempts.isAdopting()) {
-      attempts.setAdopting(false);
-      runs.wakeAll();
+    if (attempts.isAdopting(pool)) {
+      attempts.setAdopting(pool, false);
+      if (pool == null) {
+        runs.wakeAll(); // The few that wait for one pool look again by themselves.
+      }
     }
   }
 }

@@ -62,7 +62,7 @@ public final class Leader {
   private final Runs runs;
   private final Preparations preparations;
   private final KeepersLog keepersLog;
-  private final Adoption adoption;
+  private final Adoptions adoptions;
   private final ClientRequests requests;
   private boolean untouched = true;
 
@@ -111,7 +111,7 @@ public final class Leader {
       OrphanedWrites.halt(context, writes, runs);
       preparations = new Preparations(reads);
       keepersLog = new KeepersLog(context);
-      adoption = new Adoption(context, allowances, attempts, runs, asked);
+      adoptions = new Adoptions(context, allowances, attempts, runs, asked);
       requests = new ClientRequests(parts, runs, watchers, preparations);
     } catch (RuntimeException | StackOverflowError e) {
       held.giveBack(); // Nobody could resign it.
@@ -144,15 +144,15 @@ public final class Leader {
     context.advanceTo(now);
     if (untouched) {
       untouched = false;
-      adoption.begin(keepersLog);
+      adoptions.begin(keepersLog);
     }
     switch (event) {
       case Event.Asked(long id, var request) -> requests.handle(id, request);
       case Event.Abandoned(long id, var workflow) -> watchers.drop(id, workflow);
       case Event.Committed() -> context.pendingFacts.committed();
       case Event.TimePassed() -> context.alarms.takeDue(context.now()).forEach(context::soon);
-      case Event.Reported(var worker, var message) ->
-          onReport(worker, filter.believed(worker, message));
+      case Event.Reported(var worker, var message) -> onReport(worker, message);
+      case Event.Digested(var worker, _) when !context.node.workers().isBelieved(worker) -> {}
       case Event.Digested(var worker, var fingerprint) -> writes.onDigest(worker, fingerprint);
       case Event.Told(var message) -> onKeyMessage(message);
       case Event.Admitted(long ticket) -> held.admitted(ticket);
@@ -161,13 +161,14 @@ public final class Leader {
       case Event.SharingChanged(long search) -> held.sharers.onChanged(search);
       case Event.WorkerJoined(var worker) -> {
         attempts.onJoined(worker);
-        adoption.onJoined(worker);
+        adoptions.of(worker).ifPresent(adoption -> adoption.onJoined(worker));
       }
+      case Event.WorkerLost(var worker) when context.isStranger(worker) -> {}
       case Event.WorkerLost(var worker) -> {
         attempts.onLost(worker);
         writes.onLost(worker);
         held.allowances.reviewSoon();
-        adoption.expectNothingFrom(worker);
+        adoptions.of(worker).ifPresent(adoption -> adoption.expectNothingFrom(worker));
       }
     }
     context.runChores();
@@ -190,9 +191,9 @@ public final class Leader {
     return runs.parked(key);
   }
 
-  private void onReport(WorkerId worker, @Nullable FromWorker message) {
-    switch (message) {
-      case null -> {}
+  private void onReport(WorkerId worker, FromWorker message) {
+    switch (filter.believed(worker, message)) {
+      case null -> adoptions.keepIfEarly(worker, message);
       case FromWorker.ReadEnded(var call, var outcome, long took) ->
           attempts.onEnded(call, outcome, took);
       case FromWorker.ReadOverdue(var call, var pause) ->
@@ -202,7 +203,8 @@ public final class Leader {
           attempts.onDropped(call, outcome, took);
       case FromWorker.WriteEnded ended -> writes.onEnded(worker, ended);
       case FromWorker.WriteOpen open -> writes.onOpen(open);
-      case FromWorker.Holding holding -> adoption.onHolding(worker, holding);
+      case FromWorker.Holding holding ->
+          adoptions.onHolding(worker, holding).forEach(early -> onReport(worker, early));
     }
   }
 

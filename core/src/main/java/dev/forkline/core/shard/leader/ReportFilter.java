@@ -8,11 +8,15 @@ import dev.forkline.core.shard.term.Seals;
 import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 record ReportFilter(Context context, OpenReadAttempts attempts, Writes writes) {
   /** The part of a report that counts, or null. The worker is told to let go of the rest. */
   @Nullable FromWorker believed(WorkerId worker, FromWorker report) {
+    if (!context.node.workers().isBelieved(worker)) {
+      return null;
+    }
     return switch (report) {
       case FromWorker.ReadEnded read -> attempts.isWith(worker, read.call()) ? read : null;
       case FromWorker.ReadOverdue read -> attempts.isWith(worker, read.call()) ? read : null;
@@ -34,7 +41,11 @@ record ReportFilter(Context context, OpenReadAttempts attempts, Writes writes) {
         if (isSender(worker, ended.call(), ended.write())) {
           yield ended;
         }
-        writes.acknowledge(worker, ended);
+        // The acknowledgement would queue in the namespace that it names.
+        PoolId pool = worker.pool();
+        if (pool == null || pool.namespace().equals(ended.write().workflow().namespace())) {
+          writes.acknowledge(worker, ended);
+        }
         yield null;
       }
       case FromWorker.Holding holding -> sealedPart(worker, holding);
@@ -58,7 +69,7 @@ record ReportFilter(Context context, OpenReadAttempts attempts, Writes writes) {
     var seals = new Seals(context);
     var held = new ArrayList<FromWorker.HeldRead>();
     var unproved = new ArrayList<CallId>();
-    for (FromWorker.HeldRead read : holding.reads()) {
+    for (FromWorker.HeldRead read : once(holding.reads(), FromWorker.HeldRead::call)) {
       if (seals.vouchFor(worker, read)) {
         held.add(read);
       } else {
@@ -68,7 +79,19 @@ record ReportFilter(Context context, OpenReadAttempts attempts, Writes writes) {
     if (!unproved.isEmpty() && holding.term() == context.seat.term()) {
       context.send(worker, new ToWorker.Forget(unproved));
     }
-    var open = holding.open().stream().filter(read -> seals.vouchFor(worker, read)).toList();
+    var open =
+        once(holding.open(), FromWorker.OpenRead::call).stream()
+            .filter(read -> seals.vouchFor(worker, read))
+            .toList();
     return new FromWorker.Holding(holding.shard(), holding.term(), held, open, holding.terms());
+  }
+
+  /**
+   * By their text, since a map sorts those, where ids that a liar made collide would be searched.
+   */
+  private static <T> Collection<T> once(List<T> reads, Function<T, CallId> call) {
+    var distinct = new LinkedHashMap<String, T>();
+    reads.forEach(read -> distinct.putIfAbsent(call.apply(read).toString(), read));
+    return distinct.values();
   }
 }

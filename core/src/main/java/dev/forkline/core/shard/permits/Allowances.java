@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,18 +46,26 @@ public final class Allowances {
     }
   }
 
-  private record Use(Tool tool, int calls) {
+  /** A tool that has moved may have calls open in several {@code pools}. */
+  private record Use(Tool tool, int calls, List<String> pools) {
     Use plus(Use other) {
       boolean slower = other.tool.timeoutMillis() > tool.timeoutMillis();
-      return new Use(slower ? other.tool : tool, calls + other.calls);
+      return new Use(
+          slower ? other.tool : tool,
+          calls + other.calls,
+          pools.containsAll(other.pools)
+              ? pools
+              : Stream.concat(pools.stream(), other.pools.stream()).distinct().toList());
     }
 
     Use withRoom() {
-      return new Use(tool, calls + calls / 4);
+      return new Use(tool, calls + calls / 4, pools);
     }
 
     boolean holds(Use other) {
-      return calls >= other.calls && tool.timeoutMillis() >= other.tool.timeoutMillis();
+      return calls >= other.calls
+          && tool.timeoutMillis() >= other.tool.timeoutMillis()
+          && pools.containsAll(other.pools);
     }
   }
 
@@ -95,7 +104,11 @@ public final class Allowances {
 
   void opened(Place place) {
     if (place.counted()) {
-      uses.merge(place.id(), new Use(place.tool(), 1), Use::plus);
+      String pool = place.tool().pool();
+      uses.merge(
+          place.id(),
+          new Use(place.tool(), 1, pool == null ? List.of() : List.of(pool)),
+          Use::plus);
       callsByWorker.merge(place.worker(), 1, Integer::sum);
     }
   }
@@ -109,7 +122,9 @@ public final class Allowances {
   }
 
   private static @Nullable Use lessOne(@Nullable Use use) {
-    return use == null || use.calls() == 1 ? null : new Use(use.tool(), use.calls() - 1);
+    return use == null || use.calls() == 1
+        ? null
+        : new Use(use.tool(), use.calls() - 1, use.pools());
   }
 
   /**
@@ -205,7 +220,8 @@ public final class Allowances {
                         id.name(),
                         Quota.of(use.tool()).concurrency(),
                         use.tool().timeoutMillis(),
-                        use.calls())));
+                        use.calls(),
+                        use.pools().isEmpty() ? null : use.pools())));
     return new Allowance(context.seat.term(), List.copyOf(bound.workers()), tools, bound.until());
   }
 }

@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.Allowance;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayDeque;
@@ -17,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Holds a place at its tool for each call that earlier leaders were allowed, until every worker
@@ -30,7 +32,8 @@ public final class InheritedSlots {
           calls.tool(),
           calls.maxConcurrency(),
           calls.timeoutMillis(),
-          leases.size());
+          leases.size(),
+          calls.pools());
     }
   }
 
@@ -86,13 +89,27 @@ public final class InheritedSlots {
     for (Rest rest : rests) {
       if (rest.unheard().remove(worker)) {
         open.stream().filter(it -> it.call().term() == rest.term()).forEach(it -> free(rest, it));
-        if (rest.unheard().isEmpty()) {
-          rest.tools().values().forEach(places -> places.leases().forEach(InheritedSlots::free));
-        }
+        rest.tools().values().removeIf(places -> freeIfAllHeard(rest, places));
         onShrunk.run();
       }
     }
     rests.removeIf(Rest::isSettled);
+  }
+
+  /** One pool's silent worker must not keep the places of another's tools. */
+  private static boolean freeIfAllHeard(Rest rest, Places places) {
+    boolean allHeard = rest.unheard().stream().noneMatch(places.calls()::mayBeAt);
+    if (allHeard) {
+      places.leases().forEach(InheritedSlots::free);
+    }
+    return allHeard;
+  }
+
+  /** Those of the workers that have yet to say what they have open. */
+  public Stream<PoolId> pools() {
+    return rests.stream()
+        .flatMap(rest -> rest.unheard().stream())
+        .flatMap(worker -> Stream.ofNullable(worker.pool()));
   }
 
   private void free(Rest rest, FromWorker.OpenRead read) {

@@ -11,13 +11,16 @@ import dev.forkline.core.shard.permits.AttemptPermit;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's reads that are open at workers, and the way to each for a worker's reports. */
@@ -40,6 +43,7 @@ public final class OpenReadAttempts {
 
   private final JobRenewals renewals;
   private final Alarms.Alarm forgetting;
+  private final Set<PoolId> adoptingFrom = new HashSet<>();
   private boolean adopting;
 
   public OpenReadAttempts(Context context, Allowances allowances) {
@@ -54,8 +58,23 @@ public final class OpenReadAttempts {
     return adopting;
   }
 
-  public void setAdopting(boolean adopting) {
-    this.adopting = adopting;
+  /** The same for one pool's workers and reads, or with null for the cluster's own workers. */
+  public boolean isAdopting(@Nullable PoolId pool) {
+    return pool == null ? adopting : adoptingFrom.contains(pool);
+  }
+
+  boolean isAdoptingFromAPool() {
+    return !adoptingFrom.isEmpty();
+  }
+
+  public void setAdopting(@Nullable PoolId pool, boolean waits) {
+    if (pool == null) {
+      adopting = waits;
+    } else if (waits) {
+      adoptingFrom.add(pool);
+    } else {
+      adoptingFrom.remove(pool);
+    }
   }
 
   void track(ReadAttempt attempt, long withinMillis, Allowances.Place place) {

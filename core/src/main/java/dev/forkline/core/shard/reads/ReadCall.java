@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.protocol.Handover;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
@@ -250,7 +251,38 @@ public final class ReadCall implements Outlook.Call {
     return hold(confirmed).until() > context.now();
   }
 
+  private WorkerGroup workers() {
+    return context.node.workers().groupFor(version.workflow().namespace(), tool);
+  }
+
+  /** A pool with no worker is like a tool that is down, unless the cluster may be to blame. */
+  private void awaitWorker() {
+    long now = context.now();
+    long lookAt = now + Backoff.POOL_RECHECK_MILLIS;
+    if (ticket != null) {
+      excuseQueueing();
+    }
+    leaveQueue();
+    if (!inTurn || workers().isCutOff()) {
+      time.stalledSince(now);
+    } else {
+      time.start(now + retryMillisLeft());
+      if (now >= time.until()) {
+        win(standIn(context.nextCall(), now), null, Backoff.noWorkerFor(tool));
+        reads.wake();
+        return;
+      }
+      lookAt = Math.min(lookAt, time.until());
+    }
+    time.waitUntil(lookAt);
+    reads.wakeAt(time.retryAt());
+  }
+
   private void queueOrSend() {
+    if (tool.pool() != null && !workers().hasTaker()) {
+      awaitWorker();
+      return;
+    }
     if (ticket == null) {
       if (!room.admits(inTurn, context.now())) {
         return;
@@ -386,7 +418,7 @@ public final class ReadCall implements Outlook.Call {
   }
 
   private boolean send(ReadAttempt.Kind kind, boolean guessed, CallGate.Permit permit) {
-    WorkerId worker = context.node.workers().pick();
+    WorkerId worker = workers().pick();
     if (worker == null) {
       permit.end(new Outcome.NotSent(), 0, context.now());
       return false;

@@ -25,6 +25,7 @@ import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.RequestPause;
 import dev.forkline.core.state.Submission;
@@ -54,6 +55,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkflowReads {
   private static final int MAX_DISCARDS_KEPT = 100;
+  private static final long ADOPTION_RECHECK_MILLIS = 50;
 
   /** Workers and leaders both read their clocks in whole milliseconds. */
   private static final long AGE_ERROR_MILLIS = 2;
@@ -211,7 +213,22 @@ public final class WorkflowReads {
 
   /** A read is sent only after its barrier is committed, whoever asks for it. */
   boolean maySend(Version version) {
-    return !attempts.isAdopting() && owner.awaitCommit(version.after()) && usesLatest(version);
+    return !attempts.isAdopting()
+        && owner.awaitCommit(version.after())
+        && usesLatest(version)
+        && !awaitsPoolsReads(version);
+  }
+
+  private boolean awaitsPoolsReads(Version version) {
+    if (!attempts.isAdoptingFromAPool()) {
+      return false;
+    }
+    Tool tool = prefix.tool(prefix.runbook().steps().get(version.step()));
+    boolean awaits = attempts.isAdopting(PoolId.of(version.workflow().namespace(), tool));
+    if (awaits) {
+      wakeAt(context.now() + ADOPTION_RECHECK_MILLIS);
+    }
+    return awaits;
   }
 
   /** Whether no change of its tool can have been answered. If one can, the owner looks again. */
@@ -235,7 +252,9 @@ public final class WorkflowReads {
     boolean limited = place.counted() || tool.maxRate() > 0;
     long within = limited ? attempt.call.sendWithinMillis() : 0;
     long deadline =
-        limited ? context.node.workers().clockMillis(attempt.worker) + within : Long.MAX_VALUE;
+        limited
+            ? context.node.workers().groupOf(attempt.worker).clockMillis(attempt.worker) + within
+            : Long.MAX_VALUE;
     attempts.track(attempt, within, place);
     var call =
         new ToolCall(

@@ -2,6 +2,7 @@ package dev.forkline.core.shard.requests;
 
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.NextStep;
+import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.turns.WriteInTurn;
 import dev.forkline.core.shard.workflow.Run;
@@ -48,7 +49,9 @@ final class NextSteps {
   }
 
   private static NextStep.@Nullable Obstacle obstacle(Workers workers, Run run) {
-    if (workers.all().stream().noneMatch(workers::takesCalls)) {
+    Prefix prefix = run.prefix();
+    String namespace = prefix.submission().key().namespace();
+    if (!workers.groupFor(namespace, prefix.tool(prefix.next())).hasTaker()) {
       return NextStep.Obstacle.NO_WORKER;
     }
     return run.claim() == null ? null : NextStep.Obstacle.SHARED_KEY;

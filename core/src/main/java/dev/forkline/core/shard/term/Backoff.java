@@ -1,11 +1,15 @@
 package dev.forkline.core.shard.term;
 
 import dev.forkline.core.state.CallId;
+import dev.forkline.runbook.Tool;
 
 /** How long to pause before a retry. */
 public final class Backoff {
   /** When to look again for a worker, or at an operator's hold. */
   public static final long RECHECK_MILLIS = 200;
+
+  /** The same for a pool's worker. All of a customer's workflows may wait for one, for long. */
+  public static final long POOL_RECHECK_MILLIS = 500;
 
   private static final int PARTS_OF_A_DEADLINE = 10;
 
@@ -13,6 +17,11 @@ public final class Backoff {
   private static final long LONGEST_MILLIS = 10_000;
 
   private Backoff() {}
+
+  /** Why a call has failed unsent. */
+  public static String noWorkerFor(Tool tool) {
+    return "pool " + tool.pool() + " has no worker, and its retry_for is over";
+  }
 
   /**
    * When to retry after the given number of failures, or {@link Alarms#NEVER} if that would be

@@ -7,6 +7,7 @@ import dev.forkline.core.shard.Event;
 import dev.forkline.core.shard.NodePorts;
 import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.Submission;
@@ -18,9 +19,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What every part of one leader shares: its node, its log, the time, and its effects. */
@@ -35,6 +38,7 @@ public final class Context {
 
   private final Deque<Runnable> chores = new ArrayDeque<>();
   private final Map<Long, Runnable> afterAside = new HashMap<>();
+  private final Set<PoolId> poolsAddressed = new HashSet<>();
   private List<Effect> effects = new ArrayList<>();
   private final long seatedAt;
   private long now;
@@ -93,7 +97,17 @@ public final class Context {
   }
 
   public void send(WorkerId worker, ToWorker message) {
+    PoolId pool = worker.pool();
+    if (pool != null) {
+      poolsAddressed.add(pool);
+    }
     emit(new Effect.Send(worker, message));
+  }
+
+  /** Whether it is of a pool to which this leader has never said anything, as most are. */
+  public boolean isStranger(WorkerId worker) {
+    PoolId pool = worker.pool();
+    return pool != null && !poolsAddressed.contains(pool);
   }
 
   /** {@link Alarms#NEVER} if {@code allowedMillis} is 0. */

@@ -1,5 +1,6 @@
 package dev.forkline.core.shard.workflow;
 
+import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.term.Context;
@@ -37,16 +38,17 @@ final class ConnectionWarming {
                 .node
                 .catalog()
                 .mayCall(prefix.submission().key().namespace(), prefix.tool(step))) {
-          warm(prefix.tool(step));
+          warm(prefix.submission().key().namespace(), prefix.tool(step));
         }
         return;
       }
     }
   }
 
-  private void warm(Tool tool) {
-    if (worker == null || !context.node.workers().takesCalls(worker)) {
-      worker = context.node.workers().pick();
+  private void warm(String namespace, Tool tool) {
+    WorkerGroup workers = context.node.workers().groupFor(namespace, tool);
+    if (worker == null || !workers.takesCalls(worker)) {
+      worker = workers.pick();
     }
     if (worker != null) {
       context.send(worker, new ToWorker.Warm(tool.source()));

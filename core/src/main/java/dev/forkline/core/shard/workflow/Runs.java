@@ -1,6 +1,7 @@
 package dev.forkline.core.shard.workflow;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.shard.WorkflowBug;
 import dev.forkline.core.shard.progress.Prefix;
@@ -11,6 +12,7 @@ import dev.forkline.core.shard.turns.KeyClaim;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
@@ -18,7 +20,9 @@ import dev.forkline.core.state.Store;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Tool;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +31,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's live workflows. One stays here until its end is committed. */
@@ -238,6 +243,29 @@ public final class Runs {
         || parked.keySet().stream()
             .map(context.store::submission)
             .anyMatch(submission -> submission != null && submission.rules() == null);
+  }
+
+  /** Those that the live workflows' tools name, or named when they began. */
+  public Stream<PoolId> pools() {
+    var programs = new HashSet<String>();
+    var pools = Stream.<PoolId>builder();
+    for (Run run : live.values()) {
+      Prefix prefix = run.prefix();
+      String namespace = prefix.submission().key().namespace();
+      if (programs.add(namespace + "/" + prefix.submission().program())) {
+        prefix.runbook().steps().stream()
+            .filter(step -> step.tool() != null)
+            .map(prefix::pinnedTool)
+            .flatMap(tool -> Stream.of(tool, latest(namespace, tool)))
+            .flatMap(tool -> Stream.ofNullable(PoolId.of(namespace, tool)))
+            .forEach(pools);
+      }
+    }
+    return pools.build();
+  }
+
+  private Tool latest(String namespace, Tool pinned) {
+    return requireNonNullElse(context.node.catalog().tool(namespace, pinned.name()), pinned);
   }
 
   public List<KeyClaim> claims() {

@@ -3,6 +3,7 @@ package dev.forkline.core.shard.writes;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.shard.permits.Allowances;
@@ -199,14 +200,15 @@ final class Senders {
       return Health.ANSWERING;
     }
     if (context.now() >= contact.askAt) {
+      WorkerGroup workers = context.node.workers().groupOf(attempt.worker());
       // One question goes unanswered first, so that a last report on its way can still arrive.
-      if (contact.unanswered > 0 && context.node.workers().hasStopped(attempt.worker())) {
+      if (contact.unanswered > 0 && workers.hasStopped(attempt.worker())) {
         return Health.STOPPED;
       }
       context.send(
           attempt.worker(), new ToWorker.Inquire(attempt.call(), write, attempt.deadline()));
       contact.askedAt = context.now();
-      boolean counts = !context.node.workers().isCutOff();
+      boolean counts = !workers.isCutOff();
       contact.unanswered = counts ? Math.min(contact.unanswered, UNANSWERED_LIMIT) + 1 : 1;
       contact.askAt = context.now() + ASK_AGAIN_MILLIS;
     }

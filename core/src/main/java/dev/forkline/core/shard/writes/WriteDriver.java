@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.CallGate;
-import dev.forkline.core.port.Workers;
+import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
@@ -79,6 +79,11 @@ public final class WriteDriver {
   private long queuedAt;
   private int lateAttempts;
   private long boundWorkerDueBy = Alarms.NEVER;
+
+  /** For how long its pool has had no worker for it, and when that was last seen. */
+  private long workerlessMillis;
+
+  private long workerlessAt = Alarms.NEVER;
   private boolean reported;
   private boolean held;
   private boolean recorded;
@@ -329,7 +334,7 @@ public final class WriteDriver {
     Write.Attempt original = machine().awaitingGoAhead();
     if (original != null
         && (original.call().term() != context.seat.term()
-            || !context.node.workers().takesCalls(original.worker()))) {
+            || !workers().takesCalls(original.worker()))) {
       onOutcome(original.call(), new Outcome.NotSent(), 0, 0);
     }
   }
@@ -379,6 +384,8 @@ public final class WriteDriver {
   }
 
   private void releaseFrom(long at) {
+    long workerlessSince = workerlessAt;
+    workerlessAt = Alarms.NEVER;
     boolean paused = context.node.catalog().pausesWrites();
     boolean wasHeld = held;
     held = context.holds(order(), tool());
@@ -407,11 +414,15 @@ public final class WriteDriver {
       kept.putDown();
     }
     WorkerId bound = boundWorker();
-    if (bound != null && !context.node.workers().takesCalls(bound)) {
+    if (bound != null && !workers().takesCalls(bound)) {
       awaitBoundWorker();
       return;
     }
     boundWorkerDueBy = Alarms.NEVER;
+    if (tool().pool() != null && !workers().hasTaker()) {
+      awaitPool(workerlessSince);
+      return;
+    }
     if (ticket == null) {
       ticket = parts.queue().join(target(), order().workflowStartedAt(), this::wake);
       queuedAt = context.now();
@@ -430,7 +441,7 @@ public final class WriteDriver {
       change(machine -> machine.refuse(dropped));
       return;
     }
-    Workers workers = context.node.workers();
+    WorkerGroup workers = workers();
     boolean first = state.attempts() == 0;
     WorkerId chosen =
         first && preferred != null && workers.takesCalls(preferred) ? preferred : bound;
@@ -473,15 +484,40 @@ public final class WriteDriver {
   private @Nullable WorkerId boundWorker() {
     Write.Attempt original = machine().toEqual();
     boolean comparable = state.digest() instanceof Write.OriginalDigest.Known;
-    return original == null || (comparable && !context.node.workers().takesCalls(original.worker()))
+    return original == null || (comparable && !workers().takesCalls(original.worker()))
         ? null
         : original.worker();
+  }
+
+  private WorkerGroup workers() {
+    return context.node.workers().groupFor(namespace(), tool());
+  }
+
+  /** No time counts for which the cluster may be to blame. A new leader counts afresh. */
+  private void awaitPool(long since) {
+    leaveQueue();
+    kept.putDown();
+    long now = context.now();
+    long lookAt = now + Backoff.POOL_RECHECK_MILLIS;
+    if (!workers().isCutOff()) {
+      workerlessMillis += Math.max(0, now - since);
+      long left =
+          (step == null ? limitsOfTool() : step.limits(tool())).retryForMillis() - workerlessMillis;
+      if (left <= 0) {
+        workerlessMillis = 0;
+        change(machine -> machine.onNoWorker(Backoff.noWorkerFor(tool())));
+        return;
+      }
+      workerlessAt = now;
+      lookAt = Math.min(lookAt, now + left);
+    }
+    alarm.ringBy(lookAt);
   }
 
   private void awaitBoundWorker() {
     leaveQueue();
     kept.putDown();
-    if (boundWorkerDueBy == Alarms.NEVER || context.node.workers().isCutOff()) {
+    if (boundWorkerDueBy == Alarms.NEVER || workers().isCutOff()) {
       boundWorkerDueBy = context.now() + BOUND_WORKER_MILLIS;
     }
     if (context.now() >= boundWorkerDueBy) {
@@ -525,7 +561,7 @@ public final class WriteDriver {
     long now = context.now();
     long within = machine().sendWithinMillis(lateAttempts, now);
     // The reading is an old one, so the deadline can only fall earlier than intended.
-    long deadline = context.node.workers().clockMillis(worker) + within;
+    long deadline = workers().clockMillis(worker) + within;
     boolean resend = machine().isResend();
     Long forgottenAt = machine().forgottenAt();
     var attempt =
@@ -568,7 +604,7 @@ public final class WriteDriver {
     // An earlier attempt's late success may have settled it while this intent was on its way.
     if (WriteMachine.isSettled(state.stage())) {
       senders.onEnded(call, new Outcome.NotSent(), 0);
-    } else if (mustWait() || !context.node.workers().takesCalls(worker)) {
+    } else if (mustWait() || !workers().takesCalls(worker)) {
       // A commit can take seconds, in which a hold may have been answered, or its worker have died.
       withhold(call);
     } else if (machine().isFirstToLeave() && isRedefined()) {

@@ -316,6 +316,10 @@ final class WriteMachine {
     }
   }
 
+  void onNoWorker(String reason) {
+    giveUp(refusal(reason, true));
+  }
+
   void onBoundWorkerGone() {
     if (stage instanceof Write.Stage.Due(_, String reason, _)) {
       giveUp(

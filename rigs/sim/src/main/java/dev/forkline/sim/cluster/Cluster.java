@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
@@ -32,6 +33,7 @@ public final class Cluster {
   final Network network;
   final ToolServer tools;
   final Nemesis nemesis;
+  final Liars liars;
   final List<Coordinator> coordinators = new ArrayList<>();
   final List<Worker> workers = new ArrayList<>();
   final List<ShardLog> logs = new ArrayList<>();
@@ -52,6 +54,7 @@ public final class Cluster {
     network = new Network(world);
     tools = new ToolServer(world, oracle);
     nemesis = new Nemesis(this);
+    liars = new Liars(this);
     definitions = define();
   }
 
@@ -71,7 +74,9 @@ public final class Cluster {
   }
 
   Tool defineTool(String name) {
-    Tool tool = Toolbox.define(name, setting.declaredLimits(), setting.sharesReads(), world.dice());
+    Tool plain =
+        Toolbox.define(name, setting.declaredLimits(), setting.sharesReads(), world.dice());
+    Tool tool = setting.pooled() ? Toolbox.place(plain, world.dice()) : plain;
     world.tell("tool", () -> tool.source().toString());
     return tool;
   }
@@ -79,7 +84,10 @@ public final class Cluster {
   /** Starts every host, and the faults. */
   public void start() {
     for (int index = 0; index < setting.workers(); index++) {
-      workers.add(newWorker("w" + index));
+      workers.add(newWorker("w" + index, null));
+    }
+    if (setting.pooled()) {
+      setting.namespaces().forEach(this::startPools);
     }
     for (int index = 0; index < setting.coordinators(); index++) {
       coordinators.add(new Coordinator(this, "c" + index));
@@ -99,8 +107,17 @@ public final class Cluster {
     }
   }
 
-  private Worker newWorker(String name) {
-    var worker = new Worker(this, new WorkerId(name, Integer.toString(everyWorker.size())));
+  private void startPools(String namespace) {
+    for (String name : Toolbox.POOLS) {
+      String token = new PoolId(namespace, name).holderOf("0".repeat(64));
+      for (int index = world.dice().between(1, 2); index > 0; index--) {
+        workers.add(newWorker(name + index, token));
+      }
+    }
+  }
+
+  private Worker newWorker(String name, @Nullable String token) {
+    var worker = new Worker(this, new WorkerId(name, Integer.toString(everyWorker.size()), token));
     everyWorker.put(worker.id, worker);
     return worker;
   }
@@ -108,7 +125,7 @@ public final class Cluster {
   void restart(Host host) {
     world.tell(host, () -> "starts again");
     if (host instanceof Worker worker) {
-      workers.set(workers.indexOf(worker), newWorker(worker.id.name()));
+      workers.set(workers.indexOf(worker), newWorker(worker.id.name(), worker.id.token()));
     } else {
       coordinators.set(coordinators.indexOf((Coordinator) host), new Coordinator(this, host.name));
     }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.SealKey;
+import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.room.BulkPace;
 import dev.forkline.core.room.ReadRoom;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.sim.world.Dice;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What one coordinator believes about the workers. Heartbeats are implied, not sent. */
@@ -24,6 +27,7 @@ final class Links implements Workers {
   private final Dice dice;
   private final ReadRoom room;
   private final ArgsRoom args;
+  private final Group own = new Group(null);
   private boolean paymentDue;
   private final List<WorkerId> up = new ArrayList<>();
   private final List<WorkerId> takingCalls = new ArrayList<>();
@@ -98,18 +102,23 @@ final class Links implements Workers {
   }
 
   @Override
+  public WorkerGroup pool(PoolId pool) {
+    return new Group(pool);
+  }
+
+  @Override
   public @Nullable WorkerId pick() {
-    return takingCalls.isEmpty() ? null : dice.among(takingCalls);
+    return own.pick();
   }
 
   @Override
   public List<WorkerId> all() {
-    return List.copyOf(up);
+    return own.all();
   }
 
   @Override
   public boolean takesCalls(WorkerId worker) {
-    return takingCalls.contains(worker);
+    return own.takesCalls(worker);
   }
 
   @Override
@@ -129,5 +138,52 @@ final class Links implements Workers {
   @Override
   public boolean hasStopped(WorkerId id) {
     return !up.contains(id) && cluster.worker(id).isKnownDead();
+  }
+
+  private final class Group implements WorkerGroup {
+    private final @Nullable PoolId pool;
+
+    Group(@Nullable PoolId pool) {
+      this.pool = pool;
+    }
+
+    private boolean has(WorkerId worker) {
+      return Objects.equals(pool, worker.pool());
+    }
+
+    @Override
+    public @Nullable WorkerId pick() {
+      List<WorkerId> takers = takingCalls.stream().filter(this::has).toList();
+      return takers.isEmpty() ? null : dice.among(takers);
+    }
+
+    @Override
+    public List<WorkerId> all() {
+      return up.stream().filter(this::has).toList();
+    }
+
+    @Override
+    public boolean takesCalls(WorkerId worker) {
+      return has(worker) && takingCalls.contains(worker);
+    }
+
+    @Override
+    public boolean hasTaker() {
+      boolean found = WorkerGroup.super.hasTaker();
+      if (!found && pool != null) {
+        cluster.oracle.foundEmpty(pool);
+      }
+      return found;
+    }
+
+    @Override
+    public long clockMillis(WorkerId worker) {
+      return Links.this.clockMillis(worker);
+    }
+
+    @Override
+    public boolean hasStopped(WorkerId worker) {
+      return false;
+    }
   }
 }

@@ -21,12 +21,14 @@ public record Setting(
     boolean guarded,
     boolean declaredLimits,
     boolean sharesReads,
+    boolean pooled,
     boolean throughCodec) {
 
   /** Compiling a runbook costs more than running a seed, so neighbouring seeds share a few. */
   private static final int SEEDS_PER_BLOCK = 40;
 
   private static final int SCRIPTS_PER_BLOCK = 4;
+  private static final int SEEDS_PER_POOLED_ONE = 7;
 
   public static Setting draw(long seed, World world) {
     Dice dice = world.dice();
@@ -53,23 +55,25 @@ public record Setting(
         guarded,
         guarded && dice.chance(0.6),
         !fan && dice.chance(0.4),
+        !fan && seed % SEEDS_PER_POOLED_ONE == 0,
         dice.chance(0.03));
   }
 
   /** What is declared for the server that every tool but the pager is on, or 0. */
   public int serverLimit() {
-    return declaredLimits && workflows % 3 == 0 ? 2 + workers : 0;
+    return declaredLimits && !pooled && workflows % 3 == 0 ? 2 + workers : 0;
   }
 
   @Override
   public String toString() {
-    return "%d coordinators, %d shards, %d workers, %d workflows, %s planner%s"
+    return "%d coordinators, %d shards, %d workers, %d workflows, %s planner%s%s"
         .formatted(
             coordinators,
             shards,
             workers,
             workflows,
             hostilePlanner ? "hostile" : "real",
-            declaredLimits ? ", declared limits" : guarded ? ", guarded" : ", unguarded");
+            declaredLimits ? ", declared limits" : guarded ? ", guarded" : ", unguarded",
+            pooled ? ", pools" : "");
   }
 }

@@ -238,6 +238,7 @@ final class Term {
       cancelled.addAll(calls);
     }
     cluster.network.send(node, worker, () -> worker.obey(node.name, order));
+    cluster.liars.overhear(this, worker.id, order);
   }
 
   private void keepTime() {

@@ -1,21 +1,26 @@
 package dev.forkline.sim.cluster;
 
+import static dev.forkline.sim.world.Violation.require;
+
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.WorkerEffect;
 import dev.forkline.core.worker.WorkerEvent;
 import dev.forkline.core.worker.WorkerState;
+import dev.forkline.runbook.Tool;
 import dev.forkline.sim.oracle.Exchange;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +85,17 @@ final class Worker extends Host {
     } else if (order instanceof ToWorker.Read read) {
       world.reachedIf(cancelled.contains(read.call().id()), Race.CANCEL_OVERTAKES_START);
     }
+    switch (order) {
+      case ToWorker.Read read -> requireOwn(read.call());
+      case ToWorker.Release release -> requireOwn(release.call());
+      default -> {}
+    }
     handle(new WorkerEvent.Ordered(coordinator, order));
+  }
+
+  private void requireOwn(ToolCall call) {
+    PoolId pool = PoolId.of(call.workflow().namespace(), Tool.of(call.tool()));
+    require(Objects.equals(pool, id.pool()), "a worker gets only its own pool's calls", call);
   }
 
   private void handle(WorkerEvent event) {
@@ -144,7 +159,8 @@ final class Worker extends Host {
     return world.strikes(Fault.SHORT_OF_ROOM) ? world.dice().millis(1, 12_000) : 0;
   }
 
-  private void send(Coordinator node, FromWorker report) {
+  void send(Coordinator node, FromWorker said) {
+    FromWorker report = cluster.liars.embellish(id, said);
     world.reachedIf(report instanceof FromWorker.ReadsDelayed, Race.READ_WAITS_AT_WORKER);
     cluster.network.send(
         this, node, () -> node.withTerm(report.shard(), term -> term.onReport(id, report)));

@@ -4,6 +4,7 @@ import static dev.forkline.sim.world.Violation.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
@@ -31,6 +32,9 @@ final class History {
 
   /** The step that each read was ordered to follow. */
   final Map<CallId, Integer> barriers = new HashMap<>();
+
+  /** When a leader last found no worker in each pool. */
+  final Map<PoolId, Long> emptyAt = new HashMap<>();
 
   long firstSpeculatedAt = Long.MAX_VALUE;
   long lastThrownAt = Long.MIN_VALUE;

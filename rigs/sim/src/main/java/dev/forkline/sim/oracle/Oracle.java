@@ -9,6 +9,7 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
@@ -126,6 +127,11 @@ public final class Oracle {
   /** A leader orders a read, as one that follows the step {@code after}. */
   public void ordered(ToolCall read, int after) {
     history.barriers.put(read.id(), after);
+  }
+
+  /** A leader has a call for a pool, and finds no worker in it. */
+  public void foundEmpty(PoolId pool) {
+    history.emptyAt.put(pool, world.now());
   }
 
   /** A worker takes on a read. */

@@ -96,6 +96,9 @@ record ReadRules(World world, History history) {
 
   private void checkFailure(
       Course course, ScriptStep.Use use, List<Json> args, String error, long turnAt) {
+    if (new PoolRules(world, history).explains(course, use, error)) {
+      return;
+    }
     int step = course.steps.size();
     for (Exchange read : history.exchanges) {
       boolean own = read.call.workflow().equals(course.submission.key()) && read.step == step;

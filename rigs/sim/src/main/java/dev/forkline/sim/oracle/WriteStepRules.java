@@ -140,7 +140,10 @@ record WriteStepRules(World world, History history) {
           "rule 5: a write with an unknown outcome never fails",
           deed);
     }
-    return deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error));
+    var use = (ScriptStep.Use) course.script.steps().get(ScriptStep.indexOf(record.id())).action();
+    return deed != null
+        && (deed.sent.stream().anyMatch(sent -> explains(sent, deed, error))
+            || new PoolRules(world, history).explains(course, use, error));
   }
 
   private void checkFailure(Course course, int item, StepRecord record) {

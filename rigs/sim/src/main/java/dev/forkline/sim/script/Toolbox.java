@@ -24,7 +24,15 @@ public final class Toolbox {
   public static final List<String> WRITES = List.of(PAGE, TICKET, CHAT);
   public static final List<String> ALL = List.of(LOGS, METRICS, HEALTH, PAGE, TICKET, CHAT);
 
+  public static final List<String> POOLS = List.of("east", "west");
+
   private Toolbox() {}
+
+  /** The same tool in some pool, or in none. */
+  public static Tool place(Tool tool, Dice dice) {
+    var source = (ObjectNode) tool.source().tree();
+    return dice.chance(0.2) ? tool : Tool.of(Json.of(source.put("pool", dice.among(POOLS))));
+  }
 
   /** Which reads a write really changes. Every definition of it declares just that. */
   public static boolean affects(String write, String read) {

@@ -53,6 +53,8 @@ public enum Race {
   BEGUN_STEP_REREAD("a new leader evaluates a write step that has begun differently"),
   RESEND_IS_COMPARED("another worker resends a write by its logged digest"),
   GO_AHEAD_NEVER_COMES("a write with a secret waits in vain for its go-ahead"),
+  WORKER_LIES("a pool's worker reports a call that is not its pool's"),
+  POOL_STAYS_EMPTY("a step fails because its pool has no worker"),
   GUESSING_DROPPED("guessing is switched off while guessed calls are open");
 
   private final String story;

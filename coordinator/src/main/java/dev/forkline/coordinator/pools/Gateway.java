@@ -1,0 +1,259 @@
+package dev.forkline.coordinator.pools;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.forkline.coordinator.catalog.TokenTable;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.pools.GatewayMail.Member;
+import dev.forkline.coordinator.pools.GatewayMail.Nothing;
+import dev.forkline.coordinator.pools.GatewayMail.Order;
+import dev.forkline.coordinator.pools.GatewayMail.Probe;
+import dev.forkline.coordinator.pools.GatewayMail.Report;
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.room.ByteBudget;
+import dev.forkline.core.state.PoolId;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.OrderUnpacker;
+import dev.forkline.core.worker.ReportBounds;
+import dev.forkline.core.worker.Uplink;
+import dev.forkline.transport.ClusterTokens;
+import dev.forkline.transport.Link;
+import dev.forkline.transport.Peer;
+import dev.forkline.transport.config.NodeConfig;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The links of the pools' workers that have dialled this node. All that they send is checked here.
+ */
+final class Gateway implements Link.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long LARGE_REPORT_MILLIS = 30_000;
+  private static final Pattern INCARNATION = Pattern.compile("\\p{Graph}{1,200}");
+
+  private final Peers peers;
+  private final PoolTrust trust;
+  private final ClusterTokens clusterTokens;
+  private final GatewaySeats seats;
+  private final Supplier<@Nullable String> clusterId;
+  private final GatewayRoll roll;
+  private final LongSupplier clock;
+
+  /** Apart from that of the cluster's own workers, since a pool may never send what it offers. */
+  private final ByteBudget arriving = new ByteBudget(HEAP_BYTES / 32);
+
+  private final Map<Link, PoolLink> byLink = new ConcurrentHashMap<>();
+  private final Map<WorkerId, PoolLink> byId = new ConcurrentHashMap<>();
+  private @Nullable TokenTable judgedBy;
+  private volatile boolean stopping;
+
+  Gateway(
+      Peers peers,
+      PoolTrust trust,
+      ClusterTokens tokens,
+      GatewaySeats seats,
+      Supplier<@Nullable String> clusterId,
+      LongSupplier clock) {
+    this.clusterId = clusterId;
+    this.peers = peers;
+    this.trust = trust;
+    this.clusterTokens = tokens;
+    this.seats = seats;
+    this.clock = clock;
+    roll = new GatewayRoll(peers, clock);
+    peers.listen(GatewayMail.ORDER, (_, order) -> passOn(order));
+    peers.answer(
+        GatewayMail.LARGE_ORDER,
+        order -> {
+          passOn(order);
+          return completedFuture(new Nothing());
+        });
+    peers.answer(GatewayMail.PROBE, this::probe);
+  }
+
+  /** A node that is cut off from the others must not keep workers from finding one that is not. */
+  boolean isOpen() {
+    return !stopping && trust.isCurrent();
+  }
+
+  void stop() {
+    stopping = true;
+    check();
+  }
+
+  /** Called at every pulse. */
+  @SuppressWarnings("ReferenceEquality") // A change makes another table.
+  synchronized void check() {
+    boolean shed = !isOpen();
+    TokenTable tokens = trust.tokens();
+    long heldBytes = 0;
+    for (PoolLink worker : byId.values()) {
+      if (shed) {
+        close(worker, "is sent to another coordinator");
+      } else if (tokens != judgedBy && !tokens.admits(worker.id)) {
+        close(worker, "has lost its token");
+      } else if (worker.fallsSilent()) {
+        close(worker, "has fallen silent");
+      } else {
+        heldBytes += worker.heldBytes();
+      }
+    }
+    judgedBy = tokens;
+    if (heldBytes > HEAP_BYTES / 8) {
+      byId.values().stream()
+          .max(Comparator.comparingLong(PoolLink::heldBytes))
+          .ifPresent(worker -> close(worker, "has fallen too far behind"));
+    }
+    roll.publish(shed);
+  }
+
+  @Override
+  public void opened(Link link) {
+    Peer peer = link.peer();
+    if (!NodeConfig.NAME.matcher(peer.id()).matches()
+        || !INCARNATION.matcher(peer.incarnation()).matches()) {
+      link.close();
+      return;
+    }
+    PoolId pool = requireNonNull(peer.pool());
+    var worker = new PoolLink(link, seats.accountOf(pool), this::report);
+    worker.send(new Downlink.Coordinators(0, List.of(), clusterId.get()));
+    // With another pool's keys, it could test guesses at that one's secrets against a stolen log.
+    worker.send(new Downlink.DigestKeys(clusterTokens.keysFor("digests of writes in " + pool)));
+    byLink.put(link, worker);
+    PoolLink replaced = byId.put(worker.id, worker);
+    if (replaced != null) {
+      replaced.link.close();
+    }
+  }
+
+  @Override
+  public void received(Link link, byte[] bytes) {
+    PoolLink worker = requireNonNull(byLink.get(link));
+    switch (read(worker, bytes, bytes.length)) {
+      case Uplink.Heartbeat beat -> onHeartbeat(worker, beat);
+      case Uplink.Report(var report) -> report(worker.id, report);
+      case Uplink.Fingerprint told when told.digest().length() <= 64 ->
+          peers.sendToLeader(
+              told.original().shard(), GatewayMail.REPORT, new Report(worker.id, told));
+      case null, default -> {}
+    }
+  }
+
+  @Override
+  public ByteBudget room(Link link) {
+    requireNonNull(byLink.get(link)).offers.incrementAndGet();
+    return arriving;
+  }
+
+  @Override
+  public void received(Link link, byte[] bytes, ByteBudget.Reservation portion) {
+    PoolLink worker = requireNonNull(byLink.get(link));
+    worker.offers.decrementAndGet();
+    Uplink report = read(worker, bytes, ByteBudget.SMALL_BYTES);
+    String leader =
+        report instanceof Uplink.Report(var message) ? peers.leader(message.shard()) : null;
+    if (report != null && leader != null) {
+      peers
+          .ask(leader, GatewayMail.LARGE_REPORT, new Report(worker.id, report), LARGE_REPORT_MILLIS)
+          .whenComplete((_, _) -> portion.close());
+    } else {
+      portion.close();
+    }
+  }
+
+  @Override
+  public void closed(Link link) {
+    PoolLink worker = byLink.remove(link);
+    if (worker != null) {
+      close(worker, "has closed its link");
+    }
+  }
+
+  /** Null if the message has cost the worker its link. */
+  private @Nullable Uplink read(PoolLink worker, byte[] bytes, int countedBytes) {
+    if (!trust.believes(worker.id)) {
+      close(worker, "may have lost its token");
+      return null;
+    }
+    if (!worker.account.hear(countedBytes)) {
+      close(worker, "says far more than it was asked");
+      return null;
+    }
+    try {
+      Uplink message = requireNonNull(Codec.decode(bytes, Uplink.class));
+      return message instanceof Uplink.Report(var report)
+          ? new Uplink.Report(ReportBounds.apply(report))
+          : message;
+    } catch (RuntimeException e) {
+      // The exception may quote the worker, which must not write this node's log.
+      close(worker, "has sent a malformed message");
+      return null;
+    }
+  }
+
+  private void onHeartbeat(PoolLink worker, Uplink.Heartbeat beat) {
+    Member news = worker.onHeartbeat(beat, clock.getAsLong());
+    if (news != null) {
+      synchronized (roll) {
+        if (worker.equals(byId.get(worker.id))) {
+          roll.put(news);
+        }
+      }
+    }
+  }
+
+  private void close(PoolLink worker, String why) {
+    synchronized (roll) {
+      if (byId.remove(worker.id, worker)) {
+        roll.remove(worker.id);
+        LOG.info("Worker {} of pool {} {}", worker.id.name(), worker.id.pool(), why);
+      }
+    }
+    worker.link.close();
+  }
+
+  private void report(WorkerId worker, FromWorker report) {
+    peers.sendToLeader(
+        report.shard(), GatewayMail.REPORT, new Report(worker, new Uplink.Report(report)));
+  }
+
+  private void passOn(Order order) {
+    PoolLink worker = byId.get(order.worker());
+    if (worker == null) {
+      return;
+    }
+    if (!trust.believes(worker.id)) {
+      close(worker, "may have lost its token");
+    } else if (order.message() instanceof Downlink.Packed packed) {
+      long holds = order.holds();
+      worker.order(
+          OrderUnpacker.unpackAlone(packed),
+          () -> trust.believes(worker.id) && trust.holdsMark() == holds);
+    } else {
+      worker.send(order.message());
+    }
+  }
+
+  private CompletableFuture<Nothing> probe(Probe probe) {
+    PoolLink worker = byId.get(probe.worker());
+    return worker == null
+        ? failedFuture(new UnavailableException("The worker has no link."))
+        : worker.probe();
+  }
+}

@@ -1,0 +1,51 @@
+package dev.forkline.coordinator.pools;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.state.PoolId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/** Shares out the links that one gateway can afford, from the request for each until it closes. */
+final class GatewaySeats {
+  /** An idle link takes a tenth of this, and one with an unfinished frame all of it. */
+  private static final long LINK_BYTES = 160 << 10;
+
+  private final long capacity;
+  private final LongSupplier clock;
+  private final Map<PoolId, PoolAccount> accounts = new HashMap<>();
+  private final Map<String, Integer> byNamespace = new HashMap<>();
+  private int taken;
+
+  GatewaySeats(long heapBytes, LongSupplier clock) {
+    capacity = heapBytes / LINK_BYTES;
+    this.clock = clock;
+  }
+
+  /** No namespace gets more than four times what is left, so a newcomer finds room. */
+  synchronized boolean take(PoolId pool) {
+    if (byNamespace.getOrDefault(pool.namespace(), 0) >= 4 * (capacity - taken)
+        || !accounts.computeIfAbsent(pool, _ -> new PoolAccount(clock)).open()) {
+      return false;
+    }
+    taken++;
+    byNamespace.merge(pool.namespace(), 1, Integer::sum);
+    return true;
+  }
+
+  synchronized void leave(PoolId pool) {
+    taken--;
+    byNamespace.computeIfPresent(pool.namespace(), (_, links) -> links > 1 ? links - 1 : null);
+    accountOf(pool).close();
+  }
+
+  /** Of a pool that has a seat. */
+  synchronized PoolAccount accountOf(PoolId pool) {
+    return requireNonNull(accounts.get(pool));
+  }
+
+  synchronized void sweep() {
+    accounts.values().removeIf(PoolAccount::isUnused);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.forkline.coordinator.pools;
+
+import dev.forkline.coordinator.catalog.Hold;
+import dev.forkline.coordinator.catalog.LocalCatalog;
+import dev.forkline.coordinator.catalog.TokenTable;
+import dev.forkline.core.state.WorkerId;
+
+/**
+ * Judges pools' workers by this node's catalog. A deletion is answered once every copy has it or
+ * knows that it is not current, so such a copy believes nobody.
+ */
+record PoolTrust(LocalCatalog catalog) {
+  boolean isCurrent() {
+    return catalog.isCurrent();
+  }
+
+  TokenTable tokens() {
+    return catalog.state().tokenTable();
+  }
+
+  boolean believes(WorkerId worker) {
+    return isCurrent() && tokens().admits(worker);
+  }
+
+  /** Differs between two copies if one has a hold that the other lacks. */
+  long holdsMark() {
+    return catalog.state().holds().stream().mapToLong(Hold::at).sum();
+  }
+}

@@ -1,0 +1,188 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.NextStep;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Allowance;
+import dev.forkline.core.state.PoolId;
+import dev.forkline.core.state.Status;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Here logs and page are in the pool east, and owners and scarce in west. */
+class PoolsTest {
+  private static final PoolId EAST = new PoolId("default", "east");
+  private static final PoolId WEST = new PoolId("default", "west");
+  private static final String READ = "steps: [{id: one, tool: logs}]";
+  private static final String WRITE = "steps: [{id: one, tool: page}]";
+
+  @ParameterizedTest
+  @ValueSource(strings = {READ, WRITE})
+  void aCallWaitsUnsentForItsPoolsWorker(String runbook) {
+    Story story = story(runbook);
+    story.stage.pool(EAST).linked = false;
+    story.submit("a");
+    story.pass(4_000);
+
+    assertThat(story.get("a").remarks().next())
+        .extracting(NextStep::obstacle)
+        .isEqualTo(NextStep.Obstacle.NO_WORKER);
+    assertThat(story.reads.size() + story.writes.size()).isZero();
+
+    story.stage.pool(EAST).linked = true;
+    story.pass(500);
+    assertThat(story.reads.size() + story.writes.size()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {READ, WRITE})
+  void andFailsWhenItsRetryTimeIsOver(String runbook) {
+    Story story = story(runbook);
+    story.stage.pool(EAST).linked = false;
+    story.submit("a");
+
+    story.pass(4_990);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    story.pass(20);
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(story.get("a").steps().getFirst().error()).startsWith("pool east has no worker");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {READ, WRITE})
+  void butNoTimeCountsForWhichTheClusterMayBeToBlame(String runbook) {
+    Story story = story(runbook);
+    story.stage.pool(EAST).linked = false;
+    story.submit("a");
+    story.pass(2_000);
+
+    story.stage.pool(EAST).cutOff = true;
+    story.pass(10_000);
+    story.stage.pool(EAST).cutOff = false;
+    story.pass(2_000);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+
+    story.pass(2_000);
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void norTheTimeOfAHold() {
+    Story story = story(WRITE);
+    story.stage.pool(EAST).linked = false;
+    story.submit("a");
+    story.pass(1_000);
+
+    story.stage.holding = true;
+    story.pass(10_000);
+    story.stage.holding = false;
+    story.pass(1_000);
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
+  void aDeletedPoolsWorkerIsNotBelievedSoItsWriteIsUnknown() {
+    Story story = story(WRITE);
+    story.stage.cutOff = true; // From the cluster's own workers, which says nothing of a pool's.
+    story.submit("a");
+    ToWorker.Release write = story.writes.getFirst();
+    StagePool east = story.stage.pool(EAST);
+    assertThat(story.writers).containsExactly(east.worker);
+
+    east.deleted = true;
+    story.report(
+        east.worker,
+        new FromWorker.WriteEnded(write.call().id(), write.write(), Story.success("1"), 1));
+    story.pass(8_000);
+
+    assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
+  }
+
+  @Test
+  void oneSilentPoolHoldsUpNoOtherReadOfANewLeader() {
+    Story story = story("steps: [{id: one, tool: owners}, {id: two, tool: logs}]");
+    story.submit("a");
+
+    story.failOver();
+    story.report(story.stage.pool(WEST).worker, holding());
+    story.pass(100);
+    assertThat(story.readsOf("one")).hasSize(2);
+
+    end(story, WEST, story.reads.getLast());
+    story.pass(100);
+    assertThat(story.readsOf("two")).as("east may have it already").isEmpty();
+    story.report(story.stage.pool(EAST).worker, holding());
+    story.pass(100);
+    assertThat(story.readsOf("two")).hasSize(1);
+  }
+
+  @Test
+  void aNewLeaderAsksNoPoolThatItsWorkflowsDoNotUse() {
+    Story story = story(READ);
+    story.submit("a");
+    story.failOver();
+    story.otherOrders.clear();
+
+    story.on(new Event.WorkerJoined(story.stage.pool(WEST).worker));
+
+    assertThat(story.otherOrders).isEmpty();
+  }
+
+  @Test
+  void aReadsEndMayOvertakeTheListThatHandsItOver() {
+    Story story = story(READ);
+    story.submit("a");
+    ToWorker.Read read = story.reads.getFirst();
+    story.failOver();
+
+    end(story, EAST, read);
+    story.report(
+        story.stage.pool(EAST).worker,
+        holding(new FromWorker.HeldRead(read.call().id(), read.version(), false, 0, null, 0)));
+    story.pass(100);
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+    assertThat(story.reads).hasSize(1);
+  }
+
+  @Test
+  void oneSilentPoolKeepsOnlyThePlacesOfItsOwnTools() {
+    Story story = story("steps: [{id: one, tool: scarce}, {id: two, tool: logs}]");
+    story.stage.redefine("logs", "max_concurrency", 9);
+    story.submit("a");
+    story.guess("a", "two", "{}");
+    story.pass(10);
+    assertThat(story.reads).hasSize(2);
+
+    story.failOver();
+    story.report(story.stage.pool(WEST).worker, holding());
+    story.pass(300);
+
+    assertThat(story.store().allowances().getFirst().tools())
+        .map(Allowance.Calls::tool)
+        .containsExactly("logs");
+  }
+
+  private static FromWorker holding(FromWorker.HeldRead... reads) {
+    return new FromWorker.Holding(0, 2, List.of(reads));
+  }
+
+  private static void end(Story story, PoolId pool, ToWorker.Read read) {
+    story.report(
+        story.stage.pool(pool).worker,
+        new FromWorker.ReadEnded(read.call().id(), Story.success("1"), 1));
+  }
+
+  private static Story story(String runbook) {
+    var story = new Story(runbook);
+    Map.of("logs", EAST, "page", EAST, "owners", WEST, "scarce", WEST)
+        .forEach((tool, pool) -> story.stage.redefine(tool, "pool", pool.name()));
+    return story;
+  }
+}

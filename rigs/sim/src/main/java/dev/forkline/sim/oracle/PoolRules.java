@@ -1,0 +1,35 @@
+package dev.forkline.sim.oracle;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.state.PoolId;
+import dev.forkline.runbook.Tool;
+import dev.forkline.sim.script.ScriptStep;
+import dev.forkline.sim.world.Race;
+import dev.forkline.sim.world.World;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A step fails for want of a worker only if its own pool had none, and its time is over. */
+record PoolRules(World world, History history) {
+  boolean explains(Course course, ScriptStep.Use use, String error) {
+    Tool pinned = Tool.of(requireNonNull(course.program.tools().get(use.tool())));
+    List<Tool> definitions =
+        Stream.concat(Stream.of(pinned), history.redefinitions.stream().map(it -> it.tool()))
+            .filter(tool -> tool.name().equals(use.tool()))
+            .toList();
+    long allowed =
+        definitions.stream()
+            .mapToLong(Tool::retryForMillis)
+            .reduce(use.pollMillis() > 0 ? use.pollMillis() : Long.MAX_VALUE, Math::min);
+    long overAt = course.earliestTurn + allowed - world.maxSkewMillis();
+    boolean explained =
+        definitions.stream()
+            .flatMap(
+                tool -> Stream.ofNullable(PoolId.of(course.submission.key().namespace(), tool)))
+            .filter(pool -> error.startsWith("pool " + pool.name() + " has no worker"))
+            .anyMatch(pool -> history.emptyAt.getOrDefault(pool, Long.MIN_VALUE) >= overAt);
+    world.reachedIf(explained, Race.POOL_STAYS_EMPTY);
+    return explained;
+  }
+}

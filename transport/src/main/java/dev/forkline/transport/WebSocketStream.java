@@ -1,0 +1,37 @@
+package dev.forkline.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.MessageToMessageCodec;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.util.List;
+
+/** Carries a link's bytes in a WebSocket's binary frames, whose boundaries mean nothing. */
+final class WebSocketStream extends MessageToMessageCodec<WebSocketFrame, ByteBuf> {
+  /** A decoder holds a whole frame, and some load balancers pass no larger ones. */
+  static final int FRAME_BYTES = 16 << 10;
+
+  @Override
+  protected void encode(ChannelHandlerContext context, ByteBuf bytes, List<Object> out) {
+    do {
+      int length = Math.min(bytes.readableBytes(), FRAME_BYTES);
+      out.add(new BinaryWebSocketFrame(bytes.readRetainedSlice(length)));
+    } while (bytes.isReadable());
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, WebSocketFrame frame, List<Object> out) {
+    switch (frame) {
+      case BinaryWebSocketFrame _, ContinuationWebSocketFrame _ ->
+          out.add(frame.content().retain());
+      case PingWebSocketFrame _ when context.channel().isWritable() ->
+          context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+      case PingWebSocketFrame _, PongWebSocketFrame _ -> {}
+      default -> context.close();
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package dev.forkline.worker.pool;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Suppliers;
+import dev.forkline.core.worker.Uplink;
+import dev.forkline.runbook.Destination;
+import dev.forkline.transport.Address;
+import dev.forkline.transport.Link;
+import dev.forkline.transport.Network;
+import dev.forkline.transport.Peer;
+import dev.forkline.transport.PoolSocket;
+import dev.forkline.transport.WorkerToken;
+import dev.forkline.transport.config.PoolConfig;
+import dev.forkline.worker.http.Proxies;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.proxy.HttpProxyHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one link open, to whichever of the API's addresses answers. Only its loop uses it. */
+public final class GatewayDialer {
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayDialer.class);
+  private static final long FIRST_PAUSE_MILLIS = 50;
+  private static final long LONGEST_PAUSE_MILLIS = 1_000;
+  private static final long REFUSED_PAUSE_MILLIS = 10_000;
+
+  /** A paused coordinator accepts connections, and open writes wait for this worker meanwhile. */
+  private static final long FIRST_PATIENCE_MILLIS = 2_000;
+
+  private static final long LONGEST_PATIENCE_MILLIS = 10_000;
+  private static final long SILENT_BEATS = Uplink.POOL_SILENCE_MILLIS / Uplink.HEARTBEAT_MILLIS;
+
+  /** A heartbeat waits behind all that the kernel has taken. */
+  private static final int SEND_BUFFER_BYTES = 192 << 10;
+
+  private final Bootstrap bootstrap;
+  private final EventLoop loop;
+  private final List<URI> addresses;
+  private final Supplier<SslContext> tls;
+  private final Proxies proxies;
+  private final Peer self;
+  private final WorkerToken token;
+  private final Link.Handler handler;
+  private int turn = ThreadLocalRandom.current().nextInt();
+  private int failures;
+  private final Map<URI, String> lastTroubles = new HashMap<>();
+  private @Nullable Link link;
+  private int unansweredBeats;
+  private long beatDueAt;
+
+  public GatewayDialer(
+      Network network,
+      EventLoop loop,
+      PoolConfig config,
+      WorkerToken token,
+      Proxies proxies,
+      Link.Handler handler) {
+    bootstrap = network.bootstrap().clone(loop).option(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+    this.loop = loop;
+    addresses = config.connect();
+    tls = Suppliers.memoize(() -> trusting(config.ca()));
+    this.proxies = proxies;
+    self = network.self();
+    this.token = token;
+    this.handler = handler;
+    if (config.ca() != null) {
+      var _ = tls.get();
+    }
+  }
+
+  public void start() {
+    loop.execute(this::dial);
+  }
+
+  /** Takes note of the link that the handler was given, and returns the one to send on. */
+  public Link opened(Link opened) {
+    link = opened;
+    unansweredBeats = 0;
+    beatDueAt = 0;
+    return new GatewayLink(opened);
+  }
+
+  public void heard() {
+    unansweredBeats = 0;
+  }
+
+  /**
+   * Called at each of the worker's beats, which are counted so that its own pause is not blamed on
+   * the gateway. Returns whether to send this one.
+   */
+  public boolean beats(boolean busy, long now) {
+    boolean due = busy || now >= beatDueAt;
+    if (due) {
+      beatDueAt = busy ? now : now + Uplink.IDLE_HEARTBEAT_MILLIS - Uplink.HEARTBEAT_MILLIS / 2;
+    }
+    if ((due || unansweredBeats > 0) && ++unansweredBeats > SILENT_BEATS && link != null) {
+      link.close();
+      link = null;
+    }
+    return due;
+  }
+
+  private void dial() {
+    URI api = addresses.get(Math.floorMod(turn++, addresses.size()));
+    Destination to = Destination.of(api);
+    try {
+      Proxies.Proxy proxy = proxies.proxyFor(new Address(to.host(), to.port()), to.tls());
+      if (proxy == null) {
+        connect(api, null);
+      } else {
+        connectThrough(api, proxy);
+      }
+    } catch (IOException e) {
+      redial(api, String.valueOf(e.getMessage()), false);
+    }
+  }
+
+  private void connectThrough(URI api, Proxies.Proxy proxy) {
+    var named = InetSocketAddress.createUnresolved(proxy.address().host(), proxy.address().port());
+    var found = bootstrap.config().resolver().getResolver(loop).resolve(named);
+    found.addListener(
+        _ -> {
+          if (found.isSuccess()) {
+            var headers = new DefaultHttpHeaders();
+            proxy.authorize(headers);
+            connect(api, new HttpProxyHandler(found.getNow(), headers));
+          } else {
+            redial(api, "its proxy " + found.cause().getMessage(), false);
+          }
+        });
+  }
+
+  private void connect(URI api, @Nullable HttpProxyHandler tunnel) {
+    Destination to = Destination.of(api);
+    var request =
+        new LinkRequest(
+            api, token.hash(), socket -> PoolSocket.greet(socket, self, token, handler));
+    var setUp =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            if (tunnel != null) {
+              channel.pipeline().addLast(tunnel);
+            }
+            if (to.tls()) {
+              channel
+                  .pipeline()
+                  .addLast(tls.get().newHandler(channel.alloc(), to.host(), to.port()));
+            }
+            request.addTo(channel.pipeline());
+          }
+        };
+    Bootstrap dialling = bootstrap.clone().handler(setUp);
+    ChannelFuture connecting =
+        (tunnel == null ? dialling : dialling.disableResolver()).connect(to.host(), to.port());
+    Channel channel = connecting.channel();
+    Runnable giveUp =
+        () -> {
+          if (request.trouble() != null) {
+            channel.close();
+          }
+        };
+    loop.schedule(giveUp, patienceMillis(), MILLISECONDS);
+    connecting.addListener(
+        _ -> {
+          if (!connecting.isSuccess()) {
+            request.fail(connecting.cause());
+          }
+          channel.closeFuture().addListener(_ -> ended(api, channel, request));
+        });
+  }
+
+  /** It grows, so that a slow proxy is waited for in the end. */
+  private long patienceMillis() {
+    return Math.min(FIRST_PATIENCE_MILLIS * (1 + failures / 4), LONGEST_PATIENCE_MILLIS);
+  }
+
+  private void ended(URI api, Channel channel, LinkRequest request) {
+    String trouble = request.trouble() != null ? request.trouble() : PoolSocket.troubleOf(channel);
+    if (trouble == null) {
+      failures = 0;
+      lastTroubles.clear();
+    }
+    redial(api, trouble == null ? "the link closed" : trouble, request.wasTokenRefused());
+  }
+
+  private void redial(URI api, String trouble, boolean tokenRefused) {
+    if (loop.isShuttingDown()) {
+      return;
+    }
+    if (!trouble.equals(lastTroubles.put(api, trouble))) {
+      LOG.info("No link to {}: {}. Dialling again.", api, trouble);
+    }
+    long longest = tokenRefused ? REFUSED_PAUSE_MILLIS : LONGEST_PAUSE_MILLIS;
+    long pause =
+        Math.min(FIRST_PAUSE_MILLIS << Math.min(failures++ / addresses.size(), 10), longest);
+    loop.schedule(this::dial, ThreadLocalRandom.current().nextLong(pause / 2, pause), MILLISECONDS);
+  }
+
+  private static SslContext trusting(@Nullable Path ca) {
+    try {
+      var builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+      return (ca == null ? builder : builder.trustManager(ca.toFile())).build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException("cannot use TLS: " + e.getMessage(), e);
+    }
+  }
+}
