@@ -41,7 +41,7 @@ A runbook's or a tool's new fields need no place, since their source is what is 
 | `on_end` | `Progress.owesEnd` | |
 | Blocks | `Program.includes`, the sources as they were when it was applied | |
 | Labels, versions | `Submission.labels`, `Submission.version`; a list for each label in the store | The same in a submission, and `labels` in a list's query |
-| Pools, commands | `Namespace.pools`, with a `Change` to make one and a `Change` to delete one; `WorkerId.pool` | The pool's link |
+| Pools, commands | `Allowance.Calls.pools`. A pool is a `Token` named `NAMESPACE/POOL`. | `Downlink.Echo`, `GatewayMail` |
 | `prepare: all`, `share_for: fresh` | Nothing | The asker's last barrier, in a shared read's query |
 | Scouts, hints | The kind of each `Phase.Discarded` | `ToolCall.noCache` |
 | Growth | The metadata's plan, with its epoch. Each shard's count, seal and filling, as facts. | The copy, as facts with the epoch |

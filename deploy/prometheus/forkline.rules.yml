@@ -33,6 +33,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no worker, so it makes no calls."
           action: "Start workers, or check that they can reach this coordinator's `listen` address."
+      - alert: ForklinePoolHasNoWorker
+        expr: max by (namespace, pool) (forkline_pool_awaited) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Workflows of {{ $labels.namespace }} wait for pool {{ $labels.pool }}, which has no worker. Their steps fail after their retry_for."
+          action: "Ask the pool's owner to start a worker. The log of one that runs says why it has no link."
       - alert: ForklineRefusingWorkflows
         expr: forkline_refusing == 1
         for: 2m

@@ -434,6 +434,60 @@ paths:
           description: Removed.
           content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/pools:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    get:
+      operationId: listPools
+      summary: List the namespace's pools, with their workers
+      tags: [pools]
+      x-role: read
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {$ref: "#/components/parameters/cursor"}
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Pools"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/pools/{name}:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/name"}
+    put:
+      operationId: createPool
+      summary: Make a pool, and the token for its workers
+      description: They link by a WebSocket at `/v1/pool-link`, which is for no other client.
+      tags: [pools]
+      x-role: admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+      responses:
+        "201":
+          description: The pool. Its token is never shown again.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Pool"}}}
+        "409":
+          description: It exists.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    get:
+      operationId: getPool
+      summary: Read a pool, with its workers
+      tags: [pools]
+      x-role: read
+      responses:
+        "200":
+          description: The pool.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Pool"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: deletePool
+      summary: Delete a pool, and revoke its token
+      tags: [pools]
+      x-role: admin
+      responses:
+        "204": {description: "Its workers get no call and are not believed. Its tools stay, and wait."}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces/{namespace}/apply:
     parameters:
       - {$ref: "#/components/parameters/namespace"}
@@ -1862,7 +1916,7 @@ components:
       type: object
       required: [name, role]
       properties:
-        name: {$ref: "#/components/schemas/Name"}
+        name: {type: string, description: "A pool's is NAMESPACE/POOL, and goes with its pool."}
         role: {$ref: "#/components/schemas/Role"}
         namespace: {type: string, description: Absent for a token of the whole cluster.}
         created_by: {type: string}
@@ -1892,6 +1946,31 @@ components:
               namespace: {$ref: "#/components/schemas/Name"}
               action: {type: string}
         next: {type: string}
+    PoolWorkers:
+      type: array
+      items:
+        type: object
+        required: [id, gateway, draining]
+        properties:
+          id: {type: string}
+          gateway: {type: string, description: The coordinator that has its link.}
+          draining: {type: boolean}
+    Pool:
+      type: object
+      required: [name, created_by, created_at, workers]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        created_by: {type: string}
+        created_at: {$ref: "#/components/schemas/Time"}
+        restored: {type: boolean, description: "Set on a backup's pool, whose workers are refused until its token is kept."}
+        workers: {$ref: "#/components/schemas/PoolWorkers"}
+        token: {type: string, description: The secret. Only the answer that makes the pool has it.}
+    Pools:
+      type: object
+      required: [pools]
+      properties:
+        pools: {type: array, items: {$ref: "#/components/schemas/Pool"}}
+        next: {type: string}
     Cluster:
       type: object
       required: [balanced, coordinators, shards, workers]
@@ -1914,6 +1993,15 @@ components:
               token_name: {type: string, description: "Of the token that it holds; root for the cluster's."}
               open_calls: {type: integer}
               draining: {type: boolean}
+        pools:
+          type: array
+          items:
+            type: object
+            required: [namespace, name, workers]
+            properties:
+              namespace: {$ref: "#/components/schemas/Name"}
+              name: {$ref: "#/components/schemas/Name"}
+              workers: {$ref: "#/components/schemas/PoolWorkers"}
     Coordinator:
       type: object
       required: [id, zone, address, state, leaving]

@@ -5,6 +5,7 @@ import { headingControls } from "./controls.js";
 import { h, update } from "./dom.js";
 import { bytes, count, duration, NONE, plural } from "./format.js";
 import { keepCurrent } from "./live.js";
+import { poolsCard } from "./pools.js";
 import { badge, callout, card, empty, figure, heading, note, table } from "./widgets.js";
 
 const NEARLY_FULL = 0.85;
@@ -30,6 +31,7 @@ export function clusterPage(visit) {
       totals(cluster),
       coordinators(cluster),
       h("div", "columns", shards(cluster), workers(cluster)),
+      poolsCard(cluster.pools),
     );
   });
   return [top, notice, body];

@@ -37,7 +37,7 @@ function standing(visit, workflow) {
     return callout(
       "bad",
       `Step “${next.id}” has no worker`,
-      p("No worker is connected to this workflow's leader, so no tool is called. Start one, or ask an operator to."),
+      p("No worker that may call its tool is connected. Start one, in the tool's pool if it has one."),
     );
   }
   if (cancelled) {

@@ -1,12 +1,26 @@
 // What early calls save and cost for each tool, and how near the tool is to its limits.
 
+import { get } from "./api.js";
 import { controlBadges, guessingButton, holdButton } from "./controls.js";
+import { h, update } from "./dom.js";
 import { count, duration, percent } from "./format.js";
+import { keepCurrent } from "./live.js";
+import { poolsCard } from "./pools.js";
 import { statisticsPage, waste } from "./statistics.js";
 import { note, table } from "./widgets.js";
 
 /** @param {Visit} visit */
 export function toolsPage(visit) {
+  const pools = h("div", "stack");
+  keepCurrent(visit.signal, async (signal) => {
+    const page = await get(`/v1/namespaces/${visit.namespace}/pools`, signal);
+    update(pools, poolsCard(page.pools));
+  });
+  return [figures(visit), pools];
+}
+
+/** @param {Visit} visit */
+function figures(visit) {
   /** @param {Figures} tool @returns {Level} */
   const level = ({ name }) => ({ level: "tool", name });
   return statisticsPage(visit, "tools", "Tools", ({ tools }, controls, definitions) => {

@@ -254,9 +254,15 @@ interface WorkerNode {
   open_calls: number;
   draining: boolean;
 }
+interface Pool {
+  namespace?: string;
+  name: string;
+  workers: { id: string; draining: boolean }[];
+}
 interface Cluster {
   coordinators: Coordinator[];
   metadata?: Group;
   shards: Group[];
   workers: WorkerNode[];
+  pools: Pool[];
 }

@@ -23,6 +23,7 @@ class MetricsTest {
     Client team = Rig.shared().namespace();
     team.put("/runbooks/r", "steps: [{id: a, tool: echo, args: {word: hunter2}}]").expect(201);
     team.run("private-id", "r");
+    team.put("/pools/site", "{}").expect(201);
 
     String metrics = Rig.shared().root.get("/metrics").text();
 

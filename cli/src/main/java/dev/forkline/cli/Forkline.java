@@ -4,6 +4,7 @@ import dev.forkline.bench.BenchCommand;
 import dev.forkline.bench.DemoCommand;
 import dev.forkline.cli.access.AuditCommand;
 import dev.forkline.cli.access.NamespacesCommand;
+import dev.forkline.cli.access.PoolCommand;
 import dev.forkline.cli.access.TokenCommand;
 import dev.forkline.cli.cluster.BackupCommand;
 import dev.forkline.cli.cluster.MembersCommand;
@@ -116,6 +117,7 @@ public final class Forkline {
               LimitCommand.class,
               NamespacesCommand.class,
               TokenCommand.class,
+              PoolCommand.class,
               AuditCommand.class),
           HelpSection.of(
               "Run nodes",

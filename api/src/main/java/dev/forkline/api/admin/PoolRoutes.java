@@ -72,14 +72,14 @@ public final class PoolRoutes {
     apiRequest.change(
         new Change.CreateToken(
             hash, pool.tokenName(), pool.namespace(), Role.WORKER, issue.forCoordinators()));
-    Token stored = apiRequest.catalog().tokens().get(hash);
-    if (stored == null) {
-      throw new ProblemException(
-          409,
-          "An earlier try of this request made pool %s, and its token cannot be shown again. Delete the pool, and make it again."
-              .formatted(pool.name()));
-    }
-    return ApiAnswer.put(true, View.of(stored, apiRequest, issue.token().secret()));
+    var token =
+        new Token(
+            pool.tokenName(),
+            pool.namespace(),
+            Role.WORKER,
+            apiRequest.token().name(),
+            apiRequest.coordinator().now());
+    return ApiAnswer.put(true, View.of(token, apiRequest, issue.token().secret()));
   }
 
   public static ApiAnswer delete(ApiRequest apiRequest) {

@@ -21,17 +21,22 @@ record RequestMark(String command, boolean again) {
   static final String HEADER = "Forkline-Request";
   private static final Pattern FORM = Pattern.compile("([A-Za-z0-9_-]{16,64})(; ?again)?");
   private static final Pattern APPLY = Pattern.compile("/v1/namespaces/[^/]+/apply/?");
+  private static final Pattern POOL = Pattern.compile("/v1/namespaces/[^/]+/pools/.+");
 
   static boolean saysAgain(HttpServerRequest request) {
     Matcher parts = FORM.matcher(requireNonNullElse(request.getHeader(HEADER), ""));
     return parts.matches() && parts.group(2) != null;
   }
 
-  /** Any other POST has none: the repeat of one could show a secret that was never stored. */
+  /**
+   * Any other POST has none, nor a pool's PUT: the repeat of one could show a secret that was never
+   * stored.
+   */
   static boolean suits(HttpMethod method, String path) {
     return method.equals(HttpMethod.POST)
         ? APPLY.matcher(path).matches()
-        : !method.equals(HttpMethod.GET);
+        : !method.equals(HttpMethod.GET)
+            && !(method.equals(HttpMethod.PUT) && POOL.matcher(path).matches());
   }
 
   /** Null if it has none. */

@@ -123,6 +123,7 @@ public final class Metrics implements Observer, Server.Listener {
     registry.register(gauges);
     ofTheNode.register(gauges);
     DoubtGauge.register(coordinator, registry);
+    PoolGauges.register(coordinator, registry);
     RoomGauges.register(coordinator.intake(), registry);
     new GuardMetrics(coordinator, tallies, registry).register();
   }

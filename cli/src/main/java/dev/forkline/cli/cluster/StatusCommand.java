@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.cli.remote.ClientCommand;
 import dev.forkline.cli.terminal.Exit;
+import dev.forkline.cli.terminal.PoolRows;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Request;
 import java.util.stream.Collectors;
@@ -19,8 +20,13 @@ import picocli.CommandLine.Option;
       "It exits 5 unless every coordinator is ready, every shard has a leader, and a worker is up."
     })
 public final class StatusCommand extends ClientCommand {
+  private static final int FEW_POOLS = 20;
+
   @Option(names = "--shards", description = "List every shard, not only those in trouble.")
   boolean everyShard;
+
+  @Option(names = "--pools", description = "List every pool, however many there are.")
+  boolean everyPool;
 
   @Override
   protected int run(Cluster cluster) throws InterruptedException {
@@ -91,6 +97,23 @@ public final class StatusCommand extends ClientCommand {
           "moving",
           "live_workflows",
           "waiting_for");
+    }
+    if (!status.path("pools").isEmpty()) {
+      describePools(status.path("pools"));
+    }
+  }
+
+  private void describePools(JsonNode pools) {
+    terminal.line("");
+    if (everyPool || pools.size() <= FEW_POOLS) {
+      terminal.line("Pools:");
+      terminal.table(PoolRows.of(pools), "namespace", "name", "workers");
+    } else {
+      terminal.line(
+          "%d of %d pools have a worker. --pools lists them."
+              .formatted(
+                  pools.valueStream().filter(pool -> !pool.path("workers").isEmpty()).count(),
+                  pools.size()));
     }
   }
 

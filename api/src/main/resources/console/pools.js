@@ -1,0 +1,18 @@
+// Pools, each with its workers.
+
+import { badge, card, note, table } from "./widgets.js";
+
+/** Those with no worker come first, since their calls wait. @param {Pool[]} pools */
+export function poolsCard(pools) {
+  const sorted = pools.toSorted((one, other) => Math.sign(one.workers.length) - Math.sign(other.workers.length));
+  const rows = table(sorted, ({ namespace, name }) => `${namespace}/${name}`, [
+    ["Pool", ({ namespace, name }) => [name, note(namespace)], "name"],
+    ["Workers", ({ workers }) => (workers.length > 0 ? workers.map(label).join(", ") : badge("bad", "None")), "wide"],
+  ]);
+  return pools.length > 0 && card("Pools", rows);
+}
+
+/** @param {Pool["workers"][number]} worker */
+function label({ id, draining }) {
+  return draining ? `${id} (draining)` : id;
+}
