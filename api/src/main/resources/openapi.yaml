@@ -1155,6 +1155,34 @@ paths:
           description: It cannot be readmitted.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/cluster/growth:
+    put:
+      operationId: grow
+      summary: Start multiplying the shards
+      tags: [cluster]
+      x-role: cluster admin
+      description: |
+        It does nothing if the cluster has so many, or is growing to so many. Follow it under `growth` in the cluster's status.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Grow"}}}
+      responses:
+        "202":
+          description: The cluster.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        "409":
+          description: It is no multiple of the present number, another growth is under way, or too few coordinators run.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: cancelGrowth
+      summary: Call off the growth that is under way, if any
+      tags: [cluster]
+      x-role: cluster admin
+      responses:
+        "200":
+          description: The cluster.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/cluster/go-on:
     post:
       operationId: goOn
@@ -1978,6 +2006,8 @@ components:
         cluster_id: {type: string}
         format: {type: integer, description: The format of what the cluster stores and sends.}
         upgrade_waits_for: {type: string, description: What keeps the cluster from this release's format.}
+        growth: {$ref: "#/components/schemas/Growth"}
+        growth_due: {type: string, description: "Why more shards would help, and the command."}
         balanced: {type: boolean, description: "Every shard has a leader, and no leader or replica is due to move."}
         coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
         removed: {type: array, items: {type: string}, description: "A coordinator has left once it is named here, and not under coordinators."}
@@ -2037,6 +2067,23 @@ components:
         lag: {type: integer, description: The most log entries that a replica lacks.}
         live_workflows: {type: integer}
         waiting_for: {type: string}
+    Grow:
+      type: object
+      required: [shards]
+      additionalProperties: false
+      properties:
+        shards: {type: integer, minimum: 1, maximum: 512}
+    Growth:
+      type: object
+      description: The latest order to multiply the shards.
+      required: [stage, from, to]
+      properties:
+        stage: {enum: [founding, copying, sealing, done, abandoned]}
+        from: {type: integer}
+        to: {type: integer}
+        copied_workflows: {type: integer}
+        waiting_for: {type: string}
+        setback: {type: string, description: Why its last attempt was given up.}
     GoOn:
       type: object
       required: [accept_loss]

@@ -28,6 +28,7 @@ export function clusterPage(visit) {
     update(
       body,
       h("div", "notice", warning(cluster)),
+      h("div", "notice", growing(cluster)),
       totals(cluster),
       coordinators(cluster),
       h("div", "columns", shards(cluster), workers(cluster)),
@@ -35,6 +36,16 @@ export function clusterPage(visit) {
     );
   });
   return [top, notice, body];
+}
+
+/** @param {Cluster} cluster */
+function growing({ growth, growth_due }) {
+  if (!growth || growth.stage === "done" || growth.stage === "abandoned")
+    return growth_due && callout("warn", "The cluster has too few shards", [h("p", {}, growth_due)]);
+  const copied = `${plural(growth.copied_workflows ?? 0, "workflow")} copied.`;
+  return callout("warn", `Growing from ${growth.from} to ${growth.to} shards`, [
+    h("p", {}, growth.waiting_for ? `${copied} Waiting for ${growth.waiting_for}.` : copied),
+  ]);
 }
 
 /** @param {Cluster} cluster */

@@ -263,6 +263,14 @@ interface Cluster {
   coordinators: Coordinator[];
   metadata?: Group;
   shards: Group[];
+  growth?: {
+    stage: "founding" | "copying" | "sealing" | "done" | "abandoned";
+    from: number;
+    to: number;
+    copied_workflows?: number;
+    waiting_for?: string;
+  };
+  growth_due?: string;
   workers: WorkerNode[];
   pools: Pool[];
 }

@@ -177,6 +177,8 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
             blocking(ClusterRoutes::remove)),
         Route.of(
             PUT, CLUSTER + "/coordinators/{node}", CLUSTER_ADMIN, blocking(ClusterRoutes::readmit)),
+        Route.of(PUT, CLUSTER + "/growth", CLUSTER_ADMIN, blocking(ClusterRoutes::grow)),
+        Route.of(DELETE, CLUSTER + "/growth", CLUSTER_ADMIN, blocking(ClusterRoutes::cancelGrowth)),
         Route.of(GET, CLUSTER + "/backup", CLUSTER_ADMIN, blocking(ClusterRoutes::backUp)),
         Route.of(POST, CLUSTER + "/go-on", CLUSTER_ADMIN, blocking(ClusterRoutes::goOn)));
   }

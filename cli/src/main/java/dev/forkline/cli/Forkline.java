@@ -7,6 +7,7 @@ import dev.forkline.cli.access.NamespacesCommand;
 import dev.forkline.cli.access.PoolCommand;
 import dev.forkline.cli.access.TokenCommand;
 import dev.forkline.cli.cluster.BackupCommand;
+import dev.forkline.cli.cluster.GrowCommand;
 import dev.forkline.cli.cluster.MembersCommand;
 import dev.forkline.cli.cluster.RecoverCommand;
 import dev.forkline.cli.cluster.StatusCommand;
@@ -125,6 +126,7 @@ public final class Forkline {
               InitCommand.class,
               NodeCommand.class,
               MembersCommand.class,
+              GrowCommand.class,
               RecoverCommand.class,
               BackupCommand.class,
               RestoreCommand.class),

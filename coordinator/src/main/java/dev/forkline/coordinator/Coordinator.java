@@ -5,6 +5,7 @@ import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.Lead;
+import dev.forkline.coordinator.growing.GrowthReport;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.RollCall;
@@ -29,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -183,6 +185,15 @@ public interface Coordinator extends AutoCloseable {
 
   /** Undoes {@link #removeCoordinator}. A coordinator with a new id joins without this. */
   CompletableFuture<Verdict> readmitCoordinator(String id, String command);
+
+  /** Starts multiplying the shards. Nothing is done if there are, or soon will be, so many. */
+  CompletableFuture<Verdict> grow(int shards, String command);
+
+  /** Calls off the growth that is under way, if there is one. */
+  CompletableFuture<Verdict> cancelGrowth();
+
+  /** The latest growth, if any. It never fails. */
+  CompletableFuture<Optional<GrowthReport>> growth();
 
   /**
    * The operator's word that the replicas which do not answer hold nothing that the others lack.

@@ -20,6 +20,8 @@ import dev.forkline.coordinator.deletion.NamespaceDeletion;
 import dev.forkline.coordinator.format.ClusterFormat;
 import dev.forkline.coordinator.format.OlderSeeds;
 import dev.forkline.coordinator.format.Upgrade;
+import dev.forkline.coordinator.growing.Grower;
+import dev.forkline.coordinator.growing.Nursery;
 import dev.forkline.coordinator.health.HealthMonitor;
 import dev.forkline.coordinator.learning.LessonHomes;
 import dev.forkline.coordinator.learning.Lessons;
@@ -62,6 +64,7 @@ import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.coordinator.workers.WorkerRelay;
 import dev.forkline.coordinator.workers.WorkerSilence;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.growth.Growth;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.speculation.Tactics;
@@ -125,7 +128,7 @@ final class CoordinatorWiring {
   final Limiter limiter;
   private final WorkerSilence workerSilence;
   final HealthMonitor health;
-  private final Shards shards;
+  final Shards shards;
   final Pools pools;
   final Router router;
   final PieceFinder pieces;
@@ -133,6 +136,7 @@ final class CoordinatorWiring {
   final NamespaceDeletion deletion;
   final Host host;
   final ForcedRecovery recovery;
+  final Grower grower;
   private final LeadRequests leadRequests;
   private final Mover mover;
   private final RemovedSeeds removedSeeds;
@@ -185,7 +189,7 @@ final class CoordinatorWiring {
     quotas = QuotaKeeper.among(mesh, this::shardsThatCount, this::quotaOf);
     admission = new AdmissionController(ClusterClock::monotonicMillis, quotas);
     metadata = own(new MetadataCopy(mesh, shelf, founding, format::get, this::take));
-    stores.waiveBudgetWhile(this::isSpreading);
+    stores.waiveBudgetWhile(() -> isSpreading() || isGrowing());
     upgrade = new Upgrade(mesh, metadata, network::peers);
     Catalog catalog =
         metadata
@@ -252,6 +256,7 @@ final class CoordinatorWiring {
     OldDiskWitnesses.answer(mesh, host);
     UsedTerms.watch(mesh, host, limiter.guard()::newestTerm);
     recovery = new ForcedRecovery(mesh, host, clusterBinding);
+    grower = new Grower(mesh, metadata, clock, shards::headway);
     leadRequests = new LeadRequests(mesh, metadata, shards);
     mover =
         own(
@@ -325,6 +330,10 @@ final class CoordinatorWiring {
     pulse.every(ClockCheck.EVERY_MILLIS, new ClockCheck(mesh, clock)::check);
     pulse.every(NamespaceDeletion.EVERY_MILLIS, deletion::reopenAbandoned);
     pulse.every(Upgrade.EVERY_MILLIS, upgrade::check);
+    pulse.every(Grower.EVERY_MILLIS, grower::check);
+    pulse.every(
+        Nursery.EVERY_MILLIS,
+        new Nursery(config.id(), host, metadata, data.root().toFile())::check);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));
     pulse.every(LeadRequests.EVERY_MILLIS, () -> leadRequests.check(hasCaughtUpToLead()));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
@@ -408,6 +417,12 @@ final class CoordinatorWiring {
   /** Until the time is agreed, it is 1970 and nothing is old enough to expire. */
   private long expiryClock() {
     return clock.isAgreed() ? clock.now() : 0;
+  }
+
+  /** Or copies would push out history, even those of an attempt that is then abandoned. */
+  private boolean isGrowing() {
+    Growth growth = metadata.growth();
+    return growth != null && growth.isUnderWay();
   }
 
   private boolean isSpreading() {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * What a cluster starts with. Its id and its number of shards never change.
+ * What a cluster starts with. Its id never changes.
  *
  * @param replicas of each shard; while there are fewer coordinators, each holds one
  */

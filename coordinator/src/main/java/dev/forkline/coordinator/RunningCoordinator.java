@@ -5,9 +5,11 @@ import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.Lead;
+import dev.forkline.coordinator.growing.GrowthReport;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.metadata.Proposal;
 import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.pools.Pools;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
@@ -24,6 +26,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -147,6 +150,25 @@ final class RunningCoordinator implements Coordinator {
   @Override
   public CompletableFuture<Verdict> readmitCoordinator(String id, String command) {
     return parts.metadata.propose(new Proposal.Readmit(id, command));
+  }
+
+  @Override
+  public CompletableFuture<Verdict> grow(int shards, String command) {
+    return parts.metadata.propose(new Proposal.Grow(shards, command));
+  }
+
+  @Override
+  public CompletableFuture<Verdict> cancelGrowth() {
+    return parts.metadata.isCurrent()
+        ? parts.metadata.abandonGrowth("it was cancelled")
+        : CompletableFuture.failedFuture(
+            new UnavailableException(
+                "This node cannot be sure that it knows of the latest growth."));
+  }
+
+  @Override
+  public CompletableFuture<Optional<GrowthReport>> growth() {
+    return parts.grower.report();
   }
 
   @Override

@@ -26,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -169,7 +170,7 @@ class GrowthFactsTest extends StoreFixture {
   }
 
   private void reach(GrowthStage stage) {
-    var growth = new Growth(1, 1, 2, stage, 0, 2, 0, null);
+    var growth = new Growth(1, 1, 1, 2, stage, 0, 2, 0, null);
     parentsSteward.heed(growth.shards(), growth);
     childsSteward.heed(growth.shards(), growth);
     for (int i = 0; i < 500 && !due.isEmpty(); i++) { // A copy that has caught up keeps looking.
@@ -214,8 +215,8 @@ class GrowthFactsTest extends StoreFixture {
     }
 
     @Override
-    public void send(Consignment consignment, Runnable onStored) {
-      due.add(() -> childsSteward.take(consignment, onStored));
+    public void send(Consignment consignment, Consumer<Boolean> onAnswer) {
+      due.add(() -> childsSteward.take(consignment, () -> onAnswer.accept(true)));
     }
 
     @Override

@@ -30,7 +30,7 @@ final class Drain {
   private final boolean pooled;
   private final Set<String> answered = new HashSet<>();
   private final BitSet clearShards = new BitSet();
-  private int shardCount = Integer.MAX_VALUE;
+  private int shardCount;
   private long busyAt;
 
   Drain(long now, boolean pooled) {
@@ -43,7 +43,7 @@ final class Drain {
   void heard(String coordinator, Downlink.Clear clear) {
     answered.add(coordinator);
     clear.shards().forEach(clearShards::set);
-    shardCount = clear.shardCount();
+    shardCount = Math.max(shardCount, clear.shardCount()); // One may not know of a growth yet.
   }
 
   boolean isOver(WorkerState state, Coordinators coordinators, long now) {
@@ -59,7 +59,8 @@ final class Drain {
     boolean allClear =
         pooled
             ? now - beganAt >= POOL_MILLIS
-            : clearShards.cardinality() >= shardCount
+            : shardCount > 0
+                && clearShards.cardinality() >= shardCount
                 && (answered.containsAll(coordinators.linked()) || now - beganAt >= ANSWER_MILLIS);
     return state.isSettled() && (allClear || coordinators.unlinkedForMillis(now) >= ALONE_MILLIS);
   }

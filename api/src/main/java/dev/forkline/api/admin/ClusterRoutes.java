@@ -4,6 +4,8 @@ import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Collections;
@@ -50,6 +52,26 @@ public final class ClusterRoutes {
         .makeAndNote(
             command -> apiRequest.coordinator().readmitCoordinator(id, command),
             "readmitted coordinator " + id);
+    return status(apiRequest);
+  }
+
+  public static ApiAnswer grow(ApiRequest apiRequest) {
+    int shards = apiRequest.body().only("shards").integer("shards", 1, NodeConfig.MAX_SHARDS);
+    if (apiRequest.coordinator().format() < Formats.FOURTH) {
+      throw new ProblemException(503, Formats.needsUpgrade("Growing the shards"));
+    }
+    apiRequest
+        .changes()
+        .makeAndNote(
+            command -> apiRequest.coordinator().grow(shards, command),
+            "ordered " + shards + " shards");
+    return new ApiAnswer.Document(202, view(apiRequest));
+  }
+
+  public static ApiAnswer cancelGrowth(ApiRequest apiRequest) {
+    apiRequest
+        .changes()
+        .makeAndNote(_ -> apiRequest.coordinator().cancelGrowth(), "cancelled the shards' growth");
     return status(apiRequest);
   }
 

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Token;
+import dev.forkline.coordinator.growing.GrowthReport;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.health.HealthMonitor;
 import dev.forkline.coordinator.pools.PoolRoster;
 import dev.forkline.coordinator.status.ClusterStatus;
+import dev.forkline.coordinator.status.GrowthAdvice;
 import dev.forkline.coordinator.status.NodeStatus;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +22,8 @@ record ClusterView(
     int format,
     @Nullable String upgradeWaitsFor,
     boolean balanced,
+    @Nullable GrowthReport growth,
+    @Nullable String growthDue,
     List<Node> coordinators,
     List<String> removed,
     ClusterStatus.@Nullable Group metadata,
@@ -107,6 +111,8 @@ record ClusterView(
         node.catalog().format(),
         node.whyNotUpgraded(),
         status.balanced(),
+        node.growth().join().orElse(null),
+        GrowthAdvice.on(status),
         status.coordinators().stream().map(Node::of).toList(),
         status.removed(),
         status.metadata(),

@@ -56,6 +56,12 @@ public final class StatusCommand extends ClientCommand {
                 workers.size(),
                 sum(shards, "live_workflows"),
                 sum(workers, "open_calls")));
+    if (GrowCommand.isUnderWay(status) || status.path("growth").hasNonNull("setback")) {
+      terminal.line(GrowCommand.describe(status));
+    }
+    if (!GrowCommand.isUnderWay(status) && status.hasNonNull("growth_due")) {
+      terminal.line(status.path("growth_due").asText());
+    }
     if (status.hasNonNull("upgrade_waits_for")) {
       terminal.line("An upgrade is under way. " + status.path("upgrade_waits_for").asText());
     }

@@ -168,7 +168,7 @@ final class Trial {
         writes.add(new Sent(Tool.of(call.tool()).name(), call.args(), now - scenario.startedAt()));
         report(new FromWorker.WriteEnded(call.id(), write, answer(call), 0));
       }
-      case ToWorker.Adopt(int shard, long term) ->
+      case ToWorker.Adopt(int shard, long term, _) ->
           report(new FromWorker.Holding(shard, term, List.of()));
       // Every call ends at once, so there is never anything to ask about, forget or prepare.
       case ToWorker.Inquire _,

@@ -6,6 +6,7 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Jumps;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.metadata.ShardCount;
 import dev.forkline.coordinator.peers.LinkedFutures;
 import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
@@ -35,8 +36,10 @@ public final class Backup {
 
   private final String id = UUID.randomUUID().toString();
   private final Peers peers;
+  private final ShardCount count;
 
-  private Backup(Peers peers) {
+  private Backup(Peers peers, ShardCount count) {
+    this.count = count;
     this.peers = peers;
   }
 
@@ -46,7 +49,7 @@ public final class Backup {
       throws IOException {
     long lastTryAt = ClusterClock.monotonicMillis() + PATIENCE_MILLIS;
     while (true) {
-      var backup = new Backup(peers);
+      var backup = new Backup(peers, metadata.shardCount());
       try {
         Cut cut = backup.cut(metadata, clock, lastTryAt);
         if (cut != null) {
@@ -71,10 +74,9 @@ public final class Backup {
    * @return null if it was spoilt, as by a change of leader, and there is time for another try
    */
   private @Nullable Cut cut(MetadataCopy copy, ClusterClock clock, long lastTryAt) {
-    int shards = copy.requireTopology().shards();
+
     // The rehearsal waits for leaders and flushes their stores, so that the pause need not.
-    List<Checkpoints.Taken> rehearsed =
-        LinkedFutures.all(IntStream.range(0, shards).mapToObj(this::rehearse).toList()).join();
+    List<Checkpoints.Taken> rehearsed = count.ask(PATIENCE_MILLIS, this::rehearse).join();
     // A restore doubts every alert from before this time, so one wrong wall clock must not set it.
     if (!clock.isAgreed()) {
       throw new UnavailableException("This node cannot date a backup. " + clock.whyNotAgreed());
@@ -95,6 +97,9 @@ public final class Backup {
       throw new UnavailableException("This node cannot be sure that it has the latest catalog.");
     }
     Metadata after = requireNonNull(copy.get());
+    if (after.topology().shards() != checkpoints.size()) {
+      return null; // The cluster has just grown.
+    }
     if (deletions(after) == deletions(before)) {
       return new Cut(at, checkpoints, after, clock.jumps());
     }
@@ -109,9 +114,12 @@ public final class Backup {
     return metadata.catalog().removalsSoFar().deleted().size();
   }
 
-  private CompletableFuture<Checkpoints.Taken> rehearse(int shard) {
-    var take = new Checkpoints.Take(id, shard);
-    return peers.askLeader(shard, Checkpoints.REHEARSE, () -> take, 0, PATIENCE_MILLIS);
+  private CompletableFuture<List<Checkpoints.Taken>> rehearse(int shards, long millis) {
+    return LinkedFutures.all(
+        IntStream.range(0, shards)
+            .mapToObj(shard -> new Checkpoints.Take(id, shard, count.toTell(shards)))
+            .map(take -> peers.askLeader(take.shard(), Checkpoints.REHEARSE, () -> take, 0, millis))
+            .toList());
   }
 
   /** Asks the leaders that took these checkpoints, and waits for them all. */
@@ -119,7 +127,7 @@ public final class Backup {
       List<Checkpoints.Taken> rehearsed, PeerQuestion<Checkpoints.Take, A> question, long millis) {
     var answers = new ArrayList<CompletableFuture<A>>();
     for (Checkpoints.Taken taken : rehearsed) {
-      var take = new Checkpoints.Take(id, taken.shard());
+      var take = new Checkpoints.Take(id, taken.shard(), count.toTell(rehearsed.size()));
       answers.add(peers.ask(taken.coordinator(), question, take, millis));
     }
     return LinkedFutures.all(answers).join();

@@ -8,6 +8,8 @@ import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.process.FileTrees;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.coordinator.shard.Shards;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.store.CorruptStoreException;
 import dev.forkline.store.Stores;
 import java.io.IOException;
@@ -24,12 +26,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A shard leader's part in a backup: it makes a checkpoint, and hands it out in pieces. */
 public final class Checkpoints implements AutoCloseable {
-  record Take(String backup, int shard) {}
+  record Take(String backup, int shard, @Since(Formats.FOURTH) @Nullable Integer shards) {}
 
   record Taken(String coordinator, int shard, String checkpoint, Map<String, Long> files) {}
 
@@ -98,7 +101,7 @@ public final class Checkpoints implements AutoCloseable {
   }
 
   private CompletableFuture<Taken> confirmAndTake(Take take) {
-    return shards.confirm(take.shard()).thenApplyAsync(_ -> take(take), thread);
+    return shards.confirm(take.shard(), take.shards()).thenApplyAsync(_ -> take(take), thread);
   }
 
   private Taken take(Take take) {

@@ -37,11 +37,7 @@ public final class Erasure {
     this.peers = peers;
     this.host = host;
     this.stores = stores;
-    peers.listen(
-        STIR,
-        (_, stir) -> {
-          var _ = shards.confirm(stir.shard());
-        });
+    peers.listen(STIR, (_, stir) -> shards.stir(stir.shard()));
   }
 
   /** Called every {@link #EVERY_MILLIS}. It never blocks. */

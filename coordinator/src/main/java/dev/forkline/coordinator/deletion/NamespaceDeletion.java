@@ -19,6 +19,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.store.ShardStore;
 import dev.forkline.store.Summary;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +46,7 @@ public final class NamespaceDeletion {
   private static final long PATIENCE_MILLIS = 5_000;
 
   @Since(Formats.SECOND)
-  record Search(int shard, String namespace) {}
+  record Search(int shard, String namespace, @Since(Formats.FOURTH) @Nullable Integer shards) {}
 
   /** {@code workflow} is one that is open, or that has ended with a write that is not settled. */
   @Since(Formats.SECOND)
@@ -66,9 +67,12 @@ public final class NamespaceDeletion {
         QUESTION,
         search ->
             shards
-                .confirm(search.shard())
+                .confirm(search.shard(), search.shards())
                 .thenApplyAsync(
-                    store -> occupant(store, search.namespace()), Thread::startVirtualThread));
+                    store ->
+                        Shards.unlessGrown(
+                            occupant(store, search.namespace()), store, search.shards()),
+                    Thread::startVirtualThread));
   }
 
   /** Live rows come first, since a workflow can end with a write open, but not the reverse. */
@@ -123,13 +127,9 @@ public final class NamespaceDeletion {
 
   private CompletableFuture<Verdict> unlessOccupied(
       String namespace, Supplier<CompletableFuture<Verdict>> next) {
-    return completedFuture(metadata)
-        .thenCompose(
-            copy ->
-                LinkedFutures.all(
-                    IntStream.range(0, copy.requireTopology().shards())
-                        .mapToObj(shard -> ask(new Search(shard, namespace)))
-                        .toList()))
+    return metadata
+        .shardCount()
+        .ask(PATIENCE_MILLIS, (shards, left) -> askAll(namespace, shards, left))
         .thenCompose(
             occupants ->
                 occupants.stream()
@@ -140,8 +140,12 @@ public final class NamespaceDeletion {
                     .orElseGet(next));
   }
 
-  private CompletableFuture<Occupant> ask(Search search) {
-    return peers.askLeader(search.shard(), QUESTION, () -> search, 0, PATIENCE_MILLIS);
+  private CompletableFuture<List<Occupant>> askAll(String namespace, int shards, long millis) {
+    return LinkedFutures.all(
+        IntStream.range(0, shards)
+            .mapToObj(shard -> new Search(shard, namespace, metadata.shardCount().toTell(shards)))
+            .map(search -> peers.askLeader(search.shard(), QUESTION, () -> search, 0, millis))
+            .toList());
   }
 
   private static Verdict occupiedBy(String workflow) {

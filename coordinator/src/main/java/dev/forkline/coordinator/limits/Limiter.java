@@ -7,6 +7,7 @@ import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.PeerTopic;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.process.Halt;
+import dev.forkline.core.growth.Growth;
 import dev.forkline.core.guard.Guard;
 import dev.forkline.core.guard.LeaseProtocol;
 import dev.forkline.core.guard.Mail;
@@ -98,6 +99,12 @@ public final class Limiter implements AutoCloseable {
     @Override
     public int shards() {
       return metadata.requireTopology().shards();
+    }
+
+    @Override
+    public @Nullable Integer grownCount() {
+      Growth growth = metadata.growth();
+      return growth == null ? null : growth.grownCount();
     }
 
     @Override

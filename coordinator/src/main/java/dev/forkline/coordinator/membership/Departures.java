@@ -72,7 +72,7 @@ final class Departures {
                 throw new UnavailableException("The copy of the metadata may be behind.");
               }
               Topology topology = metadata.requireTopology();
-              boolean left = hasLeft(topology.group(group), question.node());
+              boolean left = topology.has(group) && hasLeft(topology.group(group), question.node());
               return new Successors(left ? topology.members(group) : List.of());
             });
   }

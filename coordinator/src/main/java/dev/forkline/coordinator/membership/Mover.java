@@ -112,6 +112,9 @@ public final class Mover implements AutoCloseable {
       // A copy that is not current is good enough to find an heir in, and for nothing else.
       boolean current = metadata.isCurrent() || hasDeparted(topology);
       for (Log log : host.logs()) {
+        if (!topology.isFounded(log.group())) {
+          continue;
+        }
         GroupStatus status = log.status();
         if (status.role() == GroupStatus.Role.LEADER) {
           advance(log, status, topology, current);

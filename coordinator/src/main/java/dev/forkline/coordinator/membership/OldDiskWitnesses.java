@@ -70,13 +70,14 @@ public final class OldDiskWitnesses implements Witnesses {
   @Override
   public boolean hasLeft(int group, String node) {
     Topology topology = metadata.isCurrent() ? metadata.topology() : null;
-    return topology != null && !topology.group(group).isHeldBy(node);
+    return topology != null && topology.has(group) && !topology.group(group).isHeldBy(node);
   }
 
   @Override
   public boolean belongsHere(int group) {
     Topology topology = metadata.isCurrent() ? metadata.topology() : null;
     return topology != null
+        && topology.has(group)
         && !topology.group(group).moving()
         && topology.group(group).members().contains(mesh.self());
   }
@@ -88,7 +89,7 @@ public final class OldDiskWitnesses implements Witnesses {
 
   private Answer ofShard(int shard) {
     Topology topology = metadata.isCurrent() ? metadata.topology() : null;
-    if (topology == null) {
+    if (topology == null || !topology.has(shard)) {
       return new Unknown("the metadata group to start");
     }
     // The operator has written off a coordinator that is both removed and dead.

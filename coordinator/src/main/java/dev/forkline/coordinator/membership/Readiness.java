@@ -83,8 +83,7 @@ public final class Readiness {
     // A shard may only be waiting for the metadata group.
     var metadataFirst = comparing((GroupStatus replica) -> replica.group() != Topology.METADATA);
     for (GroupStatus replica : replicas.stream().sorted(metadataFirst).toList()) {
-      if (!replica.ready()
-          && (topology == null || counts(replica, topology.group(replica.group()), self))) {
+      if (!replica.ready() && (topology == null || counts(replica, topology, self))) {
         return Topology.nameOf(replica.group()) + ": " + whatItAwaits(replica);
       }
     }
@@ -103,7 +102,9 @@ public final class Readiness {
       String self, List<GroupStatus> replicas, Topology topology) {
     var held = replicas.stream().map(GroupStatus::group).collect(Collectors.toSet());
     for (int group : topology.groups().keySet()) {
-      if (topology.group(group).isHeldBy(self) && !held.contains(group)) {
+      if (topology.isFounded(group)
+          && topology.group(group).isHeldBy(self)
+          && !held.contains(group)) {
         return Topology.nameOf(group) + ": waiting to be sent a replica";
       }
     }
@@ -112,10 +113,17 @@ public final class Readiness {
 
   /**
    * Until its move has ended, a group may need a replica that is on its way out. One that has
-   * recovered lacks no data, and is not ready only because it has just been let go.
+   * recovered lacks no data, and is not ready only because it has just been let go. Nobody waits
+   * for the elections of a shard that is not in use yet.
    */
-  private static boolean counts(GroupStatus replica, Assignment group, String self) {
+  private static boolean counts(GroupStatus replica, Topology topology, String self) {
+    if (!topology.isFounded(replica.group())) {
+      return false;
+    }
+    Assignment group = topology.group(replica.group());
     boolean recovers = replica.role() == Role.RECOVERING || replica.role() == Role.STOPPED;
-    return recovers ? group.isHeldBy(self) : group.members().contains(self);
+    return recovers
+        ? group.isHeldBy(self)
+        : topology.isInUse(replica.group()) && group.members().contains(self);
   }
 }

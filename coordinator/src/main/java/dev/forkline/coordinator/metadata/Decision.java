@@ -10,6 +10,7 @@ import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.growth.Growth;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ record Decision(@Nullable Update update, Verdict verdict) {
 
   static Decision on(Proposal proposal, Metadata now, Seeds seeds, ClusterClock clock) {
     Topology topology = now.topology();
+    Growth growth = topology.growth();
     int needed = topology.copiesNeeded(seeds.addresses().size());
     return switch (proposal) {
       case Proposal.Edit _ when topology.group(Topology.METADATA).copies() < needed ->
@@ -37,6 +39,16 @@ record Decision(@Nullable Update update, Verdict verdict) {
       case Proposal.Readmit(var id, var command) ->
           reshape(now, topology.readmitting(id)).unlessAnswered(command, now);
       case Proposal.Arrive(int group, long move) -> reshape(now, topology.arrived(group, move));
+      case Proposal.Grow(int shards, var command) ->
+          grow(shards, now, seeds.mesh().live(), clock).unlessAnswered(command, now);
+      case Proposal.AdvanceGrowth(var before, var after) ->
+          reshape(now, before.equals(growth) ? topology.with(after) : topology);
+      case Proposal.AbandonGrowth(long first, var why) ->
+          reshape(
+              now,
+              growth != null && growth.firstAttempt() == first
+                  ? topology.with(growth.abandoned(why, clock.now()))
+                  : topology);
       case Proposal.RaiseFormat(int format) ->
           new Decision(
               format > now.format() ? Update.FormatRaised.to(format) : null,
@@ -103,6 +115,20 @@ record Decision(@Nullable Update update, Verdict verdict) {
     return objection == null
         ? reshape(now, topology.removing(id))
         : new Decision(null, new Verdict.Refused(cause, objection));
+  }
+
+  private static Decision grow(int to, Metadata now, List<String> live, ClusterClock clock) {
+    Topology topology = now.topology();
+    Growth last = topology.growth();
+    if (to == (last != null && last.isUnderWay() ? last.to() : topology.shards())) {
+      return reshape(now, topology);
+    }
+    String objection = topology.objectionToGrowing(to, live);
+    if (objection != null) {
+      return new Decision(null, new Verdict.Refused(Verdict.Cause.CONFLICT, objection));
+    }
+    Growth begun = Growth.begin(last, topology.shards(), to, clock.now());
+    return reshape(now, Placement.withGroupsFor(topology, to, live).with(begun));
   }
 
   /** A try can be served after its sender has had another try's answer, and has acted on it. */

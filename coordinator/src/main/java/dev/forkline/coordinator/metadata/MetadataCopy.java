@@ -12,6 +12,8 @@ import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Threads;
+import dev.forkline.core.growth.Growth;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -35,6 +37,8 @@ public final class MetadataCopy implements AutoCloseable {
   private final Consumer<Metadata> onChange;
   private final LocalCatalog catalog;
   private final ExecutorService thread = Threads.pool("metadata-copy", 1);
+  private final ShardCount shardCount = new ShardCount(this);
+  private volatile Runnable onGrowth = () -> {};
   private volatile @Nullable Metadata copy;
   private volatile long leaseUntil = ClusterClock.monotonicMillis();
 
@@ -72,6 +76,29 @@ public final class MetadataCopy implements AutoCloseable {
       throw new UnavailableException("This node has not heard from the metadata group yet.");
     }
     return topology;
+  }
+
+  /** The latest, whether or not it has ended. */
+  public @Nullable Growth growth() {
+    Topology topology = topology();
+    return topology == null ? null : topology.growth();
+  }
+
+  /** Sets what runs once this copy has each next stage of a growth. It must not block. */
+  public void watchGrowth(Runnable listener) {
+    onGrowth = listener;
+  }
+
+  /** Calls off the growth that this copy has, unless that has ended. */
+  public CompletableFuture<Verdict> abandonGrowth(String why) {
+    Growth growth = growth();
+    return growth == null
+        ? CompletableFuture.completedFuture(new Verdict.Accepted(catalog.state().revision(), false))
+        : propose(new Proposal.AbandonGrowth(growth.firstAttempt(), why));
+  }
+
+  public ShardCount shardCount() {
+    return shardCount;
   }
 
   public LocalCatalog catalog() {
@@ -138,7 +165,13 @@ public final class MetadataCopy implements AutoCloseable {
       onChange.accept(next);
       catalog.setFresh(next.fresh() != null);
       catalog.update(next.catalog());
+      Growth before = growth();
       copy = next;
+      if (!Objects.equals(before, growth())) {
+        LOG.info("The shards' growth is now {}", growth());
+        onGrowth.run();
+        shardCount.changed();
+      }
     }
     leaseUntil = Math.max(leaseUntil, sentAt + answer.leaseMillis());
   }

@@ -3,6 +3,7 @@ package dev.forkline.coordinator.metadata;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.growth.Growth;
 import org.jspecify.annotations.Nullable;
 
 /** A change that a node asks the metadata leader for. Each is safe to repeat. */
@@ -22,4 +23,15 @@ public sealed interface Proposal {
   /** Every node has been seen to read this format. */
   @Since(Formats.SECOND)
   record RaiseFormat(int format) implements Proposal {}
+
+  @Since(Formats.FOURTH)
+  record Grow(int shards, String command) implements Proposal {}
+
+  /** It does nothing unless the growth is still as it was {@code before}. */
+  @Since(Formats.FOURTH)
+  record AdvanceGrowth(Growth before, Growth after) implements Proposal {}
+
+  /** Calls off the order that began with this attempt, unless it has ended. */
+  @Since(Formats.FOURTH)
+  record AbandonGrowth(long firstAttempt, String why) implements Proposal {}
 }

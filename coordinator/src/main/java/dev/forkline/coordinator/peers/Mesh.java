@@ -7,6 +7,7 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.growth.Growth;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
@@ -24,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +53,7 @@ public final class Mesh implements Peers, Link.Handler {
   private volatile @Nullable String clusterOnDisk;
   private volatile BiConsumer<Peer, Map<Integer, Long>> claimWatcher = (_, _) -> {};
   private volatile boolean fit;
+  private volatile @Nullable Growth growth;
   private volatile Set<String> members = Set.of();
   private volatile List<String> holders = List.of();
 
@@ -163,6 +166,7 @@ public final class Mesh implements Peers, Link.Handler {
   public void countOn(Topology topology) {
     members = topology.coordinators().keySet();
     holders = holdersIn(topology);
+    growth = topology.growth();
     strangers.expect(topology.coordinators());
   }
 
@@ -233,6 +237,21 @@ public final class Mesh implements Peers, Link.Handler {
   public @Nullable String leader(int group) {
     Directory.Claim claim = directory.leader(group);
     return claim == null ? null : claim.leader();
+  }
+
+  @Override
+  public List<String> holdersOfCall(int shard, long term) {
+    Growth grown = growth;
+    Directory.Claim claim = directory.leader(shard);
+    if (grown == null || shard < 0 || (claim != null && claim.term() <= term)) {
+      return claim == null ? List.of() : List.of(claim.leader());
+    }
+    // Its term is over, maybe by a growth. Every count is a multiple of the first.
+    return IntStream.iterate(shard, heir -> heir < grown.to(), heir -> heir + grown.first())
+        .mapToObj(this::leader)
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
   }
 
   @Override

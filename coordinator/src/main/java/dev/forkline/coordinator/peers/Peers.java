@@ -22,6 +22,12 @@ public interface Peers {
   /** The coordinator that is believed to lead a group; null during an election. */
   @Nullable String leader(int group);
 
+  /** The coordinators whose leaders may hold a call that this shard made in this term. */
+  default List<String> holdersOfCall(int shard, long term) {
+    String leader = leader(shard);
+    return leader == null ? List.of() : List.of(leader);
+  }
+
   /** Sets this node's handler, which gets the sender's id and the message. */
   <T> void listen(PeerTopic<T> topic, BiConsumer<String, T> handler);
 

@@ -54,6 +54,9 @@ public final class Placement {
       if (group != Topology.METADATA && topology.isToSpread()) {
         continue; // So a shard on another node proves to a founder that it is alone no more.
       }
+      if (!topology.isFounded(group)) {
+        continue;
+      }
       Assignment now = next.group(group);
       var placement = new Placement(next, healthy);
       // A move to a coordinator that then died, or was removed, may never end.
@@ -74,11 +77,7 @@ public final class Placement {
     Topology topology = empty;
     for (int i = 0; i <= empty.shards(); i++) {
       int group = i < empty.shards() ? i : Topology.METADATA;
-      var placement = new Placement(topology, all);
-      List<String> members = List.of();
-      while (members.size() < Math.min(empty.replicas(), all.size())) {
-        members = requireNonNull(placement.grow(group, members, empty.replicas()));
-      }
+      List<String> members = new Placement(topology, all).firstMembers(group);
       topology =
           topology.assign(group, new Assignment(members, List.of(), members.getFirst(), 0, false));
     }
@@ -90,6 +89,30 @@ public final class Placement {
       }
     }
     return topology;
+  }
+
+  /** Adds the groups that are missing for so many shards. Each is led where the fewest are. */
+  public static Topology withGroupsFor(Topology topology, int shards, Collection<String> healthy) {
+    Topology next = topology;
+    var led = new HashMap<String, Integer>();
+    for (int group = 0; group < shards; group++) {
+      if (!next.has(group)) {
+        List<String> members = new Placement(next, healthy).firstMembers(group);
+        String leader =
+            Collections.min(members, Comparator.comparingInt(id -> led.getOrDefault(id, 0)));
+        next = next.assign(group, new Assignment(members, List.of(), leader, 0, false));
+      }
+      led.merge(next.group(group).leader(), 1, Integer::sum);
+    }
+    return next;
+  }
+
+  private List<String> firstMembers(int group) {
+    List<String> members = List.of();
+    while (members.size() < Math.min(topology.replicas(), available.size())) {
+      members = requireNonNull(grow(group, members, topology.replicas()));
+    }
+    return members;
   }
 
   private static long moves(Topology topology) {

@@ -2,6 +2,9 @@ package dev.forkline.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+import dev.forkline.core.growth.Growth;
 import dev.forkline.replication.Member;
 import java.util.Collection;
 import java.util.Collections;
@@ -19,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param replicas how many a group has once there are enough coordinators
  * @param removed coordinators that an operator has removed. One stays in {@code coordinators} until
  *     its replicas have moved, and here for good, so that it does not join again by itself.
- * @param groups each shard under its number, and {@link #METADATA}
+ * @param groups each shard under its number, then any that a growth has added and not yet put to
+ *     use, and {@link #METADATA}
+ * @param growth the latest, whether or not it has ended
  */
 public record Topology(
     String clusterId,
@@ -27,7 +32,8 @@ public record Topology(
     int replicas,
     Map<String, Contact> coordinators,
     List<String> removed,
-    Map<Integer, Assignment> groups) {
+    Map<Integer, Assignment> groups,
+    @Since(Formats.FOURTH) @Nullable Growth growth) {
 
   /** The number of the metadata group. */
   public static final int METADATA = 1_000_000;
@@ -46,7 +52,7 @@ public record Topology(
   public static Topology found(String clusterId, int shards, int replicas, List<Contact> founders) {
     var coordinators = founders.stream().collect(Collectors.toMap(Contact::id, contact -> contact));
     return Placement.initial(
-        new Topology(clusterId, shards, replicas, coordinators, List.of(), Map.of()));
+        new Topology(clusterId, shards, replicas, coordinators, List.of(), Map.of(), null));
   }
 
   /** A group's name, to start a sentence with. */
@@ -60,6 +66,43 @@ public record Topology(
 
   public Assignment group(int group) {
     return requireNonNull(groups.get(group));
+  }
+
+  /** A node can be sent a replica of a new shard before its copy has the group. */
+  public boolean has(int group) {
+    return groups.containsKey(group);
+  }
+
+  /** False for a new shard until the cluster has grown to it. */
+  public boolean isInUse(int group) {
+    return group < shards || group == METADATA;
+  }
+
+  /** Whether a group is known to have begun, so that its members may change. */
+  public boolean isFounded(int group) {
+    return isInUse(group) || (growth != null && group < growth.founded());
+  }
+
+  /** Why it cannot begin to grow to so many shards, in words for an operator; null if it can. */
+  public @Nullable String objectionToGrowing(int to, Collection<String> live) {
+    if (growth != null && growth.isUnderWay()) {
+      return "The cluster is growing to %d shards. Let that end, or cancel it."
+          .formatted(growth.to());
+    }
+    if (to < shards || to % shards != 0) {
+      return "Shards can only be multiplied. The cluster has %d, so ask for %d, %d or another multiple."
+          .formatted(shards, 2 * shards, 3 * shards);
+    }
+    int wanted = Math.min(replicas, staying().size());
+    return staying().stream().filter(live::contains).count() < wanted
+            || group(METADATA).copies() < wanted
+        ? "Each new shard needs %d coordinators that run and have joined.".formatted(wanted)
+        : null;
+  }
+
+  /** The count changes with a growth that is done, and in no other way. */
+  public Topology with(Growth next) {
+    return new Topology(clusterId, next.shards(), replicas, coordinators, removed, groups, next);
   }
 
   public Contact coordinator(String id) {
@@ -115,7 +158,7 @@ public record Topology(
   public Topology with(Contact contact) {
     var next = new TreeMap<>(coordinators);
     next.put(contact.id(), contact);
-    return new Topology(clusterId, shards, replicas, next, removed, groups);
+    return new Topology(clusterId, shards, replicas, next, removed, groups, growth);
   }
 
   /** Why a coordinator cannot be removed, in words for an operator; null if it can. */
@@ -152,7 +195,7 @@ public record Topology(
   public Topology settled() {
     var next = new TreeMap<>(groups);
     next.replaceAll((_, group) -> group.arrived());
-    return new Topology(clusterId, shards, replicas, coordinators, removed, next);
+    return new Topology(clusterId, shards, replicas, coordinators, removed, next, growth);
   }
 
   /** Drops the removed coordinators that hold nothing any more. */
@@ -161,16 +204,30 @@ public record Topology(
     removed.stream()
         .filter(id -> groups.values().stream().noneMatch(group -> group.isHeldBy(id)))
         .forEach(next::remove);
-    return new Topology(clusterId, shards, replicas, next, removed, groups);
+    return new Topology(clusterId, shards, replicas, next, removed, groups, growth);
   }
 
   Topology assign(int group, Assignment assignment) {
     var next = new TreeMap<>(groups);
     next.put(group, assignment);
-    return new Topology(clusterId, shards, replicas, coordinators, removed, next);
+    return new Topology(clusterId, shards, replicas, coordinators, removed, next, growth);
   }
 
   private Topology withRemoved(List<String> next) {
-    return new Topology(clusterId, shards, replicas, coordinators, next, groups);
+    return new Topology(clusterId, shards, replicas, coordinators, next, groups, growth);
+  }
+
+  /** The metadata's lineage is a digest of this text, which must stay that of earlier releases. */
+  @Override
+  public String toString() {
+    return "Topology[clusterId=%s, shards=%s, replicas=%s, coordinators=%s, removed=%s, groups=%s%s]"
+        .formatted(
+            clusterId,
+            shards,
+            replicas,
+            coordinators,
+            removed,
+            groups,
+            growth == null ? "" : ", " + growth);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.forkline.coordinator.catalog.TokenTable;
+import dev.forkline.coordinator.peers.LinkedFutures;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.pools.GatewayMail.Member;
@@ -15,6 +16,7 @@ import dev.forkline.coordinator.pools.GatewayMail.Report;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.room.ByteBudget;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
@@ -149,8 +151,9 @@ final class Gateway implements Link.Handler {
       case Uplink.Heartbeat beat -> onHeartbeat(worker, beat);
       case Uplink.Report(var report) -> report(worker.id, report);
       case Uplink.Fingerprint told when told.digest().length() <= 64 ->
-          peers.sendToLeader(
-              told.original().shard(), GatewayMail.REPORT, new Report(worker.id, told));
+          peers
+              .holdersOfCall(told.original().shard(), told.original().term())
+              .forEach(to -> peers.send(to, GatewayMail.REPORT, new Report(worker.id, told)));
       case null, default -> {}
     }
   }
@@ -166,11 +169,12 @@ final class Gateway implements Link.Handler {
     PoolLink worker = requireNonNull(byLink.get(link));
     worker.offers.decrementAndGet();
     Uplink report = read(worker, bytes, ByteBudget.SMALL_BYTES);
-    String leader =
-        report instanceof Uplink.Report(var message) ? peers.leader(message.shard()) : null;
-    if (report != null && leader != null) {
-      peers
-          .ask(leader, GatewayMail.LARGE_REPORT, new Report(worker.id, report), LARGE_REPORT_MILLIS)
+    if (report instanceof Uplink.Report(var message)) {
+      var large = new Report(worker.id, report);
+      LinkedFutures.all(
+              addresseesOf(message).stream()
+                  .map(to -> peers.ask(to, GatewayMail.LARGE_REPORT, large, LARGE_REPORT_MILLIS))
+                  .toList())
           .whenComplete((_, _) -> portion.close());
     } else {
       portion.close();
@@ -229,8 +233,17 @@ final class Gateway implements Link.Handler {
   }
 
   private void report(WorkerId worker, FromWorker report) {
-    peers.sendToLeader(
-        report.shard(), GatewayMail.REPORT, new Report(worker, new Uplink.Report(report)));
+    for (String to : addresseesOf(report)) {
+      peers.send(to, GatewayMail.REPORT, new Report(worker, new Uplink.Report(report)));
+    }
+  }
+
+  private List<String> addresseesOf(FromWorker report) {
+    long oldest = Long.MAX_VALUE;
+    for (CallId call : report.subjects()) {
+      oldest = Math.min(oldest, call.term());
+    }
+    return peers.holdersOfCall(report.shard(), oldest);
   }
 
   private void passOn(Order order) {

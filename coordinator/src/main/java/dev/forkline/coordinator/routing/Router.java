@@ -1,7 +1,5 @@
 package dev.forkline.coordinator.routing;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import dev.forkline.coordinator.admission.AdmissionController;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
@@ -69,30 +67,53 @@ public final class Router {
   }
 
   private CompletableFuture<Reply> askLeader(Request request, long patienceMillis) {
-    int shard;
-    try {
-      shard = request.key().shard(metadata.requireTopology().shards());
-    } catch (UnavailableException e) {
-      return failedFuture(e);
-    }
+
     if (request instanceof Request.Submit submit) {
-      return forward(shard, submit, patienceMillis);
+      return forward(submit, patienceMillis);
     }
     if (!(request instanceof Request.Get || request instanceof Request.Look)) {
-      return change(peers, shard, request, patienceMillis);
+      return change(request, patienceMillis);
     }
     if (!(request instanceof Request.Get get) || get.waitMillis() == 0) {
-      return peers.askLeader(shard, Shards.REQUEST, () -> request, 0, patienceMillis);
+      return atOwner(
+          request,
+          patienceMillis,
+          (shard, left) -> peers.askLeader(shard, Shards.REQUEST, () -> request, 0, left));
     }
     long until = ClusterClock.monotonicMillis() + get.waitMillis();
-    return peers.askLeader(
-        shard, Shards.REQUEST, () -> restOf(get, until), get.waitMillis(), patienceMillis);
+    return atOwner(
+        get,
+        get.waitMillis() + patienceMillis,
+        (shard, left) ->
+            peers.askLeader(
+                shard,
+                Shards.REQUEST,
+                () -> restOf(get, until),
+                Math.max(0, left - patienceMillis),
+                Math.min(left, patienceMillis)));
+  }
+
+  private interface AtShard {
+    CompletableFuture<Reply> ask(int shard, long leftMillis);
+  }
+
+  private CompletableFuture<Reply> atOwner(Request request, long millis, AtShard question) {
+    return metadata
+        .shardCount()
+        .ask(millis, (shards, left) -> question.ask(request.key().shard(shards), left));
+  }
+
+  /** A try at a parent counts at its child too, since it may have taken effect before the seal. */
+  private CompletableFuture<Reply> change(Request request, long patienceMillis) {
+    var tries = new Tries();
+    return atOwner(
+        request, patienceMillis, (shard, left) -> change(peers, shard, request, tries, left));
   }
 
   /** Our own second try may find what the first has made. To the client, that is no repeat. */
-  private CompletableFuture<Reply> forward(int shard, Request.Submit submit, long patienceMillis) {
+  private CompletableFuture<Reply> forward(Request.Submit submit, long patienceMillis) {
     Request.Submit marked = submit.withTicket(ThreadLocalRandom.current().nextLong());
-    CompletableFuture<Reply> asked = change(peers, shard, marked, patienceMillis);
+    CompletableFuture<Reply> asked = change(marked, patienceMillis);
     asked.thenAccept(
         reply -> {
           if (reply instanceof Reply.Found) {
@@ -115,8 +136,7 @@ public final class Router {
 
   /** A refusal is passed on only if none of our own tries has taken effect, or still can. */
   static CompletableFuture<Reply> change(
-      Peers peers, int shard, Request request, long patienceMillis) {
-    var tries = new Tries();
+      Peers peers, int shard, Request request, Tries tries, long patienceMillis) {
     CompletableFuture<Reply> asked =
         peers.askLeaderToChange(shard, Shards.REQUEST, request, tries, patienceMillis);
     CompletableFuture<Reply> sure = asked.thenApply(reply -> unlessInDoubt(reply, request, tries));

@@ -1,7 +1,5 @@
 package dev.forkline.coordinator.routing;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.LinkedFutures;
 import dev.forkline.coordinator.peers.PeerQuestion;
@@ -25,9 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardListing implements AutoCloseable {
   /** {@code span} is set for a listing of every namespace. */
-  record Ask(int shard, Query query, @Since(Formats.SECOND) @Nullable Span span) {
-    static Ask of(int shard, Span span) {
-      return new Ask(shard, span.query(), span.isEverywhere() ? span : null);
+  record Ask(
+      int shard,
+      Query query,
+      @Since(Formats.SECOND) @Nullable Span span,
+      @Since(Formats.FOURTH) @Nullable Integer shards) {
+    static Ask of(int shard, Span span, @Nullable Integer shards) {
+      return new Ask(shard, span.query(), span.isEverywhere() ? span : null, shards);
     }
 
     Span whole() {
@@ -53,10 +55,15 @@ public final class ShardListing implements AutoCloseable {
         LIST,
         ask ->
             shards
-                .proveLead(ask.shard())
+                .proveLead(ask.shard(), ask.shards())
                 .thenApplyAsync(
                     store ->
-                        page(store.list(ask.whole(), this::exists, metadata.catalog().restore())),
+                        Shards.unlessGrown(
+                            page(
+                                store.list(
+                                    ask.whole(), this::exists, metadata.catalog().restore())),
+                            store,
+                            ask.shards()),
                     scans));
   }
 
@@ -70,8 +77,9 @@ public final class ShardListing implements AutoCloseable {
   }
 
   public CompletableFuture<List<Summary>> list(Span span, long patienceMillis) {
-    return completedFuture(metadata)
-        .thenCompose(copy -> pages(span, copy.requireTopology().shards(), patienceMillis))
+    return metadata
+        .shardCount()
+        .ask(patienceMillis, (shards, left) -> pages(span, shards, left))
         .thenApplyAsync(pages -> span.merge(pages.stream().map(Page::rows).toList()), scans);
   }
 
@@ -79,7 +87,7 @@ public final class ShardListing implements AutoCloseable {
 
     var pages = new ArrayList<CompletableFuture<Page>>();
     for (int shard = 0; shard < shards; shard++) {
-      var ask = Ask.of(shard, span);
+      var ask = Ask.of(shard, span, metadata.shardCount().toTell(shards));
       pages.add(peers.askLeader(shard, LIST, () -> ask, 0, patienceMillis));
     }
     return LinkedFutures.all(pages);

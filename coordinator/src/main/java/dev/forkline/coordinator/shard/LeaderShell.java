@@ -9,6 +9,7 @@ import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.process.Halt;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.protocol.Reply;
@@ -48,7 +49,7 @@ final class LeaderShell {
   /** A batch on its way, which this node's replica need not decode again. */
   record InFlight(byte[] entry, Batch batch) {}
 
-  private final ShardTerm seat;
+  final ShardTerm seat;
   private final Log log;
   private final ShardStore store;
   private final NodeServices node;
@@ -411,7 +412,10 @@ final class LeaderShell {
               c.openKeys(),
               c.watchers(),
               batches,
-              batchBytes);
+              batchBytes,
+              node.format().get() >= Formats.FOURTH
+                  ? Integer.valueOf(mailbox.busyPercent())
+                  : null);
     }
   }
 

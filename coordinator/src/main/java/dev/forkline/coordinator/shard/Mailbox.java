@@ -25,6 +25,7 @@ final class Mailbox {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean queued = new AtomicBoolean();
   private final Lag lag = new Lag();
+  private final BusyShare busy = new BusyShare(System.nanoTime());
   private @Nullable ScheduledFuture<?> alarm;
   private long alarmAt = BatchTimer.NEVER;
 
@@ -33,8 +34,10 @@ final class Mailbox {
     this.threads = threads;
     turn =
         () -> {
-          lag.served(System.nanoTime());
+          long began = System.nanoTime();
+          lag.served(began);
           around.accept(this::runTasks);
+          busy.ran(began, System.nanoTime());
           queued.set(false);
           if (!tasks.isEmpty()) {
             lag.arrived();
@@ -66,6 +69,11 @@ final class Mailbox {
   /** How long tasks have waited for a turn since the last call, or have been waiting. */
   long takeLagMillis() {
     return lag.take(System.nanoTime());
+  }
+
+  /** From within a turn. */
+  int busyPercent() {
+    return busy.percent();
   }
 
   /** From within a turn: lets go of the alarm, which would keep the leader on the heap. */

@@ -2,9 +2,12 @@ package dev.forkline.coordinator.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Descent;
 import dev.forkline.replication.CorruptSnapshotException;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Machine;
@@ -19,7 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One shard's replica: stores each committed batch, and has a {@link LeaderShell} while it leads.
+ * One shard's replica: stores each committed batch, and has a {@link StewardShell} while it leads.
+ * That gives it a {@link LeaderShell} while it serves.
  */
 final class ShardReplica implements Machine {
   private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
@@ -31,6 +35,7 @@ final class ShardReplica implements Machine {
   private final LeaderCrashes crashes = new LeaderCrashes();
   private final Object applying = new Object();
   private volatile long electedIn = NOT_ELECTED;
+  private volatile @Nullable StewardShell steward;
   private volatile @Nullable LeaderShell term;
 
   ShardReplica(Log log, ShardStore store, Shards shards) {
@@ -62,16 +67,40 @@ final class ShardReplica implements Machine {
 
   /** A node that has just started may be elected before it has the catalog and the time. */
   boolean awaitsNode() {
-    return electedIn != NOT_ELECTED && term == null;
+    return electedIn != NOT_ELECTED && steward == null;
   }
 
   synchronized void leadIfElected() {
     if (awaitsNode() && shards.canLead()) {
-      LeaderShell next = shards.newTerm(log, electedIn, store, crashes);
+      StewardShell next = shards.newSteward(this, log, electedIn, store);
+      steward = next;
+      next.heed();
+    }
+  }
+
+  @Nullable StewardShell steward() {
+    return steward;
+  }
+
+  synchronized void serve(long raftTerm, int count, @Nullable Descent descent) {
+    if (raftTerm == electedIn) {
+      var seat = new ShardTerm(log.group(), count, raftTerm, ClusterClock.MAX_SKEW_MILLIS, descent);
+      LeaderShell next = shards.newTerm(log, seat, store, crashes);
       term = next;
       next.start();
-      shards.began(log.group(), electedIn);
+      shards.began(seat);
     }
+  }
+
+  /** Returns the leader that it has ended, if there was one. */
+  synchronized @Nullable LeaderShell stopServing(long raftTerm) {
+    LeaderShell ended = raftTerm == electedIn ? term : null;
+    if (ended != null) {
+      term = null;
+      shards.ended(log.group());
+      ended.end();
+    }
+    return ended;
   }
 
   @Override
@@ -94,6 +123,10 @@ final class ShardReplica implements Machine {
       shards.applying(entry);
       synchronized (applying) {
         store.apply(batch);
+      }
+      StewardShell leading = steward;
+      if (leading != null) {
+        leading.applied(batch);
       }
     }
   }
@@ -118,13 +151,15 @@ final class ShardReplica implements Machine {
 
   @Override
   public synchronized void deposed() {
-    electedIn = NOT_ELECTED;
-    LeaderShell ended = term;
-    term = null;
+    StewardShell ended = steward;
     if (ended != null) {
-      shards.ended(log.group());
       ended.end();
+      if (stopServing(electedIn) == null) {
+        shards.disclaim(log.group());
+      }
     }
+    electedIn = NOT_ELECTED;
+    steward = null;
   }
 
   @Override

@@ -13,12 +13,15 @@ import dev.forkline.coordinator.process.Threads;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.growth.Consignment;
+import dev.forkline.core.growth.Headway;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.Event;
 import dev.forkline.core.shard.ShardTerm;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
@@ -44,6 +47,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +65,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private final KeyMail keyMail =
       new KeyMail(tell -> post(tell.shard(), new Event.Told(tell.message())));
   private final AtomicInteger leaders = new AtomicInteger();
+  private final Heirs heirs = new Heirs();
   private final ScheduledExecutorService threads =
       Threads.pool("shards", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
   private final SideThreads side;
@@ -87,6 +92,8 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
             Math.max(1, Runtime.getRuntime().availableProcessors() / 2), node.admission()::used);
     node.metadata().catalog().seeingNoOlderKeysIf(this::seesNoOlderKeys);
     node.mesh().answer(REQUEST, this::answer);
+    node.mesh().answer(StewardShell.CONSIGN, this::take);
+    node.metadata().watchGrowth(() -> stewards().forEach(StewardShell::heed));
     node.mesh().listen(KEYS, (_, tell) -> keyMail.deliver(tell));
   }
 
@@ -150,16 +157,45 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     return replicas.containsKey(shard) ? stores.shard(shard).liveCount() : 0;
   }
 
-  /** The store of a shard that this node has just proved to lead. */
-  public CompletableFuture<ShardStore> proveLead(int shard) {
-    LeaderShell term = term(shard);
+  /**
+   * The store of a shard that this node has just proved to lead.
+   *
+   * @param count how many shards the asker takes there to be. If that is too few, it would miss
+   *     what has left this one.
+   */
+  public CompletableFuture<ShardStore> proveLead(int shard, @Nullable Integer count) {
+    LeaderShell term = termAmong(shard, count);
     return term == null ? failedFuture(LeaderShell.deposed()) : term.proveLead();
   }
 
   /** Like {@link #proveLead}, and the store holds all that its leader has decided so far. */
-  public CompletableFuture<ShardStore> confirm(int shard) {
-    LeaderShell term = term(shard);
+  public CompletableFuture<ShardStore> confirm(int shard, @Nullable Integer count) {
+    LeaderShell term = termAmong(shard, count);
     return term == null ? failedFuture(LeaderShell.deposed()) : term.confirm();
+  }
+
+  /** Returns what was just read, unless a growth since the proof may have taken some of it away. */
+  public static <T> T unlessGrown(T read, Store store, @Nullable Integer count) {
+    if (!store.remit().servesAmong(count)) {
+      throw LeaderShell.deposed();
+    }
+    return read;
+  }
+
+  /** Has a shard that this node leads commit an entry. */
+  public void stir(int shard) {
+    LeaderShell term = term(shard);
+    StewardShell steward = steward(shard);
+    if (term != null) {
+      var _ = term.confirm();
+    } else if (steward != null) {
+      steward.stir();
+    }
+  }
+
+  /** Of each group that this node leads. */
+  public List<Headway> headway() {
+    return stewards().map(StewardShell::headway).toList();
   }
 
   /** Reads from this node's replica, whether or not it leads, on a thread for long reads. */
@@ -194,22 +230,44 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
 
   @Override
   public void reported(WorkerId worker, FromWorker message) {
-    post(message.shard(), new Event.Reported(worker, message));
+    hearers(message).forEach(term -> term.post(new Event.Reported(worker, message)));
   }
 
   @Override
   public void reported(WorkerId worker, FromWorker message, String namespace, Runnable done) {
-    LeaderShell term = term(message.shard());
-    if (term == null) {
-      done.run();
-    } else {
-      term.post(new Event.Reported(worker, message), namespace, done);
+    List<LeaderShell> terms = hearers(message);
+    var open = new AtomicInteger(terms.size() + 1);
+    Runnable oneDone =
+        () -> {
+          if (open.decrementAndGet() == 0) {
+            done.run();
+          }
+        };
+    terms.forEach(term -> term.post(new Event.Reported(worker, message), namespace, oneDone));
+    oneDone.run();
+  }
+
+  private List<LeaderShell> hearers(FromWorker message) {
+    return withHeirs(message.shard(), seat -> seat.hears(message));
+  }
+
+  /** The leaders here, of a shard and of those that were split from it, that a report is for. */
+  private List<LeaderShell> withHeirs(int shard, Predicate<ShardTerm> wanted) {
+    var terms = new ArrayList<LeaderShell>(1);
+    for (int each : heirs.with(shard)) {
+      LeaderShell term = term(each);
+      if (term != null && wanted.test(term.seat)) {
+        terms.add(term);
+      }
     }
+    return terms;
   }
 
   @Override
   public void digested(WorkerId worker, Uplink.Fingerprint fingerprint) {
-    post(fingerprint.original().shard(), new Event.Digested(worker, fingerprint));
+    CallId call = fingerprint.original();
+    withHeirs(call.shard(), seat -> seat.mayHold(call))
+        .forEach(term -> term.post(new Event.Digested(worker, fingerprint)));
   }
 
   @Override
@@ -244,7 +302,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     for (int shard : replicas.keySet()) {
       // After a round, every intent that named the worker before it began to drain is stored.
       checks.add(
-          confirm(shard)
+          confirm(shard, topology.shards())
               .thenAccept(
                   store -> {
                     if (store.writes().stream().noneMatch(write -> isSentBy(write, worker))) {
@@ -268,13 +326,15 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     return node.metadata().get() != null && node.clock().isAgreed();
   }
 
-  LeaderShell newTerm(Log log, long term, ShardStore store, LeaderCrashes crashes) {
-    var seat =
-        new ShardTerm(
-            log.group(),
-            node.metadata().requireTopology().shards(),
-            term,
-            ClusterClock.MAX_SKEW_MILLIS);
+  StewardShell newSteward(ShardReplica replica, Log log, long term, ShardStore store) {
+    if (!node.metadata().requireTopology().isInUse(log.group())) {
+      node.mesh().claim(log.group(), term); // It does not serve yet, but its parent must find it.
+    }
+    return new StewardShell(replica, log, term, store, node);
+  }
+
+  LeaderShell newTerm(Log log, ShardTerm seat, ShardStore store, LeaderCrashes crashes) {
+    heirs.add(seat);
     return new LeaderShell(
         seat,
         log,
@@ -293,13 +353,17 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     node.format().reached(Codec.formatOf(entry));
   }
 
-  void began(int shard, long term) {
+  void began(ShardTerm seat) {
     leaders.incrementAndGet();
-    node.mesh().claim(shard, term);
+    node.mesh().claim(seat.shard(), seat.term());
   }
 
   void ended(int shard) {
     leaders.decrementAndGet();
+    disclaim(shard);
+  }
+
+  void disclaim(int shard) {
     node.mesh().disclaim(shard);
   }
 
@@ -307,10 +371,24 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     replicas.remove(shard, replica);
   }
 
+  private CompletableFuture<StewardShell.Consigned> take(Consignment part) {
+    StewardShell steward = steward(part.child());
+    return steward == null ? failedFuture(LeaderShell.deposed()) : steward.take(part);
+  }
+
+  private @Nullable StewardShell steward(int shard) {
+    ShardReplica replica = replicas.get(shard);
+    return replica == null ? null : replica.steward();
+  }
+
+  private Stream<StewardShell> stewards() {
+    return replicas.values().stream().map(ShardReplica::steward).filter(Objects::nonNull);
+  }
+
   private CompletableFuture<Reply> answer(Request request) {
     int shard = request.key().shard(node.metadata().requireTopology().shards());
     LeaderShell term = term(shard);
-    if (term == null) {
+    if (term == null || !term.seat.owns(request.key())) {
       throw LeaderShell.deposed();
     }
     if (restsOnDefinitions(request) && !node.metadata().isCurrent()) {
@@ -347,6 +425,13 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     if (term != null) {
       term.post(event);
     }
+  }
+
+  /** A node that has not heard of the fourth format gives no count, and knows only the first. */
+  private @Nullable LeaderShell termAmong(int shard, @Nullable Integer count) {
+    LeaderShell term = term(shard);
+    Integer own = term == null ? null : term.seat.grownCount();
+    return own == null || own.equals(count) ? term : null;
   }
 
   private @Nullable LeaderShell term(int shard) {

@@ -54,7 +54,8 @@ public record NodeStatus(
       int openKeys,
       int watchers,
       long batches,
-      long batchBytes) {}
+      long batchBytes,
+      @Since(Formats.FOURTH) @Nullable Integer busyPercent) {}
 
   /** A worker that is up, with the calls that it last reported open. */
   public record Worker(WorkerId id, int openCalls, boolean draining) {}

@@ -52,6 +52,9 @@ public final class Survey {
             ? List.of()
             : topology.removed().stream().filter(vouchesFor.or(contacts::containsKey)).toList();
     ClusterStatus.Group metadata = described.remove(Topology.METADATA);
+    if (topology != null) {
+      described.tailMap(topology.shards()).clear(); // They are not in use yet.
+    }
     List<ClusterStatus.Group> shards = List.copyOf(described.values());
     return new ClusterStatus(
         topology == null ? null : topology.clusterId(),

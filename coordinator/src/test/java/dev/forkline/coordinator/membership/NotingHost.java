@@ -81,6 +81,11 @@ final class NotingHost implements Host {
     }
 
     @Override
+    public void renewTerm(long term) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void skipTerms(long term, long through) {
       notes.add("skip from " + term + " past " + through);
     }

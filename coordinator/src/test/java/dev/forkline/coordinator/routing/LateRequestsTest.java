@@ -3,6 +3,7 @@ package dev.forkline.coordinator.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.coordinator.peers.Tries;
 import dev.forkline.coordinator.peers.Trio;
 import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.core.protocol.Reply;
@@ -40,6 +41,6 @@ class LateRequestsTest {
 
   private CompletableFuture<Reply> resume() {
     var request = new Request.Resume(new WorkflowKey("default", "w"), "ana");
-    return Router.change(trio.mesh("a"), SHARD, request, 60_000);
+    return Router.change(trio.mesh("a"), SHARD, request, new Tries(), 60_000);
   }
 }

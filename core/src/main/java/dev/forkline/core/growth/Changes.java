@@ -3,6 +3,7 @@ package dev.forkline.core.growth;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
@@ -75,10 +76,11 @@ final class Changes {
   }
 
   /** Adds what was open as the copy began. What has been noted since is no older. */
-  synchronized void include(List<Write> writes, List<WorkflowKey> live) {
+  synchronized void include(List<Write> writes, List<SharedKey> keys, List<WorkflowKey> live) {
     for (Write write : writes) {
       bySubject.putIfAbsent(write.order().id(), new OfWrite(write.order().id(), write.state()));
     }
+    keys.forEach(key -> add(new OfKey(key.id())));
     live.forEach(key -> add(new OfProgress(key)));
   }
 

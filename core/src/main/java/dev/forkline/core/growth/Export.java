@@ -69,7 +69,7 @@ final class Export {
 
   void beginRound(boolean sealed) {
     if (page == 0) {
-      changes.include(store.writes(), store.live());
+      changes.include(store.writes(), store.openKeys(), store.live());
     }
     page = sealed ? MAX_PAGE : Math.clamp(2L * page, FIRST_PAGE, MAX_PAGE);
     // Writes come before endings, or a child could drop a history that a doubt still needs.

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Any stage before DONE can end as ABANDONED.
  *
  * @param attempt rises with each try, and over all orders
+ * @param first the count with which the cluster was founded or restored
  * @param since when this stage began, by the cluster's clock
  * @param founded the groups below this number have had a leader, and are never founded again
  * @param setback why the last attempt was given up
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 @Since(Formats.FOURTH)
 public record Growth(
     long attempt,
+    int first,
     int from,
     int to,
     GrowthStage stage,
@@ -49,13 +51,32 @@ public record Growth(
 
   public static Growth begin(@Nullable Growth last, int from, int to, long now) {
     int founded = last == null ? from : last.founded;
-    GrowthStage first = founded >= to ? GrowthStage.COPYING : GrowthStage.FOUNDING;
-    return new Growth(last == null ? 1 : last.attempt + 1, from, to, first, now, founded, 0, null);
+    GrowthStage stage = founded >= to ? GrowthStage.COPYING : GrowthStage.FOUNDING;
+    return new Growth(
+        last == null ? 1 : last.attempt + 1,
+        last == null ? from : last.first,
+        from,
+        to,
+        stage,
+        now,
+        founded,
+        0,
+        null);
   }
 
   /** How many shards the cluster has. */
   public int shards() {
     return stage == GrowthStage.DONE ? to : from;
+  }
+
+  /** The same, or null while that is the first count. */
+  public @Nullable Integer grownCount() {
+    return shards() == first ? null : Integer.valueOf(shards());
+  }
+
+  /** Names the order through all its attempts. */
+  public long firstAttempt() {
+    return attempt - failures;
   }
 
   public boolean isUnderWay() {
@@ -71,7 +92,8 @@ public record Growth(
     return switch (stage) {
       case FOUNDING ->
           all(to, reports, _ -> true)
-              ? new Growth(attempt, from, to, GrowthStage.COPYING, now, to, failures, setback)
+              ? new Growth(
+                  attempt, first, from, to, GrowthStage.COPYING, now, to, failures, setback)
               : this;
       case COPYING ->
           all(from, reports, it -> it.attempt() == attempt && it.close())
@@ -100,7 +122,8 @@ public record Growth(
   private Growth failed(long now) {
     String why = "the last of the copy took over " + MAX_SEAL_MILLIS + " ms";
     return failures + 1 < MAX_FAILURES
-        ? new Growth(attempt + 1, from, to, GrowthStage.COPYING, now, founded, failures + 1, why)
+        ? new Growth(
+            attempt + 1, first, from, to, GrowthStage.COPYING, now, founded, failures + 1, why)
         : abandoned(why + ", " + MAX_FAILURES + " times", now);
   }
 
@@ -109,6 +132,6 @@ public record Growth(
   }
 
   private Growth at(GrowthStage next, long now, @Nullable String why) {
-    return new Growth(attempt, from, to, next, now, founded, failures, why);
+    return new Growth(attempt, first, from, to, next, now, founded, failures, why);
   }
 }

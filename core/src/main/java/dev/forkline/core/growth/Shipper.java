@@ -107,11 +107,22 @@ final class Shipper {
         Descent descent = last ? parent.ofChild(child, order.to(), term) : null;
         count.setValue(number + 1);
         unanswered++;
-        node.send(
-            new Consignment(child, order.attempt(), term, number, its, descent), this::onStored);
+        send(new Consignment(child, order.attempt(), term, number, its, descent));
       }
     }
     onStored();
+  }
+
+  private void send(Consignment part) {
+    node.send(
+        part,
+        stored -> {
+          if (stored) {
+            onStored();
+          } else if (!stopped) {
+            send(part);
+          }
+        });
   }
 
   private void onStored() {

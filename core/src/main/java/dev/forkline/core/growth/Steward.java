@@ -70,12 +70,19 @@ public final class Steward {
     return copying == null ? new Headway(shard, 0, 0, false, false) : copying.headway();
   }
 
+  /** Logs an entry, after which replicas can drop the log that still holds an abandoned copy. */
+  public void stirIfSpare() {
+    if (!busy && remit instanceof Remit.Spare) {
+      log(List.of(), remit);
+    }
+  }
+
   private void review() {
     if (busy) {
       return;
     }
     switch (remit) {
-      case Remit.Serving(var descent) -> serve(descent);
+      case Remit.Serving(var descent) -> serve(inThisCluster(descent));
       case Remit.Sealed sealed -> endSeal(sealed);
       case Remit.Filled(_, var descent) when shard < shards ->
           log(List.of(), new Remit.Serving(descent));
@@ -83,6 +90,13 @@ public final class Steward {
       case Remit.Filling(long attempt, _, _) -> emptyIfAbandoned(attempt);
       case Remit.Spare _ -> {}
     }
+  }
+
+  /** A backup names the forebears of the old cluster, whose terms begin again in this one. */
+  private @Nullable Descent inThisCluster(@Nullable Descent descent) {
+    return descent != null && descent.shards() == (growth == null ? shards : growth.first())
+        ? new Descent(shard, descent.shards(), List.of())
+        : descent;
   }
 
   private void serve(@Nullable Descent descent) {

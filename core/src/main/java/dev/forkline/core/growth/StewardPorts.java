@@ -2,6 +2,7 @@ package dev.forkline.core.growth;
 
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Descent;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,8 @@ public interface StewardPorts {
   /** Only while no leader serves, and one at a time. */
   void append(Batch batch, Runnable onCommit);
 
-  /** Sends it to its child's leader, again and again until that has it. */
-  void send(Consignment consignment, Runnable onStored);
+  /** Sends it to its child's leader, and says after a while whether that has it. */
+  void send(Consignment consignment, Consumer<Boolean> onAnswer);
 
   /** Ends this term. The next is later than {@code after} too. */
   void renewTerm(long after);

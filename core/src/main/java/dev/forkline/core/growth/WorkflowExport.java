@@ -3,7 +3,6 @@ package dev.forkline.core.growth;
 import static dev.forkline.core.Invariants.invariant;
 
 import dev.forkline.core.history.StoredValues;
-import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.EndedWorkflow;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
@@ -170,15 +169,7 @@ final class WorkflowExport {
       boolean whole = steps == progress.committed() && addItems(progress.items()) && hasRoom();
       Progress shown =
           whole
-              ? values
-                  .load(
-                      new Reply.Found(
-                          submission,
-                          progress.withItems(List.of()),
-                          List.of(),
-                          false,
-                          new Reply.Remarks(0, null, null, null, null, null)))
-                  .progress()
+              ? values.load(progress.withItems(List.of()))
               : new Progress(progress.request(), steps, Phase.RUNNING, List.of(), null);
       long result =
           switch (shown.phase()) {

@@ -14,6 +14,9 @@ final class Coverage {
   private final long[] terms;
   private final IntToLongFunction knownTerm;
 
+  /** Whether it has heard of more shards than it counts, so that its keeper is deposed. */
+  private boolean outgrown;
+
   /**
    * {@code knownTerm} is what the ledger's own node knows of each shard. Without it, a deposed
    * leader that reports first would stand in for its successor.
@@ -24,9 +27,13 @@ final class Coverage {
   }
 
   void heard(Mail.Sender sender) {
-    sender
-        .seats()
-        .forEach(seat -> terms[seat.shard()] = Math.max(terms[seat.shard()], seat.term()));
+    for (Seat seat : sender.seats()) {
+      if (seat.shard() < terms.length) {
+        terms[seat.shard()] = Math.max(terms[seat.shard()], seat.term());
+      } else {
+        outgrown = true;
+      }
+    }
   }
 
   boolean leadsAny(Holder holder) {
@@ -35,15 +42,17 @@ final class Coverage {
 
   boolean isComplete(Collection<Holder> holders) {
     // A term has one leader, so no shard is counted twice.
-    return holders.stream()
-            .flatMap(holder -> holder.sender.seats().stream())
-            .filter(this::isNewest)
-            .filter(Seat::tookOver)
-            .count()
-        == terms.length;
+    return !outgrown
+        && holders.stream()
+                .flatMap(holder -> holder.sender.seats().stream())
+                .filter(this::isNewest)
+                .filter(Seat::tookOver)
+                .count()
+            == terms.length;
   }
 
   private boolean isNewest(Seat seat) {
-    return seat.term() == Math.max(terms[seat.shard()], knownTerm.applyAsLong(seat.shard()));
+    return seat.shard() >= terms.length
+        || seat.term() == Math.max(terms[seat.shard()], knownTerm.applyAsLong(seat.shard()));
   }
 }

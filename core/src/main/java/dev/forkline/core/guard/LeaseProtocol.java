@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,6 +27,11 @@ public final class LeaseProtocol {
   /** The coordinators, as this one believes them to be. A wrong belief costs only time. */
   public interface Cluster {
     int shards();
+
+    /** The same, once the cluster has had another count. */
+    default @Nullable Integer grownCount() {
+      return null;
+    }
 
     /** Those that are heard from, this one included. */
     List<String> live();
@@ -54,12 +60,18 @@ public final class LeaseProtocol {
 
   /** Takes in a node's mail, which may be this node's own. Call {@link #send} afterwards. */
   public void receive(String from, Mail mail, long now) {
+    int shards = cluster.shards(); // First, so that it is no later than the count that is checked.
+    if (!Objects.equals(mail.shards(), cluster.grownCount())) {
+      return; // The term of a child's keeper would be taken for its parent's, and depose that.
+    }
     if (mail.servers() != null) {
       servers.receive(from, mail.servers(), now);
     }
     for (Grant grant : mail.grants()) {
       changed.add(grant.tool());
-      guard.heardOfKeeper(grant.tool().shard(cluster.shards()), grant.serial().term());
+      guard.heardOfKeeper(
+          grant.tool().shard(Objects.requireNonNullElse(mail.shards(), shards)),
+          grant.serial().term());
       ToolGate gate = gate(grant.tool(), grant.quota());
       gate.salvage(grant);
       gate.obey(from, grant, now).forEach(Runnable::run);
@@ -89,6 +101,7 @@ public final class LeaseProtocol {
   public Map<String, Mail> send(long now) {
     // Seats are read first, so that a report counts every call that they claim to have taken over.
     Sender self = guard.seats.sender();
+    Integer shards = cluster.grownCount();
     var mail = new TreeMap<String, Mail>();
     guard.takeNews(changed);
     schedule.takeDue(now, changed);
@@ -115,6 +128,10 @@ public final class LeaseProtocol {
               mail.put(node, new Mail(self, rest.reports(), rest.grants(), letter));
             });
     dueAt = Math.min(now + Pacing.BUSY_MILLIS, Math.min(schedule.nextAt(), servers.dueAt()));
+    if (!Objects.equals(shards, cluster.grownCount())) {
+      return Map.of(); // It has changed meanwhile.
+    }
+    mail.replaceAll((_, it) -> new Mail(self, it.reports(), it.grants(), it.servers(), shards));
     return mail;
   }
 

@@ -8,12 +8,22 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** All that one node's guard has to tell another's at one moment. It may be lost or late. */
+/**
+ * All that one node's guard has to tell another's at one moment. It may be lost or late.
+ *
+ * @param shards the count by which its keepers were chosen, if the cluster has grown
+ */
 public record Mail(
     Sender sender,
     List<Report> reports,
     List<Grant> grants,
-    @Since(Formats.SECOND) @Nullable ServerMail servers) {
+    @Since(Formats.SECOND) @Nullable ServerMail servers,
+    @Since(Formats.FOURTH) @Nullable Integer shards) {
+  public Mail(
+      Sender sender, List<Report> reports, List<Grant> grants, @Nullable ServerMail servers) {
+    this(sender, reports, grants, servers, null);
+  }
+
   /**
    * A node, and the shards that it led before the reports were made.
    *

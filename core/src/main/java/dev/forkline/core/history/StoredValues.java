@@ -80,7 +80,7 @@ public record StoredValues(Store store, WorkflowKey key, long startedAt) {
         found.remarks());
   }
 
-  private Progress load(Progress progress) {
+  public Progress load(Progress progress) {
     Phase phase =
         switch (progress.phase()) {
           case Phase.Ended end -> end.withOutput(loadIfAny(end.output()));

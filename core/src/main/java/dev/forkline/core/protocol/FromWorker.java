@@ -10,8 +10,21 @@ import org.jspecify.annotations.Nullable;
 
 /** From a worker to the leader of one shard. */
 public sealed interface FromWorker {
-  /** The shard that it is for. */
+  /** The shard that made its calls. A growth may have passed them on to others. */
   int shard();
+
+  /** The calls that it reports on, other than those that it hands over. */
+  default List<CallId> subjects() {
+    return switch (this) {
+      case ReadEnded read -> List.of(read.call());
+      case ReadOverdue read -> List.of(read.call());
+      case ReadDropped read -> List.of(read.call());
+      case ReadsDelayed reads -> reads.calls();
+      case WriteEnded write -> List.of(write.call());
+      case WriteOpen write -> List.of(write.call());
+      case Holding _ -> List.of();
+    };
+  }
 
   /** A read has ended. */
   record ReadEnded(CallId call, Outcome outcome, long tookMillis) implements FromWorker {

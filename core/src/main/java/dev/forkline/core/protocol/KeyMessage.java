@@ -27,9 +27,16 @@ public sealed interface KeyMessage {
    *
    * @param oldest the first number that the sender has no receipt for
    * @param message null in a new leader's greeting
+   * @param shards the count by which it was addressed, if the cluster has ever grown
    */
   @Since(Formats.SECOND)
-  record Numbered(int from, long term, long number, long oldest, @Nullable KeyMessage message)
+  record Numbered(
+      int from,
+      long term,
+      long number,
+      long oldest,
+      @Nullable KeyMessage message,
+      @Since(Formats.FOURTH) @Nullable Integer shards)
       implements KeyMessage {}
 
   /** The leader of {@code from} has had every message of one sender up to {@code number}. */

@@ -3,6 +3,8 @@ package dev.forkline.core.protocol;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Descent;
+import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import java.util.List;
@@ -63,8 +65,23 @@ public sealed interface ToWorker {
   /**
    * A new leader asks for the shard's reads. Unless the worker has seen a higher term, it answers
    * with {@link FromWorker.Holding}, and reports the shard's calls to this leader from then on.
+   *
+   * @param descent if set, the shard's reads are those of its workflows, whichever shard made them
    */
-  record Adopt(int shard, long term) implements ToWorker {}
+  record Adopt(int shard, long term, @Since(Formats.FOURTH) @Nullable Descent descent)
+      implements ToWorker {
+    public Adopt(int shard, long term) {
+      this(shard, term, null);
+    }
+
+    /** Whether it asks for this read. */
+    public boolean covers(CallId call, WorkflowKey workflow) {
+      boolean earlier = call.shard() == shard && call.term() < term;
+      return descent == null
+          ? earlier
+          : (earlier || descent.mayInherit(call)) && descent.owns(workflow);
+    }
+  }
 
   /**
    * Send this write, unless it was seen or asked about before, or the worker's clock has passed

@@ -2,6 +2,7 @@ package dev.forkline.core.state;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,5 +44,11 @@ public sealed interface Remit {
    */
   default boolean shows(WorkflowKey key) {
     return !(this instanceof Serving(var descent)) || descent == null || descent.owns(key);
+  }
+
+  /** Whether it has all that one who counts so many shards expects. Null is the first count. */
+  default boolean servesAmong(@Nullable Integer shards) {
+    return this instanceof Serving(var descent)
+        && (descent == null || Objects.equals(descent.shards(), shards));
   }
 }

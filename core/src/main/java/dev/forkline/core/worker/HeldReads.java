@@ -265,14 +265,14 @@ final class HeldReads {
   }
 
   /** Gives the shard's reads of earlier terms to a new leader. */
-  void handOver(int shard, long term, String leader, List<FromWorker.Term> terms, long now) {
+  void handOver(ToWorker.Adopt order, String leader, List<FromWorker.Term> terms, long now) {
     var held = new ArrayList<FromWorker.HeldRead>();
     var following = new ArrayList<Runnable>(0);
     var atTools = new ArrayList<FromWorker.OpenRead>();
     for (Map<CallId, Read> reads : List.of(finished, open)) {
       reads.forEach(
           (call, read) -> {
-            if (call.shard() == shard && call.term() < term) {
+            if (order.covers(call, read.version.workflow())) {
               read.leader = leader;
               jobs.adopted(call, now);
               if (!read.forgotten) {
@@ -291,7 +291,7 @@ final class HeldReads {
             }
           });
     }
-    tell(leader, new FromWorker.Holding(shard, term, held, atTools, terms));
+    tell(leader, new FromWorker.Holding(order.shard(), order.term(), held, atTools, terms));
     following.forEach(Runnable::run);
   }
 

@@ -118,7 +118,7 @@ public final class WorkerState {
               from, read, isRefused(read, now) || reads.mayBeForgotten(read.call().id()), now);
       case ToWorker.Forget(var calls) -> calls.forEach(reads::cancel);
       case ToWorker.Renew(var jobs) -> jobs.forEach(job -> reads.renewed(from, job, now));
-      case ToWorker.Adopt(var shard, var term) -> adopt(from, shard, term, now);
+      case ToWorker.Adopt order -> adopt(from, order, now);
       case ToWorker.Release release -> {
         leaders.heard(release.call().id().shard(), release.call().id().term());
         attempts.released(from, release, draining, now);
@@ -142,9 +142,13 @@ public final class WorkerState {
     return !leaders.heard(call.shard(), call.term()) || draining;
   }
 
-  private void adopt(String from, int shard, long term, long now) {
-    if (leaders.heard(shard, term)) {
-      reads.handOver(shard, term, from, leaders.terms(), now);
+  private void adopt(String from, ToWorker.Adopt order, long now) {
+    if (order.descent() != null) {
+      // Or a forebear's late read could leave after its heir had counted what is open.
+      order.descent().forebears().forEach(it -> leaders.heard(it.shard(), it.lastTerm() + 1));
+    }
+    if (leaders.heard(order.shard(), order.term())) {
+      reads.handOver(order, from, leaders.terms(), now);
     }
   }
 

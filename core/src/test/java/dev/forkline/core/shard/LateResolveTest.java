@@ -67,7 +67,7 @@ class LateResolveTest {
     while (story.writes.size() < 2) {
       KeyMessage next = story.keyMail.remove();
       if (next instanceof KeyMessage.Numbered sent && sent.message() instanceof KeyMessage.Shared) {
-        next = new KeyMessage.Numbered(0, sent.term(), sent.number(), sent.oldest(), null);
+        next = new KeyMessage.Numbered(0, sent.term(), sent.number(), sent.oldest(), null, null);
       }
       story.on(new Event.Told(next));
     }

@@ -1,5 +1,6 @@
 package dev.forkline.core.shard.keys;
 
+import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -323,6 +324,7 @@ public final class KeyLocks {
               .orElse(null);
       if (key != null
           && (rival != null || context.now() < requireNonNullElse(key.keptUntil(), 0L))) {
+        invariant(key.mayBeDisplaced(), "growth can tell what may be displaced", id);
         Slot kept = slot(displacedId(id, key.holder()));
         kept.change(key.movedTo(kept.id));
         kept.dropIfSettled();

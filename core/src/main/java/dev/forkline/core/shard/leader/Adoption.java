@@ -118,7 +118,9 @@ final class Adoption {
   }
 
   private static void sendQuestion(Context context, WorkerId worker) {
-    context.send(worker, new ToWorker.Adopt(context.seat.shard(), context.seat.term()));
+    context.send(
+        worker,
+        new ToWorker.Adopt(context.seat.shard(), context.seat.term(), context.seat.descent()));
   }
 
   void onHolding(WorkerId worker, FromWorker.Holding holding) {

@@ -1,5 +1,7 @@
 package dev.forkline.core.shard.requests;
 
+import static dev.forkline.core.Invariants.invariant;
+
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.Effect;
@@ -53,6 +55,7 @@ public final class ClientRequests {
   }
 
   public void handle(long id, Request request) {
+    invariant(context.seat.owns(request.key()), "a leader is asked only about its own ids", id);
     if (request instanceof Request.Submit submit && submit.input().size() > LARGE_INPUT_BYTES) {
       TenantScheduler.Claimant claimant = parts.scheduler().visit(request.key().namespace());
       claimant.offer(

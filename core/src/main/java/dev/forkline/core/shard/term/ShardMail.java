@@ -7,6 +7,7 @@ import dev.forkline.core.state.KeyId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,9 @@ public final class ShardMail {
 
   /** The message in it, unless that is a greeting, a repeat, early, or of an earlier leader. */
   public @Nullable KeyMessage open(KeyMessage.Numbered numbered) {
+    if (!Objects.equals(numbered.shards(), context.seat.grownCount())) {
+      return null; // Its key or its workflow may be another shard's, and would seem free or over.
+    }
     KeyLink link = link(numbered.from());
     return link.isLedIn(numbered.term()) ? link.receive(numbered) : null;
   }
@@ -134,7 +138,12 @@ public final class ShardMail {
           new Effect.Tell(
               shard,
               new KeyMessage.Numbered(
-                  seat.shard(), seat.term(), letter.number(), oldest, letter.message())));
+                  seat.shard(),
+                  seat.term(),
+                  letter.number(),
+                  oldest,
+                  letter.message(),
+                  seat.grownCount())));
       resend.ringBy(context.now() + REPEAT_MILLIS);
     }
 

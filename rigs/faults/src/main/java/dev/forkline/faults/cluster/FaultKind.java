@@ -42,7 +42,11 @@ public enum FaultKind {
   /**
    * While a minority is dead, one more is killed and started. The cluster must serve without them.
    */
-  SECOND_CRASH;
+  SECOND_CRASH,
+  /** Doubles the shards, up to 48. */
+  GROW_SHARDS,
+  /** The same, and kills a coordinator at one of the growth's stages. */
+  KILL_WHILE_GROWING;
 
   /** What some faults need of the machine, each named as the option that grants it. */
   public enum Need {

@@ -86,6 +86,14 @@ final class Injector {
         cluster.startAll();
         return "all";
       }
+      case GROW_SHARDS -> {
+        return new Doubling(api).run();
+      }
+      case KILL_WHILE_GROWING -> {
+        String stage = anyOf(List.of("founding", "copying", "sealing", "sealing", "done"));
+        String outcome = new Doubling(api).run(stage, () -> restart(node, node::kill, millis));
+        return node.id() + " at " + stage + ", " + outcome;
+      }
       case MOVE_SHARDS -> {
         return moveShards();
       }

@@ -34,6 +34,7 @@ public final class Cluster {
   final ToolServer tools;
   final Nemesis nemesis;
   final Liars liars;
+  final MetadataLog metadata;
   final List<Coordinator> coordinators = new ArrayList<>();
   final List<Worker> workers = new ArrayList<>();
   final List<ShardLog> logs = new ArrayList<>();
@@ -55,6 +56,7 @@ public final class Cluster {
     tools = new ToolServer(world, oracle);
     nemesis = new Nemesis(this);
     liars = new Liars(this);
+    metadata = new MetadataLog(this);
     definitions = define();
   }
 
@@ -140,7 +142,7 @@ public final class Cluster {
   }
 
   ShardLog logOf(WorkflowKey workflow) {
-    return logs.get(workflow.shard(logs.size()));
+    return logs.get(workflow.shard(metadata.shards()));
   }
 
   void reviewLinks() {

@@ -1,5 +1,6 @@
 package dev.forkline.sim.cluster;
 
+import dev.forkline.core.growth.Growth;
 import dev.forkline.core.guard.OpenGate;
 import dev.forkline.core.shard.Event;
 import dev.forkline.core.shard.ShardTerm;
@@ -8,9 +9,12 @@ import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.sim.world.VirtualCourier;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a coordinator: what its leaders share. */
@@ -30,7 +34,8 @@ final class Coordinator extends Host {
 
   private final Cluster cluster;
   private final Speculator speculator;
-  private final Map<Integer, Term> terms = new TreeMap<>();
+  private final Map<Integer, Tenure> tenures = new TreeMap<>();
+  private @Nullable Growth growth;
   private boolean gossipDue;
 
   Coordinator(Cluster cluster, String name) {
@@ -38,6 +43,7 @@ final class Coordinator extends Host {
     this.cluster = cluster;
     int most = world.maxSkewMillis() / 2;
     skew = world.dice().oneOf(-most, most, world.dice().between(-most, most));
+    growth = cluster.metadata.growth();
     bugs = new PlantedBugs(cluster);
     catalog =
         new CatalogCopy(bugs, cluster.definitions, cluster.restore, cluster.setting.serverLimit());
@@ -65,27 +71,58 @@ final class Coordinator extends Host {
     return catalog.definitions.guessing().enabled() || cluster.setting.hostilePlanner();
   }
 
-  Term lead(ShardLog log, ShardTerm seat) {
-    withTerm(seat.shard(), Term::resign);
-    var term = new Term(cluster, this, log, seat);
-    terms.put(seat.shard(), term);
-    return term;
+  @Nullable Growth growth() {
+    return growth;
   }
 
-  void withTerm(int shard, Consumer<Term> action) {
-    Term term = terms.get(shard);
-    if (term != null && !term.isOver()) {
-      action.accept(term);
+  /** By its copy of the metadata. */
+  int shards() {
+    return growth == null ? cluster.setting.shards() : growth.shards();
+  }
+
+  void heed(Growth latest) {
+    growth = latest;
+    tenures().forEach(tenure -> tenure.heed(shards(), latest));
+  }
+
+  void lead(int shard, Tenure tenure) {
+    withTenure(shard, Tenure::resign);
+    tenures.put(shard, tenure);
+    tenure.heed(shards(), growth);
+  }
+
+  List<Tenure> tenures() {
+    return tenures.values().stream().filter(tenure -> !tenure.isOver()).toList();
+  }
+
+  void withTenure(int shard, Consumer<Tenure> action) {
+    Tenure tenure = tenures.get(shard);
+    if (tenure != null && !tenure.isOver()) {
+      action.accept(tenure);
     }
   }
 
+  private List<Term> terms() {
+    return tenures.values().stream().map(Tenure::serving).filter(Objects::nonNull).toList();
+  }
+
+  void withTerm(int shard, Consumer<Term> action) {
+    withTerms(seat -> seat.shard() == shard, action);
+  }
+
+  void withTerms(Predicate<ShardTerm> which, Consumer<Term> action) {
+    terms().stream()
+        .filter(term -> which.test(term.seat))
+        .forEach(term -> run(() -> action.accept(term)));
+  }
+
   void joined(WorkerId worker) {
-    terms.values().forEach(term -> term.post(new Event.WorkerJoined(worker)));
+    terms().forEach(term -> term.post(new Event.WorkerJoined(worker)));
   }
 
   void lost(WorkerId worker) {
 
-    terms.values().forEach(term -> term.post(new Event.WorkerLost(worker)));
+    terms().forEach(term -> term.post(new Event.WorkerLost(worker)));
   }
 
   private void gossipSoon() {
@@ -106,8 +143,8 @@ final class Coordinator extends Host {
   }
 
   @Nullable String leftovers() {
-    for (Term term : terms.values()) {
-      if (!term.isOver() && !term.isIdle()) {
+    for (Term term : terms()) {
+      if (!term.isIdle()) {
         return term + " still holds " + term.census();
       }
     }

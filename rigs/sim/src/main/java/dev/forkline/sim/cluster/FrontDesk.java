@@ -3,6 +3,7 @@ package dev.forkline.sim.cluster;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Restore;
+import dev.forkline.sim.world.Race;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -60,9 +61,11 @@ record FrontDesk(Cluster cluster) {
         };
     cluster.toLeader(
         null,
-        request.key().shard(cluster.logs.size()),
+        request.key().shard(cluster.world.dice().among(cluster.coordinators).shards()),
         term -> {
-          if (onArrival.test(request)) {
+          boolean owned = term.seat.owns(request.key());
+          cluster.world.reachedIf(!owned, Race.PARENT_IS_ASKED);
+          if (owned && onArrival.test(request)) {
             term.ask(request, reply -> answer(term, reply, check, onReply));
           }
         });

@@ -1,5 +1,6 @@
 package dev.forkline.sim.cluster;
 
+import dev.forkline.core.growth.Growth;
 import dev.forkline.core.guard.Guard;
 import dev.forkline.core.guard.LeaseProtocol;
 import dev.forkline.core.guard.Mail;
@@ -78,7 +79,13 @@ final class Limiter implements LeaseProtocol.Cluster {
 
   @Override
   public int shards() {
-    return cluster.logs.size();
+    return node.shards();
+  }
+
+  @Override
+  public @Nullable Integer grownCount() {
+    Growth growth = node.growth();
+    return growth == null ? null : growth.grownCount();
   }
 
   @Override

@@ -48,6 +48,9 @@ final class Nemesis {
     if (world.strikes(Fault.SHARD_MOVE)) {
       dice.among(cluster.logs).depose();
     }
+    if (world.strikes(Fault.GROWTH)) {
+      cluster.metadata.growOrGiveUp();
+    }
     if (world.strikes(Fault.RESTORE)) {
       restore();
     }

@@ -68,7 +68,9 @@ final class SecretWrites {
       cluster.network.send(
           worker,
           node,
-          () -> node.withTerm(original.shard(), term -> term.onDigest(worker.id, told)));
+          () ->
+              node.withTerms(
+                  seat -> seat.mayHold(original), term -> term.onDigest(worker.id, told)));
     }
   }
 }

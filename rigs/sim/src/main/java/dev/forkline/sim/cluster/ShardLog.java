@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.history.BatchPacker;
-import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Json;
@@ -34,8 +34,8 @@ final class ShardLog {
   private final int inlineBytes;
   private final List<Batch> entries = new ArrayList<>();
   private final MemoryStore committed = new MemoryStore();
-  private @Nullable Term latest;
-  private @Nullable Term previous;
+  private @Nullable Tenure latest;
+  private @Nullable Tenure previous;
 
   /** The latest term's batch whose fate is open. */
   private @Nullable Batch tail;
@@ -60,16 +60,16 @@ final class ShardLog {
     return entries.subList(index, entries.size());
   }
 
-  boolean isLedBy(Term term) {
+  boolean isLedBy(Tenure term) {
     return term.equals(latest) && !electing;
   }
 
   @Nullable Coordinator believedLeader() {
-    Term term = previous != null && !previous.isOver() && dice.chance(0.4) ? previous : latest;
+    Tenure term = previous != null && !previous.isOver() && dice.chance(0.4) ? previous : latest;
     return term == null ? null : term.node;
   }
 
-  void append(Term term, Batch batch) {
+  void append(Tenure term, Batch batch) {
     if (!term.equals(latest)) {
       lose(batch);
       return;
@@ -79,7 +79,7 @@ final class ShardLog {
     world.after(dice.millis(1, roundMillis) + stall, () -> replicate(term));
   }
 
-  private void replicate(Term term) {
+  private void replicate(Tenure term) {
     if (!isLedBy(term) || tail == null) {
       return;
     }
@@ -94,15 +94,18 @@ final class ShardLog {
     }
   }
 
-  private void commit(Term term, Batch batch) {
+  private void commit(Tenure term, Batch batch) {
     tail = null;
     Batch packed = BatchPacker.pack(batch, inlineBytes);
     entries.add(
         cluster.setting.throughCodec() ? Codec.decode(Codec.encode(packed), Batch.class) : packed);
     Batch stored = whole(batch);
     stored.facts().forEach(fact -> world.tell(this, () -> "commits " + Narrator.of(fact)));
-    cluster.oracle.committed(
-        stored.withItems(committed::progress), term.seat.term(), term.node.skew);
+    if (!term.isAppendingDecided()) {
+      committed.apply(stored); // A copy is no news to the oracle.
+      return;
+    }
+    cluster.oracle.committed(stored.withItems(committed::progress), term.number, term.node.skew);
 
     committed.apply(stored);
     cluster.onCommit.accept(stored);
@@ -154,7 +157,7 @@ final class ShardLog {
 
   /** The leader loses its majority. It finds out some time later, and acts until then. */
   void depose() {
-    Term term = latest;
+    Tenure term = latest;
     if (term != null && !electing) {
       world.tell(this, () -> "deposes " + term);
       electing = true;
@@ -175,15 +178,18 @@ final class ShardLog {
     world.reachedIf(
         committed.writes().stream().anyMatch(ShardLog::isReleased), Race.SHARD_MOVES_DURING_WRITE);
     previous = latest;
-    latest =
-        dice.among(candidates)
-            .lead(
-                this,
-                new ShardTerm(shard, cluster.setting.shards(), ++terms, world.maxSkewMillis()));
+    world.reachedIf(committed.remit() instanceof Remit.Sealed, Race.SEALED_SHARD_MOVES);
+    var next = new Tenure(cluster, dice.among(candidates), this, shard, ++terms);
+    latest = next;
+    next.node.lead(shard, next);
     electing = false;
   }
 
-  private void settleTail(Term term, Batch batch) {
+  void skipTerms(long through) {
+    terms = Math.max(terms, through);
+  }
+
+  private void settleTail(Tenure term, Batch batch) {
     if (dice.chance(0.5)) {
       world.tell(this, () -> "drops the last batch of " + term);
       tail = null;
@@ -201,6 +207,9 @@ final class ShardLog {
   @Nullable String leftovers() {
     if (electing || tail != null) {
       return this + " has no leader, or a batch in flight";
+    }
+    if (!(committed.remit() instanceof Remit.Serving || committed.remit() instanceof Remit.Spare)) {
+      return this + " is still " + committed.remit();
     }
     return Stream.of(committed.live(), committed.writes(), committed.openKeys())
         .filter(left -> !left.isEmpty())

@@ -42,28 +42,28 @@ final class Term {
   final ShardTerm seat;
   private final Cluster cluster;
   private final World world;
-  private final ShardLog log;
-  private final MemoryStore store = new MemoryStore();
+  private final Tenure tenure;
+  private final MemoryStore store;
   private final Leader leader;
   private final Map<Long, Consumer<Reply>> askers = new HashMap<>();
   private final Set<Long> abandoned = new HashSet<>();
   private final Set<CallId> cancelled = new HashSet<>();
   private final Set<CallId> ended = new HashSet<>();
   private int loads;
-  private int applied;
+
   private long requests;
   private long wakeAt = NEVER;
   private long cutAt = NEVER;
   private boolean over;
 
-  Term(Cluster cluster, Coordinator node, ShardLog log, ShardTerm seat) {
+  Term(Cluster cluster, Tenure tenure, ShardTerm seat) {
     this.cluster = cluster;
-    this.node = node;
-    this.log = log;
+    this.tenure = tenure;
+    node = tenure.node;
+    store = tenure.store;
     this.seat = seat;
     world = cluster.world;
-    world.tell(this, () -> "leads " + log);
-    catchUp();
+    world.tell(this, () -> "serves as one of " + seat.shards());
     leader = load();
     if (world.dice().chance(0.3)) {
       leader.aimForBatchesOf(world.dice().oneOf(1, 1_000, 10_000));
@@ -111,15 +111,8 @@ final class Term {
     } catch (WorkflowBug bug) {
       world.tell(this, bug::toString);
       node.bugs.met(bug);
-      resign();
+      tenure.resign();
       return List.of();
-    }
-  }
-
-  private void catchUp() {
-    for (Batch batch : log.entriesFrom(applied)) {
-      store.apply(batch);
-      applied++;
     }
   }
 
@@ -128,7 +121,7 @@ final class Term {
   }
 
   void ask(Request request, Consumer<Reply> asker) {
-    world.reachedIf(!log.isLedBy(this), Race.DEPOSED_LEADER_ASKED);
+    world.reachedIf(!tenure.leads(), Race.DEPOSED_LEADER_ASKED);
     long id = ++requests;
     askers.put(id, asker);
     handle(new Event.Asked(id, request));
@@ -148,6 +141,7 @@ final class Term {
     if (report instanceof FromWorker.ReadEnded(CallId call, _, _)) {
       world.reachedIf(cancelled.contains(call), Race.RESULT_CROSSES_CANCEL);
       world.reachedIf(!ended.add(call), Race.RESULT_TWICE);
+      world.reachedIf(call.shard() != seat.shard(), Race.HEIR_HEARS_OF_READ);
       world.reachedIf(call.term() < seat.term(), Race.RESULT_OF_EARLIER_TERM);
     }
     handle(new Event.Reported(worker, report));
@@ -155,12 +149,6 @@ final class Term {
 
   void onDigest(WorkerId worker, Uplink.Fingerprint fingerprint) {
     handle(new Event.Digested(worker, fingerprint));
-  }
-
-  /** If it has been deposed meanwhile, its replica may hold its successor's entries too. */
-  void onCommitted() {
-    catchUp();
-    handle(new Event.Committed());
   }
 
   private void handle(Event event) {
@@ -231,7 +219,7 @@ final class Term {
   private void send(Worker worker, ToWorker order) {
     if (order instanceof ToWorker.Release release) {
       cluster.oracle.dispatched(release.call(), worker.id);
-      world.reachedIf(!log.isLedBy(this), Race.DEPOSED_LEADER_RELEASES);
+      world.reachedIf(!tenure.leads(), Race.DEPOSED_LEADER_RELEASES);
     } else if (order instanceof ToWorker.Read(var call, var version, _)) {
       cluster.oracle.ordered(call, version.after());
     } else if (order instanceof ToWorker.Forget(var calls)) {
@@ -269,21 +257,13 @@ final class Term {
       cutAt = NEVER;
       Batch batch = leader.cut();
       cluster.oracle.proposed(batch);
-      log.append(this, batch);
+      tenure.appendDecided(batch, () -> handle(new Event.Committed()));
     }
   }
 
-  void resign() {
-    if (!over) {
-      world.tell(this, () -> "resigns");
-      over = true;
-      leader.resign(node.clock());
-      log.checkLeader();
-    }
-  }
-
-  boolean isOver() {
-    return over;
+  void end() {
+    over = true;
+    leader.resign(node.clock());
   }
 
   boolean isIdle() {

@@ -163,7 +163,9 @@ final class Worker extends Host {
     FromWorker report = cluster.liars.embellish(id, said);
     world.reachedIf(report instanceof FromWorker.ReadsDelayed, Race.READ_WAITS_AT_WORKER);
     cluster.network.send(
-        this, node, () -> node.withTerm(report.shard(), term -> term.onReport(id, report)));
+        this,
+        node,
+        () -> node.withTerms(seat -> seat.hears(report), term -> term.onReport(id, report)));
   }
 
   private void makeRead(ToolCall call, long deadline) {

@@ -110,7 +110,7 @@ final class LabNode {
                       new FromWorker.WriteEnded(call.id(), write, outcome, agenda.now() - sentAt)));
       case ToWorker.Inquire inquiry ->
           report(new FromWorker.WriteOpen(inquiry.call(), inquiry.write()));
-      case ToWorker.Adopt(int shard, long term) ->
+      case ToWorker.Adopt(int shard, long term, _) ->
           report(new FromWorker.Holding(shard, term, List.of()));
       case ToWorker.Forget _, ToWorker.Renew _, ToWorker.Acknowledge _, ToWorker.Warm _ -> {}
     }

@@ -37,7 +37,8 @@ public enum Fault {
   WORKFLOW_BUG(0.002),
   REREADING(1),
   FORCED_RESOLVE(1),
-  RESTORE(0.1);
+  RESTORE(0.1),
+  GROWTH(1);
 
   /** Whatever a seed draws from these, no write may ever be in doubt. */
   static final Set<Fault> OF_COORDINATORS =
@@ -47,7 +48,8 @@ public enum Fault {
           SHARD_MOVE,
           LOG_STALL,
           UNKNOWN_PROPOSAL,
-          CLOCK_SKEW);
+          CLOCK_SKEW,
+          GROWTH);
 
   /** The highest odds that it strikes at one opportunity. */
   final double highestRate;

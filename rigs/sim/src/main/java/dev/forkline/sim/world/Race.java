@@ -55,6 +55,13 @@ public enum Race {
   GO_AHEAD_NEVER_COMES("a write with a secret waits in vain for its go-ahead"),
   WORKER_LIES("a pool's worker reports a call that is not its pool's"),
   POOL_STAYS_EMPTY("a step fails because its pool has no worker"),
+  GROWS_DURING_WRITE("a released write passes to a new shard"),
+  GROWS_WITH_KEY_OPEN("a key that is granted passes to a new shard"),
+  GROWS_TWICE("a shard that was split from another is split itself"),
+  SEAL_IS_LIFTED("a sealed shard goes on, since its attempt to grow was abandoned"),
+  SEALED_SHARD_MOVES("a sealed shard gets a new leader"),
+  HEIR_HEARS_OF_READ("a new shard gets the result of a read that its parent made"),
+  PARENT_IS_ASKED("a shard is asked about an id that has passed to another"),
   GUESSING_DROPPED("guessing is switched off while guessed calls are open");
 
   private final String story;

@@ -1,0 +1,62 @@
+package dev.forkline.coordinator.status;
+
+import dev.forkline.transport.config.NodeConfig;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Says when the number of shards, and not the machines, is what limits the cluster. */
+public final class GrowthAdvice {
+  /** Events queue from here on, and the growth itself still finds room. */
+  private static final int BUSY_PERCENT = 60;
+
+  /** On a machine that is this busy, a leader mostly waits for a core. */
+  private static final double FULL_MACHINE = 0.9;
+
+  private GrowthAdvice() {}
+
+  /** In words for an operator; null if more shards would not help. */
+  public static @Nullable String on(ClusterStatus status) {
+    var nodes =
+        status.coordinators().stream()
+            .filter(node -> !node.leaving())
+            .map(ClusterStatus.Node::status)
+            .filter(Objects::nonNull)
+            .toList();
+    long busy =
+        nodes.stream()
+            .filter(
+                node ->
+                    node.health() == null || node.health().vitals().machineShare() < FULL_MACHINE)
+            .flatMap(node -> node.replicas().stream())
+            .map(NodeStatus.Replica::work)
+            .filter(
+                work ->
+                    work != null
+                        && work.busyPercent() != null
+                        && work.busyPercent() >= BUSY_PERCENT)
+            .count();
+    return on(status.shards().size(), nodes.size(), busy);
+  }
+
+  /** One busy shard among many has a hot key or a heavy workflow, which no split would share. */
+  static @Nullable String on(int shards, int coordinators, long busyShards) {
+    if (shards == 0 || 2 * shards > NodeConfig.MAX_SHARDS) {
+      return null;
+    }
+    String why;
+    if (2 * busyShards >= shards) {
+      why =
+          "%d of the %d shards' leaders are busy over %d%% of the time"
+              .formatted(busyShards, shards, BUSY_PERCENT);
+    } else if (coordinators > shards && coordinators > 5) { // Up to five may be there as replicas.
+      why =
+          "%d of the %d coordinators can lead none".formatted(coordinators - shards, coordinators);
+    } else {
+      return null;
+    }
+    int times =
+        Math.clamp(Math.ceilDiv(2L * coordinators, shards), 2, NodeConfig.MAX_SHARDS / shards);
+    return "More shards are due: %s. Run `forkline grow --shards %d`."
+        .formatted(why, times * shards);
+  }
+}

@@ -1,0 +1,70 @@
+# Shards that grow
+
+**Problem.** A shard has one leader, on one thread, and the count was fixed at the founding. By the figures of 467f7b0b, 24 shards stop near 7,700 workflows a second, and
+the target is 17,000. A small cluster cannot just be founded with many, since each replica costs threads, rounds and idle CPU.
+
+## Options
+
+All but the last were only reasoned about.
+
+| Design | Why not |
+| --- | --- |
+| Several leader threads in a shard | Still 24 leading nodes, and 24 logs. |
+| New shards for new workflows, with a look-back | Each new id must first be fenced in its old shard, for as long as a doubt lasts. |
+| Seal, and found the children from hard links of the parent's snapshot | No copy, and no knowledge of the store. But every group would start inside the pause, and each child would count, send and back up its parent's whole size. |
+| **Copy, seal, switch** | Chosen. Raft is untouched, and one count is in use at a time. |
+
+## The design
+
+A shard is a hash modulo the count. With k times as many, each new shard has one parent.
+
+| Stage in the metadata | What happens |
+| --- | --- |
+| Founding | The children are placed, and each member founds its replica, empty. No child moves until all have had a leader. |
+| Copying | Each parent's leader sends consignments of ordinary facts, and serves on. Each round takes what has changed, and a page of endings, keys and alerts. Of a live workflow it sends only the new steps. |
+| Sealing | Once every parent's rounds are short, each drops its `Leader` as a crash would, logs `Sealed`, and sends one more round. Its children log `Filled`. |
+| Done | The one commit point. Children serve at once. A parent drops the live records that left, hides the ended ones, and begins a new term. |
+| Abandoned, or the next attempt | After 2.5 s of sealing, or on a cancel or a full disk. Parents begin a new term, and children empty themselves. |
+
+`Steward` owns a term of a log, and starts a `Leader` only while the shard's own `Remit` and the node's metadata agree. `core.shard` knows almost nothing of it.
+
+**A child is its parent's successor.** It takes no consignment until its term is later than its parent's. That one rule replaced a flag for "inherits in term 1", and four
+comparisons of terms that would each have needed a second field: adopted calls, grants of limits, allowances, and writes that await their go-ahead.
+
+The copy reads through `Store` and writes through `BatchPacker`, so it knows nothing of files, and the simulator runs it. A new leader of a parent copies from the start.
+Resuming would need the set of changes in the log.
+
+## Hazards
+
+The first six were known before the design.
+
+| Hazard | Rule | Planted in `growth.pml` as `BUG_` |
+| --- | --- | --- |
+| A node with old metadata hears from a parent that an id or a key is free | A leader has its count from its own log. It refuses an id that it does not own, and mail or a question to all shards that was addressed by another count. `ShardCount` asks anew. | `PARENT_ANSWERS_FOR_WHAT_LEFT` |
+| Term 1 is taken to mean that nothing is inherited | The child's term is later than its parent's | `CHILD_KEEPS_AN_EARLY_TERM` |
+| A write's report names the parent | A report goes to the shard that made the call and to its heirs. Only the workflow's owner hears of a write. | `PARENT_ACKNOWLEDGES_A_MOVED_WRITE` |
+| A keeper moves, and makes tokens twice | Keepers hash by the new count, so they spread. `Refills` go with the last consignment. A node leads no shard by another count than its own, and a ledger that hears of more shards than it counts is never complete. | `REFILLS_STAY_BEHIND`, `LEAD_WITH_AN_OLD_COUNT` |
+| Open reads stay with the parent | The first plan was to make them again. That would have lost each `Retry-After` that only a worker holds, and restarted jobs. So a child adopts its workflows' reads, which also fences the parent's old terms at that worker. Each heir counts the whole allowance until the workers answer. | `CHILD_COUNTS_NO_OPEN_READS` |
+| A wiped node founds a child again; a late part of an abandoned attempt arrives | A node founds only with the first members, which is no more than an old disk. A consignment names its attempt, its parent's term and its number. | `WIPED_NODE_FOUNDS_IT_AGAIN`, `LATE_CONSIGNMENT_OF_AN_ABANDONED_ATTEMPT` |
+| A sealed parent's next leader has a copy from before the order | A steward acts only on what stays true: that an attempt has ended | `UNSEAL_ON_AN_OLD_COPY`, `NEW_LEADER_FORGETS_THE_SEAL` |
+| That leader starts its copy again, and empties a child that the switch already counts on | A filled child takes nothing more in its attempt | `EMPTY_A_FILLED_CHILD` |
+| A report of one attempt switches the next | Reports name their attempts, and a stage changes by compare-and-set | `SWITCH_ON_AN_OLD_REPORT` |
+| A displaced receipt is stored in its key's shard, under a name that hashes elsewhere | Whatever may be displaced goes to every child | Not modelled; `GrowthFactsTest` |
+| A listing, a backup or a namespace's deletion asks only the old shards | They name their count | Not modelled; `GrowthTest` |
+| A restored cluster's terms begin again, below those that its shards' forebears name | Forebears count only if this cluster has grown | Not modelled |
+| A draining worker hears the old count last | It keeps the greatest | Not modelled |
+| The lineage of the metadata is a digest of `Topology.toString`, which a new component would change in mid-upgrade | The text stays the same until a growth | Not modelled |
+
+The model has one parent, one child, two attempts and one thing that moves, in at most 330,000 states. The variants for open reads and for a second founding only state the rule;
+the simulator checks the first in earnest, and `RecoveryTest` the second.
+
+## With other features
+
+| Feature | At a growth |
+| --- | --- |
+| A cancel, deadline, hold, doubt, approval or dry run | It is in the progress or the write, which are copied whole. The rest is a change of leader. |
+| A resume | Programs and failed workflows' histories are copied. |
+| A preparation | Lost, as at any change of leader. |
+| A backup or a deletion | Goes on while copying. Across the seal it is tried again. A backup keeps the count that it has. |
+| An upgrade | The order gets 503 until format 4. |
+| The disk's budget | Waived meanwhile, or copies would push out history. A node that runs short of room calls the growth off. |
