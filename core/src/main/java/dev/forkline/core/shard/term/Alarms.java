@@ -1,14 +1,19 @@
 package dev.forkline.core.shard.term;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeSet;
 
 /** A leader's timers. Those due at the same moment ring in the order in which they were made. */
 public final class Alarms {
   public static final long NEVER = Long.MAX_VALUE;
 
-  private final TreeSet<Alarm> pending = new TreeSet<>();
+  private final TimeHeap times = new TimeHeap();
+
+  /** By their entries among the times. */
+  private final List<@Nullable Alarm> pending = new ArrayList<>();
+
   private long made;
 
   public Alarm make(Runnable action) {
@@ -16,24 +21,26 @@ public final class Alarms {
   }
 
   public long nextAt() {
-    return pending.isEmpty() ? NEVER : pending.first().at;
+    return times.isEmpty() ? NEVER : times.firstTime();
   }
 
   /** Clears those that are due, and gives their actions. */
   public List<Runnable> takeDue(long now) {
     var due = new ArrayList<Runnable>();
     while (nextAt() <= now) {
-      due.add(pending.first().action);
-      pending.first().clear();
+      Alarm first = requireNonNull(pending.get(times.first()));
+      due.add(first.action);
+      first.clear();
     }
     return due;
   }
 
   /** One timer. Its action must be harmless when it finds nothing to do. */
-  public final class Alarm implements Comparable<Alarm> {
+  public final class Alarm {
     private final long order;
     private final Runnable action;
     private long at = NEVER;
+    private int entry;
 
     private Alarm(long order, Runnable action) {
       this.order = order;
@@ -45,7 +52,11 @@ public final class Alarms {
       if (time < at) {
         clear();
         at = time;
-        pending.add(this);
+        entry = times.add(time, order);
+        if (entry == pending.size()) {
+          pending.add(null);
+        }
+        pending.set(entry, this);
       }
     }
 
@@ -59,14 +70,10 @@ public final class Alarms {
 
     public void clear() {
       if (at != NEVER) {
-        pending.remove(this);
+        times.remove(entry);
+        pending.set(entry, null);
         at = NEVER;
       }
-    }
-
-    @Override
-    public int compareTo(Alarm other) {
-      return at != other.at ? Long.compare(at, other.at) : Long.compare(order, other.order);
     }
   }
 }
