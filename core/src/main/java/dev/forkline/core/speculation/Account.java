@@ -43,7 +43,7 @@ final class Account {
     price.confirmed(calls.isEmpty() ? waited : needed, waited);
     if (!calls.isEmpty()) {
       for (HedgeTime time : HedgeTime.values()) {
-        record.shared.hedges(tool, time).needed(calls.size());
+        quotes.hedges(step, time).needed(calls.size());
       }
     }
   }
@@ -73,15 +73,15 @@ final class Account {
 
       @Override
       public void ended(long firstMillis, long hedgeMillis, boolean hedgeAnswered) {
-        Latency latency = record.timing(step.id()).latency();
+        StepTimes.Timing usual = quotes.timing(step);
         double saved = hedgeAnswered ? Math.max(0, firstMillis - ageMillis - hedgeMillis) : 0;
         price.settle(hedgeMillis * quotes.weight(step), share * saved);
         if (seen.time() == HedgeTime.AT_START && hedgeAnswered) {
           // Either attempt could have been the first, so half the gap is a steadier measure. A gap
           // that a late hedge would have closed is no reason to hedge every call.
-          saved = Math.min((double) Math.abs(firstMillis - hedgeMillis), latency.lateMillis()) / 2;
+          saved = Math.min((double) Math.abs(firstMillis - hedgeMillis), usual.lateMillis()) / 2;
         }
-        var payoff = new Payoff(1, saved, (double) hedgeMillis, latency.meanMillis());
+        var payoff = new Payoff(1, saved, (double) hedgeMillis, usual.meanMillis());
         String tool = requireNonNull(step.tool());
         learning.teach(
             record, new Lesson.Hedged(record.namespace, record.runbook, tool, seen.time(), payoff));

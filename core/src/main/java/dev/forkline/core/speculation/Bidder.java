@@ -30,7 +30,6 @@ final class Bidder {
 
   private final Outlook outlook;
   private final ForkTree tree;
-  private final TrackRecord record;
   private final WorkflowPrices quotes;
   private final Account account;
   private final PlanDraft draft;
@@ -44,14 +43,12 @@ final class Bidder {
   Bidder(
       Outlook outlook,
       ForkTree tree,
-      TrackRecord record,
       WorkflowPrices quotes,
       Account account,
       PlanDraft draft,
       long waitedMillis) {
     this.outlook = outlook;
     this.tree = tree;
-    this.record = record;
     this.quotes = quotes;
     this.account = account;
     this.draft = draft;
@@ -133,12 +130,13 @@ final class Bidder {
   /** Hedges a call that is starting, or has just started, if the workflow will wait for it. */
   private void hedgeAtStart(Candidate candidate) {
     Step step = candidate.step();
-    TrackRecord.Timing timing = record.timing(step.id());
+    GuessableFacets.Links links = tree.links(candidate.level());
+    StepTimes.Timing timing = links.times.timing();
     boolean alone = candidate.calls().isEmpty() || candidate.calls().getFirst().open() == 1;
-    if (!alone || step.isForEach() || step.poll() != null || !timing.latency().varies()) {
+    if (!alone || step.isForEach() || step.poll() != null || !timing.varies()) {
       return;
     }
-    HedgeRecord seen = record.hedges(step, HedgeTime.AT_START);
+    HedgeRecord seen = links.hedges(HedgeTime.AT_START);
     long age = candidate.elapsedMillis(draft.now);
     // It wins about half the time, and each of those wins is shorter by its late start.
     double gain = Math.max(0, seen.payoff().saves(timing.meanMillis()) - age / 2.0);
@@ -171,7 +169,7 @@ final class Bidder {
   /** Many plans have nothing to decide, and never need one. */
   private SampledFutures futures() {
     if (futures == null) {
-      futures = new SampledFutures(tree, candidates, record, draft.now);
+      futures = new SampledFutures(tree, candidates, draft.now);
       double wait = (waitedMillis + futures.untilEnd()) / (ORDINARY_WAIT * quotes.typicalMillis());
       urgency = Math.clamp(wait, 1, MAX_URGENCY);
     }

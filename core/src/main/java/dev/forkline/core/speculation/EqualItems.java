@@ -1,7 +1,10 @@
 package dev.forkline.core.speculation;
 
+import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -9,6 +12,16 @@ import java.util.Map;
  */
 public final class EqualItems {
   private final Map<Json, Integer> seen = new HashMap<>();
+
+  /** For each item, how many earlier ones have its arguments. */
+  public static int[] before(List<Invocation> items) {
+    var repeats = new int[items.size()];
+    if (repeats.length > 1) {
+      var equal = new EqualItems();
+      Arrays.setAll(repeats, item -> equal.before(items.get(item).args()));
+    }
+    return repeats;
+  }
 
   /** How many earlier items had these arguments. Ask once for each item, in order. */
   public int before(Json args) {

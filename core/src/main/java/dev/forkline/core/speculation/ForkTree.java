@@ -54,7 +54,7 @@ final class ForkTree {
       ForkLevel level = level(place);
       level.reset(scope.view(turn + place) != null);
       if (!level.sure) {
-        level.isOpen = links(level).lastBarrier() >= turn;
+        level.isOpen = links(level).lastBarrier >= turn;
         weighCondition(level);
         growForks(level);
       }

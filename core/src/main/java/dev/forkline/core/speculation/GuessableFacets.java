@@ -34,6 +34,8 @@ final class GuessableFacets {
     final Step step;
     final int index;
     final String id;
+    final StepTimes times;
+    private final Map<HedgeTime, HedgeRecord> hedges;
 
     /** What its condition reads, by earlier step; empty if that decides no early read. */
     Facet[] condition = Facet.NONE;
@@ -53,20 +55,25 @@ final class GuessableFacets {
     /** The earlier steps within reach that must have ended, or be skipped, before it starts. */
     int[] barriers = {};
 
+    int lastBarrier = -1;
+
     /** Whether it is among some later step's barriers. */
     boolean holdsBack;
 
     /** Each tool counts once, so that runbooks which share their tools pay about the same. */
     double shareOfTypicalRead;
 
-    private Links(Step step) {
+    private Links(Step step, TrackRecord record) {
       this.step = step;
       index = step.index();
       id = step.id();
+      times = record.times(id);
+      hedges = step.tool() == null ? Map.of() : record.shared.hedges(step.tool());
     }
 
-    int lastBarrier() {
-      return barriers.length == 0 ? -1 : barriers[barriers.length - 1];
+    /** What such hedges have done at its tool, in all of the namespace's runbooks. */
+    HedgeRecord hedges(HedgeTime time) {
+      return requireNonNull(hedges.get(time));
     }
   }
 
@@ -79,9 +86,11 @@ final class GuessableFacets {
   private record KnownRules(long edition, List<Json> tools, GuessingRules rules) {}
 
   final String program;
+  final int hedgesEpoch;
   private final Links[] links;
   private final Facet[] facets;
   private final List<Step> earlyReads;
+  private final int endOfEarlyReads;
 
   /** A step for each tool. */
   private final List<Step> callers;
@@ -90,15 +99,17 @@ final class GuessableFacets {
   private final ClueNames argumentNames = new ClueNames("args");
   private volatile @Nullable KnownRules known;
 
-  GuessableFacets(Outlook outlook) {
+  GuessableFacets(Outlook outlook, TrackRecord record) {
+    hedgesEpoch = record.shared.hedgesEpoch();
     program = outlook.submission().program();
     List<Step> steps = outlook.runbook().steps();
-    links = steps.stream().map(Links::new).toArray(Links[]::new);
+    links = steps.stream().map(step -> new Links(step, record)).toArray(Links[]::new);
     var found = new LinkedHashMap<String, Facet>();
     // Backwards, since an output matters only if a later step that matters reads it.
     steps.reversed().forEach(step -> connect(outlook, step, found));
     facets = found.values().toArray(Facet.NONE);
     earlyReads = steps.stream().filter(step -> of(step.index()).early).toList();
+    endOfEarlyReads = earlyReads.isEmpty() ? 0 : earlyReads.getLast().index() + 1;
     var byTool =
         earlyReads.stream().collect(Collectors.groupingBy(step -> requireNonNull(step.tool())));
     for (List<Step> reads : byTool.values()) {
@@ -125,6 +136,7 @@ final class GuessableFacets {
           IntStream.range(Math.max(0, step.index() - REACH), step.index())
               .filter(index -> Ordering.holdsBack(outlook::tool, links[index].step, step))
               .toArray();
+      own.lastBarrier = Arrays.stream(own.barriers).max().orElse(-1);
       Arrays.stream(own.barriers).forEach(index -> links[index].holdsBack = true);
     }
   }
@@ -201,7 +213,7 @@ final class GuessableFacets {
 
   /** The index after that of the last read which may start early. */
   int endOfEarlyReads() {
-    return earlyReads.isEmpty() ? 0 : earlyReads.getLast().index() + 1;
+    return endOfEarlyReads;
   }
 
   List<Step> earlyReads() {

@@ -96,7 +96,7 @@ final class GuessingLookahead implements Planner.Lookahead {
     guesser.calibrate();
     var tree = new ForkTree(outlook, real, guesser, !quotes.unlimited());
     List<Candidate> running =
-        new Bidder(outlook, tree, record, quotes, account, draft, draft.now - racingSince).bid();
+        new Bidder(outlook, tree, quotes, account, draft, draft.now - racingSince).bid();
     refutations.watch(running, tree.space.paths);
     return running;
   }

@@ -53,7 +53,7 @@ final class GuessingRules {
   }
 
   private boolean crossesPools(Use use, Tool tool) {
-    String pool = PoolOrigins.poolOf(tool);
+    String pool = tool.pool();
     return pool != null && !use.inCondition() && !Set.of(pool).containsAll(pools.get(use.step()));
   }
 
@@ -88,6 +88,6 @@ final class GuessingRules {
   }
 
   boolean hasPoolsOf(GuessingRules other) {
-    return pools.equals(other.pools);
+    return equals(other) || pools.equals(other.pools);
   }
 }

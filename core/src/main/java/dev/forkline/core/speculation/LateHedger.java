@@ -45,7 +45,7 @@ final class LateHedger {
       } else if (open == 1) {
         long age = draft.now - call.sentAt();
         lookAgainWhenLate(draft, step, age, 0);
-        if (age >= record.timing(step.id()).lateMillis()) {
+        if (age >= quotes.timing(step).lateMillis()) {
           hedges += hedge(draft, call, hedges, candidates) ? 1 : 0;
         }
       }
@@ -73,7 +73,7 @@ final class LateHedger {
   }
 
   private void lookAgainWhenLate(PlanDraft draft, Step step, long age, long leastMillis) {
-    double late = record.timing(step.id()).lateMillis();
+    double late = quotes.timing(step).lateMillis();
     if (age < late && draft.looksAgainAfter(late - age) && mayPay(step, HedgeTime.LATE)) {
       draft.lookAgainIn(Math.max(late - age, (double) leastMillis));
     } else if (age < 2 * late
@@ -84,7 +84,7 @@ final class LateHedger {
   }
 
   private boolean mayPay(Step step, HedgeTime time) {
-    HedgeRecord seen = record.hedges(step, time);
+    HedgeRecord seen = quotes.hedges(step, time);
     Payoff payoff = seen.payoff();
     return payoff.savedMillis() > record.shared.price.get() * payoff.tookMillis()
         || seen.isTrialDue();
@@ -94,14 +94,14 @@ final class LateHedger {
       PlanDraft draft, Outlook.Call call, int before, List<Candidate> candidates) {
     Step step = step(call.version());
     long age = draft.now - call.sentAt();
-    TrackRecord.Timing timing = record.timing(step.id());
+    StepTimes.Timing timing = quotes.timing(step);
     HedgeTime time = age < 2 * timing.lateMillis() ? HedgeTime.LATE : HedgeTime.VERY_LATE;
     if (!mayPay(step, time)) {
       return false;
     }
     // There may be no room for it now.
     draft.lookAgainIn(age / 4.0);
-    HedgeRecord seen = record.hedges(step, time);
+    HedgeRecord seen = quotes.hedges(step, time);
     if (!quotes.allows(step) || !seen.hasRoomFor(before + 1)) {
       return false;
     }

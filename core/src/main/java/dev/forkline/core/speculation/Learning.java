@@ -110,7 +110,7 @@ final class Learning {
       }
       case Lesson.Timed timed -> {
         // A node that sees a step often enough soon knows its time without help.
-        return record.timed(timed.step(), timed.millis()) <= MAX_TIMES_TOLD;
+        return record.times(timed.step()).add(timed.millis()) <= MAX_TIMES_TOLD;
       }
       case Lesson.Hedged hedged ->
           record.shared.hedges(hedged.tool(), hedged.time()).learn(hedged.payoff());

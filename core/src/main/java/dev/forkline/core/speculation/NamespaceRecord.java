@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** What the runbooks of one namespace share on this node. */
 final class NamespaceRecord {
@@ -20,15 +21,27 @@ final class NamespaceRecord {
   /** How many of its runbooks have a record. The lock of {@link TrackRecords} guards it. */
   int runbooks;
 
+  private final AtomicInteger hedgesEpoch = new AtomicInteger();
+
+  /** It changes when the records of hedges are replaced. */
+  int hedgesEpoch() {
+    return hedgesEpoch.get();
+  }
+
   HedgeRecord hedges(String tool, HedgeTime time) {
+    return requireNonNull(hedges(tool).get(time));
+  }
+
+  Map<HedgeTime, HedgeRecord> hedges(String tool) {
     Map<HedgeTime, HedgeRecord> known = hedges.get(tool);
     if (known == null) {
       if (hedges.size() >= MAX_TOOLS) {
         hedges.clear();
+        hedgesEpoch.incrementAndGet();
       }
       known = hedges.computeIfAbsent(tool, _ -> blankRecords());
     }
-    return requireNonNull(known.get(time));
+    return known;
   }
 
   private static Map<HedgeTime, HedgeRecord> blankRecords() {

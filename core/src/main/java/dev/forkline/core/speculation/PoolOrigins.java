@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the pools whose values each step's output may hold: its own tool's, and those that reach
@@ -17,16 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class PoolOrigins {
   private PoolOrigins() {}
 
-  static @Nullable String poolOf(Tool tool) {
-    return null;
-  }
-
   /** By step. Each set is sorted. */
   static List<Set<String>> of(Function<Step, Tool> tools, List<Step> steps) {
     var origins = new ArrayList<Set<String>>(steps.size());
     for (Step step : steps) {
       var pools = new TreeSet<String>();
-      String own = step.tool() == null ? null : poolOf(tools.apply(step));
+      String own = step.tool() == null ? null : tools.apply(step).pool();
       if (own != null) {
         pools.add(own);
       }

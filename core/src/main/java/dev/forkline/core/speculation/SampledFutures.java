@@ -45,12 +45,10 @@ final class SampledFutures {
   }
 
   private final ForkTree tree;
-  private final TrackRecord record;
   private final Rows rows;
 
-  SampledFutures(ForkTree tree, List<Candidate> candidates, TrackRecord record, long now) {
+  SampledFutures(ForkTree tree, List<Candidate> candidates, long now) {
     this.tree = tree;
-    this.record = record;
     rows = tree.space.samples;
     Arrays.fill(rows.inTurn, 0);
     for (int place = 0; place < tree.depth; place++) {
@@ -160,7 +158,7 @@ final class SampledFutures {
   }
 
   private int[] quantiles(int place) {
-    return record.timing(tree.links(tree.level(place)).id).quantiles();
+    return tree.links(tree.level(place)).times.timing().quantiles();
   }
 
   /** How long a call still takes, given that it has taken so long. It uses the spare row. */

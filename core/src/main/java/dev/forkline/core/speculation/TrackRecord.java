@@ -1,9 +1,6 @@
 package dev.forkline.core.speculation;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.forkline.core.predictor.Topic;
-import dev.forkline.runbook.Step;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -36,16 +33,6 @@ final class TrackRecord {
     }
   }
 
-  /** A latency, with what is dear to work out from it for every plan. */
-  @SuppressWarnings("ArrayRecordComponent") // Nobody changes it, or compares two.
-  record Timing(Latency latency, double meanMillis, double lateMillis, int[] quantiles) {
-    static final Timing UNKNOWN = new Timing(Latency.UNKNOWN);
-
-    Timing(Latency latency) {
-      this(latency, latency.meanMillis(), latency.lateMillis(), latency.quantiles());
-    }
-  }
-
   /** What outlives a restart. Only nodes of the first format read {@code accuracy}. */
   record Saved(
       String namespace,
@@ -70,11 +57,7 @@ final class TrackRecord {
   /** Whether it has left {@link TrackRecords}, though a long workflow may still hold it. */
   volatile boolean isOut;
 
-  private final Map<String, Latency> latencies = new ConcurrentHashMap<>();
-
-  /** They follow the latencies in small jumps, so that most calls leave them as they are. */
-  private final Map<String, Timing> timings = new ConcurrentHashMap<>();
-
+  private final Map<String, StepTimes> times = new ConcurrentHashMap<>();
   private final Map<Topic, Rate> accuracies = new ConcurrentHashMap<>();
   private volatile long missesInARow;
   private volatile @Nullable GuessableFacets wiring;
@@ -89,26 +72,30 @@ final class TrackRecord {
   /** The wiring of a workflow's program. Only the latest is kept. */
   GuessableFacets wiring(Outlook outlook) {
     GuessableFacets known = wiring;
-    if (known == null || !known.program.equals(outlook.submission().program())) {
-      known = new GuessableFacets(outlook);
+    if (known == null
+        || !known.program.equals(outlook.submission().program())
+        || known.hedgesEpoch != shared.hedgesEpoch()) {
+      known = new GuessableFacets(outlook, this);
       wiring = known;
     }
     return known;
   }
 
-  /** Returns how many calls the step's latency now rests on. */
-  synchronized int timed(String step, long millis) {
-    forgetIfFull();
-    Latency latency = latency(step).plus(millis);
-    latencies.put(step, latency);
-    if (!latency.isCloseTo(timing(step).latency())) {
-      timings.put(step, new Timing(latency));
+  StepTimes times(String step) {
+    StepTimes known = times.get(step);
+    if (known != null) {
+      return known;
     }
-    return latency.calls();
+    forgetIfFull();
+    return times.computeIfAbsent(step, _ -> new StepTimes());
   }
 
-  private Latency latency(String step) {
-    return latencies.getOrDefault(step, Latency.UNKNOWN);
+  /** By step, of those that have been timed. */
+  private Map<String, Latency> latencies() {
+    var latencies = new TreeMap<String, Latency>();
+    times.forEach((step, own) -> latencies.put(step, own.latency()));
+    latencies.values().removeIf(latency -> latency.calls() == 0);
+    return latencies;
   }
 
   synchronized void guessed(Topic topic, boolean right) {
@@ -119,8 +106,8 @@ final class TrackRecord {
 
   private void forgetIfFull() {
     if (size() > MAX_NAMES) {
-      latencies.clear();
-      timings.clear();
+      wiring = null;
+      times.clear();
       accuracies.clear();
     }
   }
@@ -142,16 +129,7 @@ final class TrackRecord {
 
   /** How many names it holds. */
   int size() {
-    return timings.size() + accuracies.size();
-  }
-
-  Timing timing(String step) {
-    return timings.getOrDefault(step, Timing.UNKNOWN);
-  }
-
-  /** What such hedges have done at a step's tool, in all of the namespace's runbooks. */
-  HedgeRecord hedges(Step step, HedgeTime time) {
-    return shared.hedges(requireNonNull(step.tool()), time);
+    return times.size() + accuracies.size();
   }
 
   /** Whether no guess has been right for a long time. One right guess ends that. */
@@ -166,7 +144,8 @@ final class TrackRecord {
   /** A step with several facets shows the one that is hardest to guess. */
   List<StepStatistics> statistics() {
     var hardest = new TreeMap<String, Rate>();
-    timings.keySet().forEach(step -> hardest.put(step, Rate.NONE));
+    Map<String, Latency> latencies = latencies();
+    latencies.keySet().forEach(step -> hardest.put(step, Rate.NONE));
     accuracies.forEach(
         (topic, rate) ->
             hardest.merge(
@@ -181,7 +160,7 @@ final class TrackRecord {
     var rows = new ArrayList<StepStatistics>();
     hardest.forEach(
         (step, rate) -> {
-          long median = Math.round(latency(step).medianMillis());
+          long median = Math.round(latencies.getOrDefault(step, Latency.UNKNOWN).medianMillis());
           rows.add(
               new StepStatistics(
                   runbook,
@@ -197,12 +176,11 @@ final class TrackRecord {
   Saved save() {
     var rates = new ArrayList<Accuracy>();
     accuracies.forEach((topic, rate) -> rates.add(new Accuracy(topic, rate)));
-    return new Saved(namespace, runbook, new TreeMap<>(latencies), rates, Rate.NONE);
+    return new Saved(namespace, runbook, latencies(), rates, Rate.NONE);
   }
 
   synchronized void load(Saved saved) {
-    latencies.putAll(saved.latencies());
-    saved.latencies().forEach((step, time) -> timings.put(step, new Timing(time)));
+    saved.latencies().forEach((step, time) -> times(step).set(time));
     saved.accuracies().forEach(each -> accuracies.put(each.topic(), each.rate()));
   }
 }

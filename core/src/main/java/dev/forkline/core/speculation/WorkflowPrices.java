@@ -12,6 +12,7 @@ final class WorkflowPrices {
   /** However quick a call is, it takes a request and a place. This is that, in typical reads. */
   private static final double PER_CALL = 1 / 3.0;
 
+  private final GuessableFacets wiring;
   private final Catalog catalog;
   private final TrackRecord record;
   private final Tactics tactics;
@@ -19,6 +20,7 @@ final class WorkflowPrices {
   private final boolean unlimited;
 
   WorkflowPrices(GuessableFacets wiring, Catalog catalog, TrackRecord record, Tactics tactics) {
+    this.wiring = wiring;
     this.catalog = catalog;
     this.record = record;
     this.tactics = tactics;
@@ -33,7 +35,15 @@ final class WorkflowPrices {
   }
 
   double meanMillis(Step step) {
-    return record.timing(step.id()).meanMillis();
+    return timing(step).meanMillis();
+  }
+
+  StepTimes.Timing timing(Step step) {
+    return wiring.of(step.index()).times.timing();
+  }
+
+  HedgeRecord hedges(Step step, HedgeTime time) {
+    return wiring.of(step.index()).hedges(time);
   }
 
   Tactics tactics() {

@@ -46,6 +46,10 @@ final class Drill implements Catalog {
       """
       {kind: tool, name: logs, effect: read, url: "http://127.0.0.1/"}
       ---
+      {kind: tool, name: acme, effect: read, url: "http://127.0.0.1/", pool: acme}
+      ---
+      {kind: tool, name: zeta, effect: read, url: "http://127.0.0.1/", pool: zeta}
+      ---
       {kind: tool, name: health, effect: live-read, url: "http://127.0.0.1/"}
       ---
       {kind: tool, name: users, effect: read, url: "http://127.0.0.1/",
@@ -110,6 +114,10 @@ final class Drill implements Catalog {
 
   Drill answers(String step, String output) {
     return answers(step, _ -> output);
+  }
+
+  void redefine(String tool) {
+    tools.put(Tool.of(json(tool)).name(), json(tool));
   }
 
   Drill takes(String step, LongSupplier millis) {

@@ -77,7 +77,12 @@ public record AccessPath(Variable variable, List<Hop> hops, Purpose purpose) {
   }
 
   public boolean isOptional() {
-    return hops.stream().anyMatch(Hop::optional);
+    for (int i = 0; i < hops.size(); i++) {
+      if (hops.get(i).optional()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The value at the end, or a missing node where a miss is allowed. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.json.JsonText;
+import dev.forkline.runbook.json.Masks;
 import dev.forkline.runbook.json.Usage;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +92,9 @@ public sealed interface Template {
       if (value.isMissingNode()) {
         throw expression.failure("it has no value to put in the text; give it one with .orValue()");
       }
-      Expression.refuseMasks(expression.toString(), value);
+      if (Masks.find(value) != null) {
+        Expression.refuseMasks(expression.toString(), value);
+      }
       try {
         return JsonText.plain(value);
       } catch (IllegalArgumentException e) {

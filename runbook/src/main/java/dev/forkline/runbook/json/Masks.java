@@ -77,6 +77,9 @@ public final class Masks {
     if (node instanceof Text || node instanceof Keyed) {
       return "";
     }
+    if (!node.isContainerNode()) {
+      return null;
+    }
     for (Map.Entry<String, JsonNode> member : node.properties()) {
       String rest = find(member.getValue());
       if (rest != null) {

@@ -1,9 +1,10 @@
 package dev.forkline.core.shard.term;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's timers. Those due at the same moment ring in the order in which they were made. */
 public final class Alarms {

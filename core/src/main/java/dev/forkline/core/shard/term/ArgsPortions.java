@@ -5,6 +5,7 @@ import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.shard.Event;
 import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.ItemRows;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
@@ -30,7 +31,10 @@ public final class ArgsPortions {
   }
 
   public static long bytesOf(Demand.Calls calls) {
-    long args = calls.items().stream().mapToLong(item -> item.args().size()).sum();
+    long args = 0;
+    for (Invocation item : calls.items()) {
+      args += item.args().size();
+    }
     ItemRows roster = calls.roster();
     return args
         + (roster == null ? 0 : roster.items().stream().mapToLong(it -> it.value().size()).sum());

@@ -1,7 +1,8 @@
 package dev.forkline.core.shard.term;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+
 /**
  * Numbered entries by time, and then by order. It holds only numbers, side by side, because a tree
  * of timers spends its time fetching other workflows' memory.

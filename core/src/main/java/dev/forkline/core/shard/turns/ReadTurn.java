@@ -20,8 +20,6 @@ import dev.forkline.runbook.Poll;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +77,7 @@ final class ReadTurn implements Turn {
       this.entry = entry.since(cameAt());
     }
     host.reads().dropRefutedJobs(step, demand.items());
-    var equal = new EqualItems();
-    repeats = demand.items().stream().mapToInt(item -> equal.before(item.args())).toArray();
+    repeats = EqualItems.before(demand.items());
     items = new ItemCalls(host.reads(), demand.items().size(), this::call);
   }
 
@@ -267,19 +264,28 @@ final class ReadTurn implements Turn {
     if (calls.isEmpty()) {
       return entry.timing();
     }
-    ReadCall last = Collections.max(calls, Comparator.comparingLong(ReadCall::repliedAt));
-    var sums =
-        new StepRecord.Sums(
-            earlierToolMillis + calls.stream().mapToLong(ReadTurn::toolMillis).sum(),
-            (int) calls.stream().filter(ReadCall::wasGuessed).count());
+    ReadCall last = calls.getFirst();
+    long toolMillis = earlierToolMillis;
+    int tries = earlierTries;
+    int guessed = 0;
+    boolean shared = false;
+    for (ReadCall call : calls) {
+      last = call.repliedAt() > last.repliedAt() ? call : last;
+      toolMillis += toolMillis(call);
+      tries += call.tries();
+      guessed += call.wasGuessed() ? 1 : 0;
+      shared |= call.isShared();
+    }
     StepRecord.Timing timing =
         entry.timing(
             round == 0 ? last.awaitedAt() : entry.turnAt(),
             last.repliedAt(),
-            earlierTries + calls.stream().mapToInt(ReadCall::tries).sum(),
+            tries,
             last.wasGuessed(),
-            demand.forEach() || step.poll() != null ? sums : null);
-    return calls.stream().anyMatch(ReadCall::isShared) ? timing.asShared() : timing;
+            demand.forEach() || step.poll() != null
+                ? new StepRecord.Sums(toolMillis, guessed)
+                : null);
+    return shared ? timing.asShared() : timing;
   }
 
   private static long toolMillis(ReadCall call) {

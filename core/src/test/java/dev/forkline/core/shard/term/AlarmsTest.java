@@ -1,13 +1,15 @@
 package dev.forkline.core.shard.term;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import java.util.Arrays;
+
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class AlarmsTest {
   private static final int COUNT = 200;
 
