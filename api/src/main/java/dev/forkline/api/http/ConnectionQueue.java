@@ -1,5 +1,6 @@
 package dev.forkline.api.http;
 
+import java.util.concurrent.Future;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
@@ -13,14 +14,23 @@ import java.util.function.LongSupplier;
 /**
  * Hands new connections to the event loops a few at a time, the newest first. A handshake is dear,
  * and in a crowd of impatient clients the oldest has already hung up, so serving them in order
- * would serve nobody. Only the listener's thread uses it.
+ * would serve nobody. So that none starves, an overdue one enters out of turn, and is served if its client is still there. Only the listener's thread uses it.
  */
 final class ConnectionQueue extends ChannelInboundHandlerAdapter {
   private static final int AT_ONCE = 4;
   private static final int MAX_WAITING = 4_096;
 
+  static final long OVERDUE_MILLIS = 2_000;
+
+  private record Waiting(Channel channel, Future<?> overdue) {
+    Channel leave() {
+      overdue.cancel(false);
+      return channel;
+    }
+  }
+
   private final LongSupplier room;
-  private final Deque<Channel> waiting = new ArrayDeque<>();
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
   private int entering;
 
   /** {@code room} is how many more connections may be open. Those that wait here count too. */
@@ -30,7 +40,8 @@ final class ConnectionQueue extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext listener, Object accepted) {
-    waiting.addLast((Channel) accepted);
+    Future<?> overdue = listener.executor().schedule(() -> letInOldest(listener), OVERDUE_MILLIS, MILLISECONDS);
+    waiting.addLast(new Waiting((Channel) accepted, overdue));
     if (waiting.size() > Math.min(MAX_WAITING, room.getAsLong())) {
       turnAway(waiting.removeFirst());
     }
@@ -45,13 +56,12 @@ final class ConnectionQueue extends ChannelInboundHandlerAdapter {
   }
 
   /** It has no event loop yet to close it in order. */
-  private static void turnAway(Channel channel) {
-    channel.unsafe().closeForcibly();
+  private static void turnAway(Waiting connection) { connection.leave().unsafe().closeForcibly();
   }
 
   private void letIn(ChannelHandlerContext listener) {
     while (entering < AT_ONCE && !waiting.isEmpty()) {
-      Channel channel = waiting.removeLast();
+      Channel channel = waiting.removeLast().leave();
       listener.fireChannelRead(channel); // Gives it its event loop.
       if (channel.isOpen()) { // A server that is stopping closes it instead.
         entering++;
@@ -59,6 +69,12 @@ final class ConnectionQueue extends ChannelInboundHandlerAdapter {
             channel.eventLoop(), () -> listener.executor().execute(() -> entered(listener)));
       }
     }
+  }
+
+  private void letInOldest(ChannelHandlerContext listener) {
+    Channel channel = waiting.removeFirst().channel();
+    channel.pipeline().addFirst(new HangUpCheck());
+    listener.fireChannelRead(channel);
   }
 
   private void entered(ChannelHandlerContext listener) {

@@ -1,5 +1,6 @@
 package dev.forkline.api.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
@@ -42,6 +43,25 @@ class ConnectionQueueTest {
     listener.close();
 
     assertThat(clients.subList(4, 6)).noneMatch(Channel::isOpen);
+  }
+
+  @Test
+  void anOverdueConnectionEntersOutOfTurnAndIsServedIfItsClientIsThere() {
+    listener.freezeTime();
+    connect(6);
+    listener.advanceTimeBy(ConnectionQueue.OVERDUE_MILLIS - 1, MILLISECONDS);
+    connect(1);
+    listener.advanceTimeBy(1, MILLISECONDS);
+    listener.runPendingTasks();
+    assertThat(letIn()).containsExactly(0, 1, 2, 3, 4, 5);
+
+    clients.get(4).pipeline().fireChannelRead("hello");
+    clients.get(4).unsafe().close(clients.get(4).voidPromise());
+    clients.get(5).pipeline().fireChannelRead("hello");
+    takeTurn(4);
+    takeTurn(5);
+    assertThat(clients.get(4).inboundMessages()).isEmpty();
+    assertThat(clients.get(5).inboundMessages()).containsExactly("hello");
   }
 
   private void connect(int count) {
