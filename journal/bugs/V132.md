@@ -1,9 +1,10 @@
 # V132: a 503 that took 12 s
 
-**Open.** It costs time, and no right answer.
+**Partly fixed.** It costs time, and no right answer.
 
 - **Showed.** In a checker run on cores that were 97% busy, two of 19,864 answers came after 11.9 and 7.0 s, about 17 s after all coordinators had been started.
-- **Tried.** Two runs on 3 cores, at 200 and 600 requests a second, with `ConnectionQueue` patched to log its waits. No answer took over 5.4 s.
-  The 503 took up to 3.7 s on a new connection, and under 0.9 s on a reused one. Connections waited up to 3.1 s in that queue, and longest just after the node began to listen.
-- **Not shown.** Whether the queue's newest-first order or the cold event loops make it 12 s.
-- **Test.** None, since it does not repeat.
+- **Repeated.** Kill and start all coordinators under `bench incident --rate 60`, on four overloaded cores. `/readyz` on a new connection took up to 15.4, 15.5 and 4.6 s in three runs.
+- **Cause.** About 130 connections wait at each node, and `ConnectionQueue` lets in four for each turn of a cold event loop, the newest first. Two probes of one node in the same second took 0.1 and 5.0 s.
+- **Fix.** One that has waited 2 s enters out of turn. Its first bytes are kept back for one turn, so a client that has hung up costs no handshake. In one run, `/healthz` then took at most 3.0 s, from 6.5.
+- **Left.** `/readyz` still took up to 6.9 s in that run. That wait comes after the queue, and is not traced.
+- **Test.** `ConnectionQueueTest`.

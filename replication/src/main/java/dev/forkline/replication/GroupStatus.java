@@ -32,4 +32,13 @@ public record GroupStatus(
     /** Stopped by its disk or its machine. It keeps trying to start again. */
     STOPPED
   }
+
+  /** What an operator does about a group that waits for a replica. */
+  public static final String START_OR_RECOVER =
+      "Start any coordinator that is down. If you cannot, see \"forkline recover\".";
+
+  /** {@link #waitingFor}, with what to do if the group may be unable to go on by itself. */
+  public String waitWithAdvice() {
+    return waitingFor + (role == Role.RECOVERING && leader == null ? ". " + START_OR_RECOVER : "");
+  }
 }

@@ -1,6 +1,5 @@
 package dev.forkline.api.http;
 
-import java.util.concurrent.Future;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
@@ -9,12 +8,14 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 
 /**
  * Hands new connections to the event loops a few at a time, the newest first. A handshake is dear,
  * and in a crowd of impatient clients the oldest has already hung up, so serving them in order
- * would serve nobody. So that none starves, an overdue one enters out of turn, and is served if its client is still there. Only the listener's thread uses it.
+ * would serve nobody. So that none starves, an overdue one enters out of turn, and is served if its
+ * client is still there. Only the listener's thread uses it.
  */
 final class ConnectionQueue extends ChannelInboundHandlerAdapter {
   private static final int AT_ONCE = 4;
@@ -40,7 +41,8 @@ final class ConnectionQueue extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext listener, Object accepted) {
-    Future<?> overdue = listener.executor().schedule(() -> letInOldest(listener), OVERDUE_MILLIS, MILLISECONDS);
+    Future<?> overdue =
+        listener.executor().schedule(() -> letInOldest(listener), OVERDUE_MILLIS, MILLISECONDS);
     waiting.addLast(new Waiting((Channel) accepted, overdue));
     if (waiting.size() > Math.min(MAX_WAITING, room.getAsLong())) {
       turnAway(waiting.removeFirst());
@@ -56,7 +58,8 @@ final class ConnectionQueue extends ChannelInboundHandlerAdapter {
   }
 
   /** It has no event loop yet to close it in order. */
-  private static void turnAway(Waiting connection) { connection.leave().unsafe().closeForcibly();
+  private static void turnAway(Waiting connection) {
+    connection.leave().unsafe().closeForcibly();
   }
 
   private void letIn(ChannelHandlerContext listener) {

@@ -4,7 +4,6 @@ import static java.util.Comparator.comparing;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
-import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.placement.Assignment;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.replication.GroupStatus;
@@ -84,17 +83,10 @@ public final class Readiness {
     var metadataFirst = comparing((GroupStatus replica) -> replica.group() != Topology.METADATA);
     for (GroupStatus replica : replicas.stream().sorted(metadataFirst).toList()) {
       if (!replica.ready() && (topology == null || counts(replica, topology, self))) {
-        return Topology.nameOf(replica.group()) + ": " + whatItAwaits(replica);
+        return Topology.nameOf(replica.group()) + ": " + replica.waitWithAdvice();
       }
     }
     return null;
-  }
-
-  /** With what to do about it, if its group may be unable to go on by itself. */
-  public static String whatItAwaits(GroupStatus replica) {
-    return replica.role() == Role.RECOVERING && replica.leader() == null
-        ? replica.waitingFor() + ". " + UnavailableException.START_OR_RECOVER
-        : String.valueOf(replica.waitingFor());
   }
 
   /** A wiped node has no replicas at all, so those that it has say too little. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.replication.GroupStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -89,7 +90,7 @@ final class LeaderCall<A> {
     return nodes.isEmpty()
         ? "It has no leader."
         : "It has no leader, and there is no answer from %s. %s"
-            .formatted(String.join(" or ", nodes), UnavailableException.START_OR_RECOVER);
+            .formatted(String.join(" or ", nodes), GroupStatus.START_OR_RECOVER);
   }
 
   private void send(String leader, int number) {

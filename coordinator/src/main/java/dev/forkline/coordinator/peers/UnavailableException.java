@@ -4,9 +4,6 @@ import java.util.concurrent.CompletionException;
 
 /** No sure answer can be had now. What was asked may have happened, and is safe to ask again. */
 public final class UnavailableException extends RuntimeException {
-  /** What an operator does about a group that waits for a replica. */
-  public static final String START_OR_RECOVER =
-      "Start any coordinator that is down. If you cannot, see \"forkline recover\".";
 
   private static final long serialVersionUID = 1;
 

@@ -1,6 +1,5 @@
 package dev.forkline.coordinator.status;
 
-import dev.forkline.coordinator.membership.Readiness;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
@@ -115,7 +114,7 @@ public final class Survey {
         return member + ": " + replica.failure();
       }
       if (replica != null && !replica.log().ready()) {
-        return member + ": " + Readiness.whatItAwaits(replica.log());
+        return member + ": " + replica.log().waitWithAdvice();
       }
     }
     List<String> absent = members.stream().filter(id -> !replicas.containsKey(id)).toList();

@@ -51,7 +51,8 @@ final class RatisThrift implements AutoCloseable {
     RUNNING.add(division);
     ((JvmPauseMonitor) get(division.getRaftServer(), "pauseMonitor")).stop();
     // Its thread only adds and removes groups, and this server has its one.
-    ((ExecutorService) ((Supplier<?>) get(division.getRaftServer(), "implExecutor")).get()).shutdown();
+    ((ExecutorService) ((Supplier<?>) get(division.getRaftServer(), "implExecutor")).get())
+        .shutdown();
   }
 
   /** Call this on the thread that writes the log. Each segment's stream has a checksum. */
