@@ -1,5 +1,6 @@
 package dev.forkline.coordinator;
 
+import dev.forkline.coordinator.shard.LeaderThreads;
 import dev.forkline.coordinator.admission.AdmissionController;
 import dev.forkline.coordinator.admission.Gauges;
 import dev.forkline.coordinator.admission.Load;
@@ -205,6 +206,7 @@ final class CoordinatorWiring {
                 stores,
                 mesh,
                 new ClusterTokens(config.token()),
+                new LeaderThreads(Math.max(2, Runtime.getRuntime().availableProcessors()), network.cadence(), network::rouse),
                 workers ->
                     new NodeServices(
                         mesh,
@@ -292,7 +294,7 @@ final class CoordinatorWiring {
 
   private static Network network(NodeConfig config) {
     var self = new Peer(config.id(), NodeRole.COORDINATOR, config.zone(), Incarnations.current());
-    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4);
     return new Network(self, config.token(), config.tls(), threads);
   }
 

@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   static final AttributeKey<IntSupplier> CLUSTER_FORMAT = AttributeKey.valueOf("clusterFormat");
 
+  /** Absent where the link's thread has no ticks. */
+  static final AttributeKey<Cadence> CADENCE = AttributeKey.valueOf("cadence");
+
   private static final Logger LOG = LoggerFactory.getLogger(OpenLink.class);
   private static final long MAX_BACKLOG_BYTES = 256L << 20;
   private static final int PACKET_BYTES = 64 << 10;
@@ -42,6 +45,7 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   private final Peer peer;
   private final Handler handler;
   private final IntSupplier clusterFormat;
+  private final @Nullable Cadence cadence;
   private final Queue<Queued> backlog = new ConcurrentLinkedQueue<>();
   private final AtomicLong backlogBytes = new AtomicLong();
   private final Queue<Parcel> parcels = new ConcurrentLinkedQueue<>();
@@ -62,6 +66,7 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
     this.peer = peer;
     this.handler = handler;
     clusterFormat = channel.attr(CLUSTER_FORMAT).get();
+    cadence = channel.attr(CADENCE).get();
     outgoing = new OutgoingParcels(signals::add);
     incoming = new IncomingParcels(this, handler, this::signal);
   }
@@ -229,7 +234,8 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   /** While {@code flushQueued} stays set, senders only add to the backlog, and wake nobody. */
   private void flushInTurn() {
     int sent = flush();
-    boolean gathers = sent > 0 && coalescer.isBusyAfter(sent, System.nanoTime());
+    boolean ticks = cadence != null && cadence.tickNanos() > 0;
+    boolean gathers = sent > 0 && !ticks && coalescer.isBusyAfter(sent, System.nanoTime());
     if (gathers && !hasAnyReady()) {
       channel
           .eventLoop()

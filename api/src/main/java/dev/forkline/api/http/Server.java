@@ -33,7 +33,7 @@ public final class Server implements AutoCloseable {
    * However few the cores. A full machine shares them out by the thread, and one loop among the
    * threads of every Raft group gets too little even to refuse a storm.
    */
-  private static final int LOOPS = 4;
+  private static final int LOOPS = Math.max(4, Runtime.getRuntime().availableProcessors() / 2);
 
   private static final Duration GRACE = Duration.ofMillis(Coordinator.PATIENCE_MILLIS + 1_000);
 

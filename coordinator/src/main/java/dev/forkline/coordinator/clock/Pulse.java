@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.clock;
 
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
@@ -47,9 +48,9 @@ public final class Pulse implements AutoCloseable {
   }
 
   private void beat(Iterable<? extends Executor> networkThreads) {
-    for (Executor network : networkThreads) {
-      CompletableFuture.runAsync(() -> {}, network).join();
-    }
+    var turns = new ArrayList<CompletableFuture<?>>();
+    networkThreads.forEach(network -> turns.add(CompletableFuture.runAsync(() -> {}, network)));
+    turns.forEach(CompletableFuture::join);
     for (Runnable job : jobs) {
       try {
         job.run();

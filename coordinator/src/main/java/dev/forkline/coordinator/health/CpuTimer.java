@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.health;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -12,8 +13,9 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Times how long a little work waits for a core, twice a second. A thread that only woke up would
- * learn nothing, since the kernel lets a sleeper in ahead of busy threads.
+ * Times how long a little work waits for a core, twice a second. A thread that only wakes up learns
+ * little, since the kernel lets a sleeper in ahead of busy threads. But the work is dear, so it is
+ * done only while something hints at a shortage.
  */
 final class CpuTimer implements AutoCloseable {
   /** Several turns on a contended core, since a sleeper is often given its first at once. */
@@ -21,6 +23,9 @@ final class CpuTimer implements AutoCloseable {
 
   private static final long MEAN_PAUSE_NANOS = MILLISECONDS.toNanos(500);
 
+  private static final long LATE_WAKE_NANOS = MILLISECONDS.toNanos(4);
+
+  private final BooleanSupplier isSuspect;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -30,6 +35,10 @@ final class CpuTimer implements AutoCloseable {
   private volatile long dueAt;
   private volatile long waitMillis;
   private volatile double machineShare;
+
+  CpuTimer(BooleanSupplier isSuspect) {
+    this.isSuspect = isSuspect;
+  }
 
   /** The median of the last few waits, or the present one if that is longer. */
   long waitMillis() {
@@ -50,11 +59,11 @@ final class CpuTimer implements AutoCloseable {
   }
 
   private void sample() {
-    long before = threads.getCurrentThreadCpuTime();
-    long worked = 0;
-    while (before >= 0 && worked < WORK_NANOS) {
-      worked = threads.getCurrentThreadCpuTime() - before;
-    }
+    boolean hinted =
+        isSuspect.getAsBoolean()
+            || System.nanoTime() - dueAt > LATE_WAKE_NANOS
+            || Arrays.stream(recentNanos).anyMatch(wait -> wait > 2 * WORK_NANOS);
+    long worked = hinted ? work() : 0;
     recentNanos[next] = Math.max(0, System.nanoTime() - dueAt - worked);
     next = (next + 1) % recentNanos.length;
     waitMillis =
@@ -62,6 +71,15 @@ final class CpuTimer implements AutoCloseable {
     double load = system.getCpuLoad();
     machineShare = load >= 0 ? (machineShare + load) / 2 : 0;
     schedule();
+  }
+
+  private long work() {
+    long before = threads.getCurrentThreadCpuTime();
+    long worked = 0;
+    while (before >= 0 && worked < WORK_NANOS) {
+      worked = threads.getCurrentThreadCpuTime() - before;
+    }
+    return worked;
   }
 
   @Override

@@ -31,6 +31,7 @@ public final class HealthMonitor implements AutoCloseable {
   public static final long TELL_EVERY_MILLIS = 400;
 
   private static final long CHECK_EVERY_MILLIS = 200;
+  private static final long SUSPECT_DELAY_MILLIS = 50;
 
   /**
    * A new leader loads its workflows and adopts their calls, perhaps with code not yet compiled.
@@ -56,7 +57,7 @@ public final class HealthMonitor implements AutoCloseable {
   private final MetadataCopy metadata;
   private final AdmissionController admission;
   private final ScheduledExecutorService thread = Threads.pool("health", 1);
-  private final CpuTimer cpu = new CpuTimer();
+  private final CpuTimer cpu = new CpuTimer(this::isSuspect);
   private final Headroom headroom = new Headroom();
   private final HealthVerdict illness = new HealthVerdict(ClusterClock.monotonicMillis());
   private final Map<String, Vitals> others = new ConcurrentHashMap<>();
@@ -165,6 +166,10 @@ public final class HealthMonitor implements AutoCloseable {
   public void close() {
     thread.close();
     cpu.close();
+  }
+
+  private boolean isSuspect() {
+    return !finding.fit() || load.delayMillis() >= SUSPECT_DELAY_MILLIS;
   }
 
   private boolean hasJustGainedAShard(long now) {

@@ -54,7 +54,7 @@ final class LeaderShell {
   private final ShardStore store;
   private final NodeServices node;
   private final LeaderCrashes crashes;
-  private final ScheduledExecutorService threads;
+  private final LeaderThreads threads;
   private final StoreReaders readers;
   private final IntSupplier leadersHere;
   private final TermTime time;
@@ -85,7 +85,7 @@ final class LeaderShell {
       IntSupplier leadersHere,
       TermTime time,
       LargeDefinitions.Account definitions,
-      ScheduledExecutorService threads,
+      LeaderThreads threads,
       StoreReaders readers) {
     this.readers = readers;
     this.seat = seat;
@@ -247,7 +247,7 @@ final class LeaderShell {
       report(bug);
       failed = true;
       end();
-      threads.schedule(() -> log.resign(seat.term()), crashes.note(bug), MILLISECONDS);
+      threads.setAlarm(() -> threads.execute(() -> log.resign(seat.term())), crashes.note(bug));
     }
   }
 

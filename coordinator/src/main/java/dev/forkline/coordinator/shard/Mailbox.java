@@ -20,22 +20,23 @@ final class Mailbox {
   /** After this many, the leader gets to cut a batch and other leaders get the thread. */
   private static final int TASKS_PER_TURN = 256;
 
-  private final ScheduledExecutorService threads;
+  private final LeaderThreads threads;
   private final Runnable turn;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean queued = new AtomicBoolean();
   private final Lag lag = new Lag();
   private final BusyShare busy = new BusyShare(System.nanoTime());
-  private @Nullable ScheduledFuture<?> alarm;
+  private final Runnable alarm;
   private long alarmAt = BatchTimer.NEVER;
 
   /** {@code around} is given the work of each turn, and runs it. */
-  Mailbox(ScheduledExecutorService threads, Consumer<Runnable> around) {
+  Mailbox(LeaderThreads threads, Consumer<Runnable> around) {
     this.threads = threads;
+    alarm = () -> execute(() -> alarmAt = BatchTimer.NEVER);
     turn =
         () -> {
           long began = System.nanoTime();
-          lag.served(began);
+          lag.served(aTickAgo());
           around.accept(this::runTasks);
           busy.ran(began, System.nanoTime());
           queued.set(false);
@@ -56,19 +57,17 @@ final class Mailbox {
   void wakeBy(long due, long now) {
     // The alarm runs on this machine's clock, and would miss a jump of the cluster's.
     long at = due == BatchTimer.NEVER ? due : Math.min(due, now + LONGEST_SLEEP_MILLIS);
-    if (at < alarmAt) {
-      if (alarm != null) {
-        alarm.cancel(false);
-      }
+    if (at <= now) {
+      execute(() -> {}); // A leader that has only yielded waits for no tick.
+    } else if (at < alarmAt) {
       alarmAt = at;
-      alarm =
-          threads.schedule(() -> execute(() -> alarmAt = BatchTimer.NEVER), at - now, MILLISECONDS);
+      threads.setAlarm(alarm, at - now);
     }
   }
 
   /** How long tasks have waited for a turn since the last call, or have been waiting. */
   long takeLagMillis() {
-    return lag.take(System.nanoTime());
+    return lag.take(aTickAgo());
   }
 
   /** From within a turn. */
@@ -78,9 +77,12 @@ final class Mailbox {
 
   /** From within a turn: lets go of the alarm, which would keep the leader on the heap. */
   void cancelAlarm() {
-    if (alarm != null) {
-      alarm.cancel(false);
-    }
+    threads.cancelAlarm(alarm);
+  }
+
+  /** The wait for a tick is no sign of overload. */
+  private long aTickAgo() {
+    return System.nanoTime() - threads.cadence().tickNanos();
   }
 
   private void queueTurn() {

@@ -66,8 +66,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
       new KeyMail(tell -> post(tell.shard(), new Event.Told(tell.message())));
   private final AtomicInteger leaders = new AtomicInteger();
   private final Heirs heirs = new Heirs();
-  private final ScheduledExecutorService threads =
-      Threads.pool("shards", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
+  private final LeaderThreads threads;
   private final SideThreads side;
   private final StoreReaders readers = new StoreReaders();
   private final OlderKeysAtHand olderKeys =
@@ -84,7 +83,9 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
       Stores stores,
       Peers peers,
       ClusterTokens tokens,
+      LeaderThreads threads,
       Function<WorkerPool, NodeServices> services) {
+    this.threads = threads;
     this.stores = stores;
     node = services.apply(new WorkerPool(this, peers, tokens));
     side =
@@ -230,6 +231,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
 
   @Override
   public void reported(WorkerId worker, FromWorker message) {
+    threads.cadence().heard(message);
     hearers(message).forEach(term -> term.post(new Event.Reported(worker, message)));
   }
 

@@ -19,8 +19,8 @@ final class StoreReaders implements AutoCloseable {
   private static final int MAX_STEPS_OF_A_SHORT_READ = 64;
 
   private final int cores = Runtime.getRuntime().availableProcessors();
-  private final ReadQueue quick = new ReadQueue("answers", Math.clamp(cores / 2, 2, 4));
-  private final ReadQueue bulk = new ReadQueue("pieces", Math.clamp(cores / 4, 1, 4));
+  private final ReadQueue quick = new ReadQueue("answers", Math.max(2, cores / 2));
+  private final ReadQueue bulk = new ReadQueue("pieces", Math.max(1, cores / 4));
 
   Executor forSteps(String namespace, int count) {
     return read -> (count <= MAX_STEPS_OF_A_SHORT_READ ? quick : bulk).add(namespace, read);
