@@ -63,6 +63,29 @@ class CallerTest {
         new CallId(0, 1, 1), StandInLeader.WORKFLOW, "a", tool, Json.parse("{}"), false, key, null);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"size(body) | true", "size(body.filter(a, body.all(b, a == b))) | false"})
+  void aReplyLeavesTheWorkersThreadOnlyIfItProvesDear(String output, boolean stays) throws Exception {
+    server.script = request -> request.reply(200, "[%s1]".formatted("1,".repeat(199)));
+    Json tool = StandInLeader.tool("read", server.url(), "output: ${{ %s }}".formatted(output), "timeout: 10m");
+    EventLoop loop = network.bootstrap().config().group().next();
+    Caller caller = caller(Map.of());
+
+    boolean stayed = false;
+    // Cold code, or a lost core, can make any one reply slow.
+    for (int left = stays ? 50 : 3; left > 0 && !stayed; left--) {
+      var ended = new CompletableFuture<Map.Entry<Outcome, Boolean>>();
+      caller.read(call(tool, null), SEND_BY, ReplyRoom.unlimited(), new CompletableFuture<>(), _ -> {},
+          outcome -> ended.complete(Map.entry(outcome, loop.inEventLoop())));
+      assertThat(ended.get().getKey()).isEqualTo(new Outcome.Succeeded(Json.parse("200"), null));
+      stayed = ended.get().getValue();
+    }
+
+    assertThat(stayed).isEqualTo(stays);
+  }
+
   /** A leader tries an unsent write again for ever, but never gives it more than about a minute. */
   @ParameterizedTest
   @CsvSource({"59000, NotSent", "61000, NotApplied"})

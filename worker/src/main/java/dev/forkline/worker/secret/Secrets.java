@@ -1,5 +1,12 @@
 package dev.forkline.worker.secret;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.time.Duration;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import dev.forkline.runbook.expression.WorkRation;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -31,7 +38,22 @@ public final class Secrets {
    */
   private static final Pattern SPELLABLE = Pattern.compile("[a-z][a-z0-9]*(-[a-z0-9]+)*");
 
+  /** A read from any other kind of file system, such as NFS, may hang. */
+  private static final Set<String> LOCAL_STORES = Set.of("tmpfs", "ramfs", "overlay", "ext4", "xfs", "btrfs", "zfs", "apfs");
+
+  /** A file that has just been changed may be changed again with the same time. */
+  private static final long SETTLING_MILLIS = 3_000;
+
+  private record FileEdition(Path file, @Nullable Object key, FileTime changedAt, long size) {}
+
+  private final Cache<FileEdition, String> texts =
+      CacheBuilder.newBuilder()
+          .expireAfterWrite(Duration.ofSeconds(1))
+          .maximumWeight(MAX_BYTES)
+          .<FileEdition, String>weigher((_, text) -> 256 + text.length())
+          .build();
   private final @Nullable Path directory;
+  private final boolean mayHang;
   private final Map<String, String> environment;
   private final boolean byNamespace;
 
@@ -46,6 +68,7 @@ public final class Secrets {
   private Secrets(@Nullable Path directory, Map<String, String> environment, boolean byNamespace) {
     this.byNamespace = byNamespace;
     this.directory = directory;
+    mayHang = directory != null && !isLocal(directory);
     this.environment = environment;
   }
 
@@ -57,6 +80,9 @@ public final class Secrets {
   private @Nullable String find(String namespace, String name) {
     if (!NAME.matcher(namespace).matches() || !NAME.matcher(name).matches()) {
       return null;
+    }
+    if (mayHang) {
+      WorkRation.spendHere(Integer.MAX_VALUE); // Not on the worker's own thread.
     }
     String value =
         directory == null
@@ -71,19 +97,29 @@ public final class Secrets {
   }
 
   /**
-   * Read afresh for each call, so a rotated secret is used at once. Null if there is no such file.
+   * Looked at for each call, so a rotated secret is used at once. Null if there is no such file.
    *
    * @throws UncheckedIOException if there is one that cannot be used
    */
-  private static @Nullable String read(Path file) {
+  private @Nullable String read(Path file) {
     try {
-      if (!Files.isRegularFile(file)) {
+      BasicFileAttributes found = attributesOf(file);
+      if (found == null || !found.isRegularFile()) {
         return null;
       }
-      if (Files.size(file) > MAX_BYTES) {
+      if (found.size() > MAX_BYTES) {
         throw new IOException("its file is larger than 1 MiB");
       }
-      return decoded(Files.readAllBytes(file));
+      var edition = new FileEdition(file, found.fileKey(), found.lastModifiedTime(), found.size());
+      String text = texts.getIfPresent(edition);
+      if (text == null) {
+        boolean isSettled = edition.changedAt().toMillis() < System.currentTimeMillis() - SETTLING_MILLIS;
+        text = decoded(Files.readAllBytes(file));
+        if (isSettled && !mayHang) {
+          texts.put(edition, text);
+        }
+      }
+      return text;
     } catch (NoSuchFileException replaced) {
       return null;
     } catch (IOException e) {
@@ -91,6 +127,22 @@ public final class Secrets {
       String why = e instanceof FileSystemException ? "its file cannot be opened" : e.getMessage();
       throw new UncheckedIOException(
           "this worker cannot read the secret " + file.getFileName() + ": " + why, e);
+    }
+  }
+
+  private static @Nullable BasicFileAttributes attributesOf(Path file) {
+    try {
+      return Files.readAttributes(file, BasicFileAttributes.class);
+    } catch (IOException notThere) {
+      return null;
+    }
+  }
+
+  private static boolean isLocal(Path directory) {
+    try {
+      return LOCAL_STORES.contains(Files.getFileStore(directory).type());
+    } catch (IOException notThereYet) {
+      return false;
     }
   }
 
