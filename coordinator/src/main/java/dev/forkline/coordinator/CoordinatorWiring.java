@@ -1,6 +1,5 @@
 package dev.forkline.coordinator;
 
-import dev.forkline.coordinator.shard.LeaderThreads;
 import dev.forkline.coordinator.admission.AdmissionController;
 import dev.forkline.coordinator.admission.Gauges;
 import dev.forkline.coordinator.admission.Load;
@@ -54,6 +53,7 @@ import dev.forkline.coordinator.process.Threads;
 import dev.forkline.coordinator.routing.PieceFinder;
 import dev.forkline.coordinator.routing.Router;
 import dev.forkline.coordinator.routing.ShardListing;
+import dev.forkline.coordinator.shard.LeaderThreads;
 import dev.forkline.coordinator.shard.NodeServices;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.shard.Shards;
@@ -206,7 +206,10 @@ final class CoordinatorWiring {
                 stores,
                 mesh,
                 new ClusterTokens(config.token()),
-                new LeaderThreads(Math.max(2, Runtime.getRuntime().availableProcessors()), network.cadence(), network::rouse),
+                new LeaderThreads(
+                    Math.max(2, Runtime.getRuntime().availableProcessors()),
+                    network.cadence(),
+                    network::rouse),
                 workers ->
                     new NodeServices(
                         mesh,

@@ -85,6 +85,9 @@ public final class Cadence {
     long tick = tickNanos();
     return tick == 0
         ? 0
-        : tick - Math.floorMod(ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) - tick * slot.eighths / 8, tick);
+        : tick
+            - Math.floorMod(
+                ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) - tick * slot.eighths / 8,
+                tick);
   }
 }

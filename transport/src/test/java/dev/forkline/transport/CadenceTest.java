@@ -43,7 +43,8 @@ class CadenceTest {
     for (int i = 0; i < perSecond; i++) {
       now += SECOND / perSecond;
       cadence.heard(
-          new FromWorker.ReadEnded(new CallId(0, 1, i), new Outcome.NotSent(), tookMillis[i % tookMillis.length]));
+          new FromWorker.ReadEnded(
+              new CallId(0, 1, i), new Outcome.NotSent(), tookMillis[i % tookMillis.length]));
     }
   }
 }

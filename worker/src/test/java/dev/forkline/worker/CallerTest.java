@@ -67,9 +67,12 @@ class CallerTest {
   @CsvSource(
       delimiter = '|',
       value = {"size(body) | true", "size(body.filter(a, body.all(b, a == b))) | false"})
-  void aReplyLeavesTheWorkersThreadOnlyIfItProvesDear(String output, boolean stays) throws Exception {
+  void aReplyLeavesTheWorkersThreadOnlyIfItProvesDear(String output, boolean stays)
+      throws Exception {
     server.script = request -> request.reply(200, "[%s1]".formatted("1,".repeat(199)));
-    Json tool = StandInLeader.tool("read", server.url(), "output: ${{ %s }}".formatted(output), "timeout: 10m");
+    Json tool =
+        StandInLeader.tool(
+            "read", server.url(), "output: ${{ %s }}".formatted(output), "timeout: 10m");
     EventLoop loop = network.bootstrap().config().group().next();
     Caller caller = caller(Map.of());
 
@@ -77,7 +80,12 @@ class CallerTest {
     // Cold code, or a lost core, can make any one reply slow.
     for (int left = stays ? 50 : 3; left > 0 && !stayed; left--) {
       var ended = new CompletableFuture<Map.Entry<Outcome, Boolean>>();
-      caller.read(call(tool, null), SEND_BY, ReplyRoom.unlimited(), new CompletableFuture<>(), _ -> {},
+      caller.read(
+          call(tool, null),
+          SEND_BY,
+          ReplyRoom.unlimited(),
+          new CompletableFuture<>(),
+          _ -> {},
           outcome -> ended.complete(Map.entry(outcome, loop.inEventLoop())));
       assertThat(ended.get().getKey()).isEqualTo(new Outcome.Succeeded(Json.parse("200"), null));
       stayed = ended.get().getValue();

@@ -10,6 +10,7 @@ import dev.forkline.transport.TlsFiles;
 import dev.forkline.transport.certs.CertificateAuthority;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -20,9 +21,31 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TlsCallsTest extends Rig {
   private static final String MUTUAL = "tls: {ca: ca, cert: cert, key: key}";
+  private static final String ONE_WAY = "tls: {ca: ca}";
+
+  /** With no client certificate, another library may speak. */
+  private String tls = MUTUAL;
+
+  private String protocol = "TLSv1.3";
+
+  @ParameterizedTest
+  @CsvSource({"TLSv1.3, 2", "TLSv1.2, 3"})
+  void aServerThatTheQuickerLibraryCannotServeGetsEachWriteOnceToo(String version, int connections)
+      throws Exception {
+    tls = ONE_WAY;
+    protocol = version;
+    Json tool = StandInLeader.tool("write", serveTls("127.0.0.1"), tls);
+
+    assertThat(leader.write(tool, "{}")).isEqualTo(success("{}"));
+    assertThat(leader.write(tool, "{}")).isEqualTo(success("{}"));
+
+    assertThat(server.seen).hasSize(2);
+    assertThat(server.connections).hasSize(connections);
+  }
 
   @Test
   void aPrivateAuthorityAndAClientCertificateWork() throws Exception {
@@ -38,10 +61,12 @@ class TlsCallsTest extends Rig {
     assertThat(server.seen).isEmpty();
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {MUTUAL, ONE_WAY})
   @EnabledOnOs(OS.LINUX) // Elsewhere, loopback has only one address.
-  void aCertificateForAnotherHostIsSentNothing() throws Exception {
-    var outcome = leader.write(StandInLeader.tool("write", serveTls("127.0.0.2"), MUTUAL), "{}");
+  void aCertificateForAnotherHostIsSentNothing(String field) throws Exception {
+    tls = field;
+    var outcome = leader.write(StandInLeader.tool("write", serveTls("127.0.0.2"), tls), "{}");
 
     assertThat(((Outcome.NotApplied) outcome).reason()).contains("subject alternative");
     assertThat(server.seen).isEmpty();
@@ -77,9 +102,17 @@ class TlsCallsTest extends Rig {
   }
 
   @ParameterizedTest
-  @CsvSource({"two lines, true, Succeeded", "two lines, false, Unknown", "[1], false, Succeeded"})
+  @CsvSource({
+    "two lines, true, Succeeded, true",
+    "two lines, false, Unknown, true",
+    "[1], false, Succeeded, true",
+    "two lines, true, Succeeded, false",
+    "two lines, false, Unknown, false",
+    "[1], false, Succeeded, false"
+  })
   void aReplyWithNoLengthIsWholeOnlyIfSomethingShowsItsEnd(
-      String body, boolean closesProperly, String outcome) throws Exception {
+      String body, boolean closesProperly, String outcome, boolean mutual) throws Exception {
+    tls = mutual ? MUTUAL : ONE_WAY;
     String url = serveTls("127.0.0.1");
     server.script =
         request -> {
@@ -88,7 +121,7 @@ class TlsCallsTest extends Rig {
         };
     try (var relay = new Relay(server.port(), !closesProperly)) {
       Json tool =
-          StandInLeader.tool("read", url.replace(":" + server.port(), ":" + relay.port()), MUTUAL);
+          StandInLeader.tool("read", url.replace(":" + server.port(), ":" + relay.port()), tls);
 
       assertThat(leader.read(tool, "{}").getClass().getSimpleName()).isEqualTo(outcome);
     }
@@ -103,11 +136,13 @@ class TlsCallsTest extends Rig {
     putSecret("key", Files.readString(client.key()));
     var builder = SslContextBuilder.forServer(own.cert().toFile(), own.key().toFile());
     var sockets =
-        ((JdkSslContext) builder.trustManager(own.ca().toFile()).build())
+        ((JdkSslContext)
+                builder.sslProvider(SslProvider.JDK).trustManager(own.ca().toFile()).build())
             .context()
             .getServerSocketFactory();
     var socket = (SSLServerSocket) sockets.createServerSocket(0, 50, InetAddress.getByName(host));
-    socket.setNeedClientAuth(true);
+    socket.setNeedClientAuth(tls.equals(MUTUAL));
+    socket.setEnabledProtocols(new String[] {protocol});
     server.close();
     server = new ScriptedTool(socket);
     return "https://" + host + ":" + server.port() + "/tool";

@@ -1,8 +1,8 @@
 package dev.forkline.coordinator.clock;
 
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -18,8 +18,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a node's leaders their turns. On a quiet node each gets a thread at once. On a busy one they
- * wait for the next tick of its {@link Cadence}, when one thread serves them all, and calls in
+ * Gives a node's leaders their turns. On a quiet node each gets a thread at once. On a busy one
+ * they wait for the next tick of its {@link Cadence}, when one thread serves them all, and calls in
  * others only if it falls behind.
  */
 public final class LeaderThreads implements AutoCloseable {
@@ -87,7 +87,8 @@ public final class LeaderThreads implements AutoCloseable {
         wake.cancel(false);
       }
       wakeAt = at;
-      wake = timer.schedule(Halt.onFailure("the leaders' timer", this::tick), at - now(), NANOSECONDS);
+      wake =
+          timer.schedule(Halt.onFailure("the leaders' timer", this::tick), at - now(), NANOSECONDS);
     }
   }
 

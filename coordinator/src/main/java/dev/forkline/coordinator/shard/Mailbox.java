@@ -1,14 +1,9 @@
 package dev.forkline.coordinator.shard;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one leader's tasks in order, on whichever of the node's threads is free. So a leader that is

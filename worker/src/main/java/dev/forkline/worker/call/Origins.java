@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.WorkRation;
 import dev.forkline.worker.http.Origin;
+import dev.forkline.worker.http.ToolTls;
 import dev.forkline.worker.secret.Keyring;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -21,7 +21,7 @@ public final class Origins {
   private static final int MAX_CONTEXTS = 256;
 
   // Keyed by content, so rotated certificates get a new context, and with it new connections.
-  private static final Map<Pems, SslContext> CONTEXTS = new ConcurrentHashMap<>();
+  private static final Map<Pems, ToolTls> CONTEXTS = new ConcurrentHashMap<>();
 
   private Origins() {}
 
@@ -34,13 +34,13 @@ public final class Origins {
     }
     Tool.Tls tls = given != null ? given : new Tool.Tls(null, null, null);
     var pems = new Pems(pem(tls.ca(), keyring), pem(tls.cert(), keyring), pem(tls.key(), keyring));
-    SslContext context = CONTEXTS.get(pems);
+    ToolTls context = CONTEXTS.get(pems);
     if (context == null) {
       WorkRation.spendHere(Integer.MAX_VALUE); // Not on the worker's own thread.
       if (CONTEXTS.size() >= MAX_CONTEXTS) {
         CONTEXTS.clear();
       }
-      SslContext built = pems.context();
+      ToolTls built = pems.context();
       context = CONTEXTS.computeIfAbsent(pems, _ -> built);
     }
     return Origin.of(url, context);
@@ -51,8 +51,8 @@ public final class Origins {
   }
 
   private record Pems(@Nullable String ca, @Nullable String cert, @Nullable String key) {
-    SslContext context() throws IOException {
-      var builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+    ToolTls context() throws IOException {
+      var builder = SslContextBuilder.forClient();
       try {
         if (ca != null) {
           builder.trustManager(stream(ca));
@@ -63,7 +63,7 @@ public final class Origins {
       } catch (IllegalArgumentException e) {
         throw new IOException("a secret named under tls is not the PEM text that it should be", e);
       }
-      return builder.build();
+      return new ToolTls(builder, cert != null);
     }
 
     private static InputStream stream(String pem) {

@@ -1,5 +1,6 @@
 package dev.forkline.worker.http;
 
+import dev.forkline.transport.Address;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -80,7 +81,10 @@ public final class Http {
     onLoop(
         () -> {
           var found = resolutions.find(order.origin().firstHop(), order.dueAt());
-          Runnable start = () -> start(order, found.getNow(), halfTime, tap, listener);
+          Runnable start =
+              () ->
+                  startWithEitherTls(
+                      order, heard -> start(order, found.getNow(), halfTime, tap, heard), listener);
           found.addListener(
               _ -> {
                 if (!found.isSuccess()) {
@@ -93,6 +97,25 @@ public final class Http {
                   dialling.execute(order.room(), start);
                 }
               });
+        });
+  }
+
+  /** No byte of the request has left when a handshake fails, so even a write may start again. */
+  private static void startWithEitherTls(
+      Order order, Consumer<Consumer<RequestEnding>> start, Consumer<RequestEnding> listener) {
+    ToolTls tls = order.origin().tls();
+    Address to = order.origin().address();
+    if (tls == null || tls.needsGeneral(to)) {
+      start.accept(listener);
+      return;
+    }
+    start.accept(
+        ending -> {
+          if (ending instanceof RequestEnding.NoConnection && tls.needsGeneral(to)) {
+            start.accept(listener);
+          } else {
+            listener.accept(ending);
+          }
         });
   }
 

@@ -2,7 +2,6 @@ package dev.forkline.worker.http;
 
 import dev.forkline.runbook.Destination;
 import dev.forkline.transport.Address;
-import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param proxy null for none. The HTTP client fills it in.
  */
 public record Origin(
-    Address address, String authority, @Nullable SslContext tls, Proxies.@Nullable Proxy proxy) {
-  public static Origin of(URI url, @Nullable SslContext tls) {
+    Address address, String authority, @Nullable ToolTls tls, Proxies.@Nullable Proxy proxy) {
+  public static Origin of(URI url, @Nullable ToolTls tls) {
     Destination to = Destination.of(url);
     String authority = url.getRawAuthority();
     return new Origin(

@@ -2,7 +2,6 @@ package dev.forkline.worker.http;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.transport.Address;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -31,6 +30,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Future<Channel> connecting;
   private List<InetSocketAddress> addresses;
   private @Nullable Channel channel;
+  private @Nullable SslHandler tls;
   private boolean ready;
   private boolean used;
   private boolean saidGoodbye;
@@ -60,13 +60,8 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     addresses = List.of((InetSocketAddress) opened.remoteAddress());
     if (origin.tls() != null) {
-      Address to = origin.address();
-      opened
-          .pipeline()
-          .addLast(
-              UnderscoredHosts.include(to.host())
-                  ? UnderscoredHosts.handler(origin.tls(), opened.alloc())
-                  : origin.tls().newHandler(opened.alloc(), to.host(), to.port()));
+      tls = origin.tls().newHandler(opened.alloc(), origin.address());
+      opened.pipeline().addLast(tls);
     }
     // Safe for a client that has one request open on a connection, and passes nothing on.
     var lenient =
@@ -198,6 +193,9 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void fail(Throwable thrown) {
+    if (!ready && failure == null && tls != null) {
+      requireNonNull(origin.tls()).handshakeFailed(tls, origin.address());
+    }
     Throwable cause = thrown;
     while (cause.getCause() != null) {
       cause = cause.getCause();

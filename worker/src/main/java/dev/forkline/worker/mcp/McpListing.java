@@ -9,6 +9,7 @@ import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.Origin;
 import dev.forkline.worker.http.Proxies;
 import dev.forkline.worker.http.RequestEnding;
+import dev.forkline.worker.http.ToolTls;
 import io.modelcontextprotocol.spec.McpError;
 import io.modelcontextprotocol.spec.McpSchema;
 import io.netty.bootstrap.Bootstrap;
@@ -83,9 +84,9 @@ public final class McpListing {
     if (!Destination.of(url).tls()) {
       return Origin.of(url, null);
     }
-    var tls = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+    var tls = SslContextBuilder.forClient();
     try {
-      return Origin.of(url, (ca == null ? tls : tls.trustManager(ca.toFile())).build());
+      return Origin.of(url, new ToolTls(ca == null ? tls : tls.trustManager(ca.toFile()), false));
     } catch (IllegalArgumentException e) {
       throw new IOException(ca + " holds no PEM certificate", e);
     }

@@ -23,6 +23,7 @@ import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -220,7 +221,10 @@ public final class GatewayDialer {
 
   private static SslContext trusting(@Nullable Path ca) {
     try {
-      var builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+      var builder =
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .endpointIdentificationAlgorithm("HTTPS");
       return (ca == null ? builder : builder.trustManager(ca.toFile())).build();
     } catch (SSLException e) {
       throw new UncheckedIOException("cannot use TLS: " + e.getMessage(), e);

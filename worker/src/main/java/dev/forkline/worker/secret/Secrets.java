@@ -1,15 +1,11 @@
 package dev.forkline.worker.secret;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import java.time.Duration;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
-import dev.forkline.runbook.expression.WorkRation;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.forkline.runbook.expression.WorkRation;
 import dev.forkline.runbook.tool.Payload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,9 +13,13 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,8 @@ public final class Secrets {
   private static final Pattern SPELLABLE = Pattern.compile("[a-z][a-z0-9]*(-[a-z0-9]+)*");
 
   /** A read from any other kind of file system, such as NFS, may hang. */
-  private static final Set<String> LOCAL_STORES = Set.of("tmpfs", "ramfs", "overlay", "ext4", "xfs", "btrfs", "zfs", "apfs");
+  private static final Set<String> LOCAL_STORES =
+      Set.of("tmpfs", "ramfs", "overlay", "ext4", "xfs", "btrfs", "zfs", "apfs");
 
   /** A file that has just been changed may be changed again with the same time. */
   private static final long SETTLING_MILLIS = 3_000;
@@ -113,7 +114,8 @@ public final class Secrets {
       var edition = new FileEdition(file, found.fileKey(), found.lastModifiedTime(), found.size());
       String text = texts.getIfPresent(edition);
       if (text == null) {
-        boolean isSettled = edition.changedAt().toMillis() < System.currentTimeMillis() - SETTLING_MILLIS;
+        boolean isSettled =
+            edition.changedAt().toMillis() < System.currentTimeMillis() - SETTLING_MILLIS;
         text = decoded(Files.readAllBytes(file));
         if (isSettled && !mayHang) {
           texts.put(edition, text);
