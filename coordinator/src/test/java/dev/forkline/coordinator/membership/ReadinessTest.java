@@ -24,7 +24,8 @@ class ReadinessTest {
 
   @Test
   void aReplicaThatMayBeShortOfDataCountsUntilTheMoveHasEnded() {
-    assertThat(behind(Role.RECOVERING, MOVING)).isEqualTo("Shard 0: something");
+    assertThat(behind(Role.RECOVERING, MOVING))
+        .isEqualTo("Shard 0: something. " + GroupStatus.START_OR_RECOVER);
     assertThat(behind(Role.STOPPED, MOVING)).isEqualTo("Shard 0: something");
     assertThat(behind(Role.RECOVERING, MOVED)).isNull();
   }
