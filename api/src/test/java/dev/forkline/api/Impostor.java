@@ -38,7 +38,8 @@ final class Impostor implements Link.Handler, AutoCloseable {
     network = new Network(new Peer("w0", NodeRole.WORKER, "", "1"), token, null, 1);
     EventLoop loop = network.bootstrap().config().group().next();
     var config =
-        new PoolConfig(List.of(URI.create("http://127.0.0.1:" + apiPort)), null, List.of());
+        new PoolConfig(
+            List.of(URI.create("http://127.0.0.1:" + apiPort)), null, List.of(), Map.of());
     new GatewayDialer(network, loop, config, WorkerToken.parse(token), new Proxies(Map.of()), this)
         .start();
     loop.scheduleAtFixedRate(this::beat, 0, Uplink.HEARTBEAT_MILLIS, MILLISECONDS);

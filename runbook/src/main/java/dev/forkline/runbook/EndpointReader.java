@@ -28,6 +28,9 @@ final class EndpointReader {
           "host|content-length|transfer-encoding|connection|upgrade|expect|te|idempotency-key|forkline-.*",
           Pattern.CASE_INSENSITIVE);
 
+  /** A command's, which nothing dials. */
+  private static final URI NO_ADDRESS = URI.create("http://command.invalid");
+
   /** The tool, or one of the requests of its job. */
   private final Field request;
 
@@ -52,10 +55,7 @@ final class EndpointReader {
   /** {@code effect} is null if the tool's own is missing or wrong. */
   static Endpoint read(Field tool, @Nullable ToolEffect effect) {
     var reader = new EndpointReader(tool, variables(tool, effect));
-    URI url =
-        AddressReader.url(
-            tool.required(
-                "url", "Say where its calls go, such as url: http://127.0.0.1:9000/logs."));
+    URI url = url(tool);
     String method =
         reader.method(
             "POST", effect == null || effect == ToolEffect.WRITE, "Declare effect: write.");
@@ -81,6 +81,30 @@ final class EndpointReader {
             null);
     Job job = JobReader.read(tool, endpoint, reader.reads(Variable.IDEMPOTENCY_KEY));
     return job == null ? endpoint : endpoint.submitting(job);
+  }
+
+  private static URI url(Field tool) {
+    if (!tool.get("command").present()) {
+      return AddressReader.url(
+          tool.required("url", "Say where its calls go, such as url: http://127.0.0.1:9000/logs."));
+    }
+    tool.required("pool", "Only a pool's workers run commands, so name the pool.");
+    tool.forbid(
+        "does not apply to a command",
+        "url",
+        "method",
+        "path",
+        "query",
+        "headers",
+        "body",
+        "form",
+        "pages",
+        "job",
+        "oauth",
+        "aws",
+        "tls",
+        "not_applied");
+    return NO_ADDRESS;
   }
 
   /** A poll, fetch or cancel. It has the tool's address, credentials and headers. */

@@ -70,6 +70,9 @@ public final class RequestShape {
   }
 
   private static Tool join(Tool older, Tool current) {
+    if ((older.command() == null) != (current.command() == null)) {
+      return older;
+    }
     ObjectNode old = source(older);
     ObjectNode joined = source(older).remove(CURRENT).setAll(source(current).retain(CURRENT));
     joined.remove("headers");
@@ -78,7 +81,9 @@ public final class RequestShape {
       joined.set("headers", headers);
     }
     keepFromGuessing(old.path("never_guess"), joined);
-    joined.put("url", originOf(current.url()) + restOf(older.url()));
+    if (older.command() == null) {
+      joined.put("url", originOf(current.url()) + restOf(older.url()));
+    }
     if (older.maxRatePer() != null && !older.maxRatePer().equals(current.maxRatePer())) {
       // Its steps still pass that argument. The gate goes by the catalog's limits all the same.
       joined.setAll(source(older).retain("max_rate", "max_rate_per"));

@@ -29,7 +29,7 @@ public record ToolAddress(String server, String path) {
         Arrays.asList(url.getRawPath(), added == null ? null : added.pieces(), tool.mcpTool())
             .toString();
     String pool = tool.pool() == null ? "" : tool.pool() + "/";
-    return new ToolAddress(
-        pool + to.authorityHost() + ":" + to.port(), Json.of(TextNode.valueOf(rest)).digest());
+    String server = tool.command() != null ? tool.command() : to.authorityHost() + ":" + to.port();
+    return new ToolAddress(pool + server, Json.of(TextNode.valueOf(rest)).digest());
   }
 }

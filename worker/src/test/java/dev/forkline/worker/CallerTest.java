@@ -55,6 +55,7 @@ class CallerTest {
         new McpCarrier(),
         originals,
         new OwnersRules(null),
+        _ -> {},
         loop);
   }
 

@@ -72,6 +72,32 @@ public sealed interface Payload {
     }
   }
 
+  /** Reads a program's standard output, which declares no type. */
+  static Payload ofCommand(Tool tool, byte[] output) {
+    if (tool.endpoint().textReplies()) {
+      return new Value(quoted(new String(output, UTF_8)));
+    }
+    Json json = output.length == 0 ? Json.NULL : parsed(output);
+    if (json != null) {
+      return new Value(json);
+    }
+    if (!Utf8.isWellFormed(output)) {
+      return new Unreadable("the output is not valid UTF-8");
+    }
+    String text = new String(output, UTF_8);
+    // A log's line may begin with a bracket too, as in [INFO] or [12:00:01].
+    boolean meantAsJson =
+        Pattern.compile(
+                    "\\uFEFF?\\s*+(\\{|\\[\\s*+([{\\[\\]\"]|(-?[0-9.]++|true|false|null)\\s*+,))")
+                .matcher(text)
+                .lookingAt()
+            || (opensStructure(output) && JsonScan.shapeOf(output) == JsonScan.Shape.CUT_OFF);
+    return meantAsJson
+        ? new Unreadable(
+            "the output is broken JSON. If it is meant as text, give the tool replies: text")
+        : new Value(text.isBlank() ? Json.NULL : quoted(text));
+  }
+
   /** Whether the body is one JSON object or list, and is not declared to be the first of many. */
   static boolean isOneStructure(MediaType type, byte[] body) {
     return !isLines(type) && opensStructure(body) && parsed(body) != null;

@@ -121,7 +121,8 @@ final class ConfigReader {
         new PoolConfig(
             connect.valueStream().map(this::apiAddress).toList(),
             tls.isMissingNode() ? null : pem(tls, "ca"),
-            hosts("allow"));
+            hosts("allow"),
+            new CommandsReader(path("."), this::mistake).read(field("commands")));
     List<HostPattern> linkLocal =
         pool.allow().stream().filter(HostPattern::namesLinkLocal).toList();
     return new NodeConfig.Worker(

@@ -4,6 +4,7 @@ import dev.forkline.runbook.HostPattern;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,5 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param connect addresses of the API, each with any path that a load balancer puts before it
  * @param ca from {@code tls.ca}; null to trust the authorities that the JVM does
  * @param allow the only hosts that tools may call
+ * @param commands the only programs that they may run, by name
  */
-public record PoolConfig(List<URI> connect, @Nullable Path ca, List<HostPattern> allow) {}
+public record PoolConfig(
+    List<URI> connect,
+    @Nullable Path ca,
+    List<HostPattern> allow,
+    Map<String, CommandConfig> commands) {}

@@ -2,6 +2,8 @@ package dev.forkline.worker.call;
 
 import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.transport.config.CommandConfig;
 import dev.forkline.transport.config.PoolConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,9 @@ public record OwnersRules(@Nullable PoolConfig pool) {
     if ((pool == null) != (tool.pool() == null)) {
       return "this worker is not one of those that call " + tool;
     }
+    if (pool != null && tool.command() != null) {
+      return objection(tool, pool.commands().get(tool.command()));
+    }
     if (pool != null) {
       for (Destination to : tool.endpoint().destinations()) {
         if (pool.allow().stream().noneMatch(hosts -> hosts.matches(to.host(), to.port()))) {
@@ -25,5 +30,23 @@ public record OwnersRules(@Nullable PoolConfig pool) {
       }
     }
     return null;
+  }
+
+  private static @Nullable String objection(Tool tool, @Nullable CommandConfig command) {
+    String why = null;
+    if (command == null) {
+      why = "is unknown";
+    } else if (command.writes() && tool.effect() != ToolEffect.WRITE) {
+      why = "is marked as a write, and " + tool + " is a read";
+    } else if (command.mcpTools() == null) {
+      why = tool.mcpTool() == null ? null : "is no MCP server";
+    } else if (tool.mcpTool() == null) {
+      why = "is an MCP server, so " + tool + " needs mcp: {tool: NAME}";
+    } else if (!command.mcpTools().contains(tool.mcpTool())) {
+      why = "does not list this tool under \"tools\"";
+    }
+    return why == null
+        ? null
+        : "in the config of its pool's worker, command %s %s".formatted(tool.command(), why);
   }
 }

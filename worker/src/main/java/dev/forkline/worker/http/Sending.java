@@ -93,6 +93,13 @@ public final class Sending {
     }
   }
 
+  /** From any thread: its program has it. Whoever runs that ends it before it reports. */
+  public void leftForProgram() {
+    if (watcher != null) {
+      watcher.left();
+    }
+  }
+
   void becameOverdue() {
     overdue = true;
     requireNonNull(watcher).overdue(timeoutMillis);

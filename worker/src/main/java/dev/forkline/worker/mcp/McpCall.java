@@ -1,14 +1,8 @@
 package dev.forkline.worker.mcp;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.runbook.Endpoint;
-import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.tool.Payload;
 import dev.forkline.runbook.tool.ReplyReader;
-import dev.forkline.runbook.tool.ToolReply;
 import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.http.Http;
@@ -20,9 +14,7 @@ import io.modelcontextprotocol.client.McpSyncClient;
 import io.modelcontextprotocol.json.TypeRef;
 import io.modelcontextprotocol.spec.McpError;
 import io.modelcontextprotocol.spec.McpSchema.CallToolRequest;
-import io.modelcontextprotocol.spec.McpSchema.ErrorCodes;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -32,14 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One call to an MCP tool, in a session of its own, so that no call meets an expired one. */
 final class McpCall {
-  /** The JSON-RPC errors that would only come again, if a read were retried. */
-  private static final Set<Integer> REFUSALS =
-      Set.of(
-          ErrorCodes.PARSE_ERROR,
-          ErrorCodes.INVALID_REQUEST,
-          ErrorCodes.METHOD_NOT_FOUND,
-          ErrorCodes.INVALID_PARAMS);
-
   /** Whatever a read's error says, these ask for other credentials, or for fewer calls. */
   private static final Set<Integer> FOR_THE_CALLER = Set.of(401, 403, 429);
 
@@ -96,7 +80,7 @@ final class McpCall {
     Map<?, ?> result = session.result();
     return result == null
         ? new Outcome.Unknown("MCP: the result has no content", 0)
-        : ofResult(result);
+        : new McpResults(verdicts).of(result);
   }
 
   private synchronized void report(Outcome outcome) {
@@ -107,53 +91,6 @@ final class McpCall {
       report.accept(late ? Verdicts.afterTimeOut(outcome) : outcome);
     } else if (!outcome.equals(reported)) {
       report.accept(Verdicts.afterTimeOut(outcome));
-    }
-  }
-
-  private Outcome ofResult(Map<?, ?> result) {
-    List<?> content = result.get("content") instanceof List<?> blocks ? blocks : List.of();
-    Object structured = result.get("structuredContent");
-    byte[] body;
-    if (verdicts.tool().endpoint().replies() == Endpoint.ReplyForm.CONTENT) {
-      body = McpJson.encode(content);
-    } else {
-      body = structured == null ? unwrapped(content) : McpJson.encode(structured);
-    }
-    if (!Boolean.TRUE.equals(result.get("isError"))) {
-      return verdicts.of(new ToolReply(200, _ -> null, payload(body), body));
-    }
-    // Servers give an empty structure beside the words that say what went wrong.
-    byte[] said = content.isEmpty() ? body : unwrapped(content);
-    return verdicts.ofMcpError(new ToolReply(500, _ -> null, payload(body), said));
-  }
-
-  /** A lone text (as JSON, if it is an object or list), or else all the blocks. */
-  private byte[] unwrapped(List<?> content) {
-    if (content.size() == 1
-        && content.getFirst() instanceof Map<?, ?> block
-        && "text".equals(block.get("type"))
-        && block.get("text") instanceof String text) {
-      return !verdicts.tool().endpoint().textReplies() && isStructure(text)
-          ? text.getBytes(UTF_8)
-          : McpJson.encode(text);
-    }
-    return McpJson.encode(content);
-  }
-
-  private static Payload payload(byte[] body) {
-    try {
-      return new Payload.Value(Json.parse(body));
-    } catch (IllegalArgumentException e) {
-      return new Payload.Unreadable("the answer cannot be read: " + e.getMessage());
-    }
-  }
-
-  private static boolean isStructure(String text) {
-    try {
-      byte first = Json.parse(text).bytes()[0];
-      return first == '{' || first == '[';
-    } catch (IllegalArgumentException notJson) {
-      return false;
     }
   }
 
@@ -186,7 +123,7 @@ final class McpCall {
     }
     if (!verdicts.write()
         && cause instanceof McpError error
-        && REFUSALS.contains(error.getJsonRpcError().code())) {
+        && McpResults.REFUSALS.contains(error.getJsonRpcError().code())) {
       return new Outcome.Rejected(describe(cause), false);
     }
     return new Outcome.Unknown(

@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Map;
 
 /** MCP's messages as bytes, with every number as its sender meant it. */
-final class McpJson {
+public final class McpJson {
   static final McpJsonMapper MAPPER =
       new JacksonMcpJsonMapper(
           new ObjectMapper(
@@ -47,7 +47,7 @@ final class McpJson {
    * The requests and responses. There are several in a batch, and none in the empty event that
    * opens a stream.
    */
-  static List<JSONRPCMessage> decode(byte[] bytes) {
+  public static List<JSONRPCMessage> decode(byte[] bytes) {
     try {
       String text =
           UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString().replaceFirst("^\uFEFF", "");
@@ -83,7 +83,7 @@ final class McpJson {
         McpSchema.JSONRPC_VERSION, id, null, new JSONRPCResponse.JSONRPCError(code, why, null));
   }
 
-  static byte[] encode(Object value) {
+  public static byte[] encode(Object value) {
     try {
       return MAPPER.writeValueAsBytes(value);
     } catch (IOException e) {

@@ -27,7 +27,7 @@ record PoolRules(World world, History history) {
         definitions.stream()
             .flatMap(
                 tool -> Stream.ofNullable(PoolId.of(course.submission.key().namespace(), tool)))
-            .filter(pool -> error.startsWith("pool " + pool.name() + " has no worker"))
+            .filter(pool -> error.contains("pool " + pool.name() + " has no worker"))
             .anyMatch(pool -> history.emptyAt.getOrDefault(pool, Long.MIN_VALUE) >= overAt);
     world.reachedIf(explained, Race.POOL_STAYS_EMPTY);
     return explained;

@@ -1,0 +1,207 @@
+package dev.forkline.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.transport.config.NodeConfig;
+import dev.forkline.worker.Worker;
+import dev.forkline.worker.secret.Secrets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commands, from a runbook to a real process and back. */
+@EnabledOnOs(OS.LINUX)
+class CommandsTest {
+  private static final Rig RIG = Rig.shared();
+
+  /** It speaks the first revision, pings, and counts its starts. */
+  private static final String MCP_SERVER =
+      """
+      echo started >>starts
+      while read -r line; do
+        id=$(sed -nE 's/.*"id":([0-9]+).*/\\1/p' <<<"$line")
+        case $line in
+          *'"initialize"'*) echo '{"id":'$id',"result":{"protocolVersion":"2024-11-05"}}' ;;
+          *'"hang"'*) echo $$ >pid; sleep 600 ;;
+          *'"look"'*) echo 'a stray log line'; echo '{"jsonrpc":"2.0","id":"p","method":"ping"}'
+            echo '{"id":'$id',"result":{"content":[{"type":"text","text":"seen"}]}}' ;;
+        esac
+      done
+      """;
+
+  @TempDir Path directory;
+  private final Client team = RIG.namespace();
+  private final String token = team.put("/pools/site", "{}").expect(201).get("token").asText();
+  private @Nullable Worker worker;
+  private int runs;
+
+  @AfterEach
+  void stop() {
+    Optional.ofNullable(worker).ifPresent(Worker::close);
+  }
+
+  @Test
+  void aProgramGetsItsArgumentsAndHeadersInTheConfigsFolder() throws IOException {
+    start(
+        "cat >args; env | grep -E '^(FORKLINE_|MINE)' | sort",
+        "effect: write, run: [./it], env: {MINE: '1'}");
+
+    JsonNode step = run("effect: write").at("/steps/0");
+
+    assertThat(step.get("output").asText())
+        .matches("FORKLINE_IDEMPOTENCY_KEY=\\S+\nFORKLINE_STEP=a\nFORKLINE_WORKFLOW=w1\nMINE=1\n");
+    assertThat(directory.resolve("args")).hasContent("{\"q\":\"$(touch no); x\"}");
+    assertThat(directory.resolve("no")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          echo '{"a": [1]}'                     | {"a":[1]}
+          echo 7                                | 7
+          true                                  | null
+          printf '[12:00] up'                   | "[12:00] up"
+          exec > >(sleep 0.2; cat); echo 8      | 8
+          echo 9; (while [ -e it ]; do sleep 0.1; done) & | 9
+          """)
+  void itsOutputIsJsonOrElseText(String script, String output) throws IOException {
+    start(script, "effect: read, run: [./it]");
+
+    assertThat(run("effect: read").at("/steps/0/output")).hasToString(output);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          echo '{"a": 1,}'        | effect: read, run: [./it]               | effect: read  | broken JSON
+          yes                     | effect: read, run: [./it]               | effect: read  | larger than 4 MiB
+          echo no way >&2; exit 5 | effect: write, run: [./it], failed: [5] | effect: write | exited with 5: no way
+          touch ran               | effect: write, run: [./missing]         | effect: write | cannot be started
+          touch ran               | effect: write, run: [./w.yaml]          | effect: write | cannot be started
+          touch ran               | effect: write, run: [./it]              | effect: read  | marked as a write
+          touch ran               | effect: read, mcp: [./it], tools: [a]   | effect: read  | needs mcp
+          touch ran               | effect: read, mcp: [./it], tools: [a]   | effect: read, mcp: {tool: b} | does not list
+          touch ran               | effect: write, mcp: [./no], tools: [a]  | effect: write, mcp: {tool: a} | cannot be started
+          """)
+  void aStepFailsAndSaysWhy(String script, String command, String tool, String why)
+      throws IOException {
+    start(script, command);
+
+    JsonNode state = run(tool);
+
+    assertThat(state.get("status").asText()).isEqualTo("failed");
+    assertThat(state.at("/steps/0/error").asText()).contains(why);
+    assertThat(directory.resolve("ran")).doesNotExist();
+  }
+
+  @Test
+  void anyOtherExitRetriesARead() throws IOException {
+    start("[ -e tried ] && exit; touch tried; exit 127", "effect: read, run: [./it]");
+
+    assertThat(run("effect: read").get("status").asText()).isEqualTo("completed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(sleep 600 & echo $! >pid); exit 1",
+        "(set -m; sleep 600 & echo $! >pid); sleep 600",
+        "setsid sleep 600 & echo $! >pid; wait"
+      })
+  void aWriteIsUnknownAndItsSenderStoppedOnlyWithAllItsChildren(String script) throws IOException {
+    start("echo once >>runs; " + script, "effect: write, run: [./it]");
+
+    assertThat(run("effect: write, timeout: 2s").get("status").asText()).isEqualTo("in_doubt");
+
+    assertStoppedWithItsSender();
+    assertThat(directory.resolve("runs")).hasContent("once");
+  }
+
+  @Test
+  void noMoreRunAtOnceThanTheOwnerAllows() throws IOException {
+    start(
+        "mkdir busy || exit 9; sleep 0.05; rmdir busy",
+        "effect: read, run: [./it], failed: [9], at_once: 1");
+    team.put("/tools/t", "{pool: site, command: c, effect: read}").expect(201);
+    team.put(
+            "/runbooks/r",
+            "steps: [{id: a, tool: t, for_each: [1, 2, 3, 4], args: {n: '${{ item }}'}}]")
+        .expect(201);
+
+    assertThat(team.run("w", "r").get("status").asText()).isEqualTo("completed");
+  }
+
+  @Test
+  void anMcpServerIsKeptBetweenCalls() throws IOException {
+    start(MCP_SERVER, "effect: read, mcp: [./it], tools: [look]");
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(run("effect: live-read, mcp: {tool: look}").at("/steps/0/output").asText())
+          .isEqualTo("seen");
+    }
+
+    assertThat(directory.resolve("starts")).hasContent("started");
+  }
+
+  @Test
+  void butKilledWhenAWriteTimesOut() throws IOException {
+    start(MCP_SERVER, "effect: write, mcp: [./it], tools: [hang]");
+
+    assertThat(run("effect: write, timeout: 2s, mcp: {tool: hang}").get("status").asText())
+        .isEqualTo("in_doubt");
+
+    assertStoppedWithItsSender();
+  }
+
+  @Test
+  void aCommandNeedsAPoolAndTakesNothingOfHttp() {
+    assertThat(team.put("/tools/t", "{effect: read, command: c}").detail(400)).contains("pool");
+    assertThat(
+            team.put("/tools/t", "{effect: read, pool: site, command: c, method: GET}").detail(400))
+        .contains("does not apply to a command");
+  }
+
+  private void assertStoppedWithItsSender() throws IOException {
+    Rig.until(
+        () -> team.get("/workflows/w1").expect(200).at("/in_doubt/sender_stopped").asBoolean());
+    long pid = Long.parseLong(Files.readString(directory.resolve("pid")).strip());
+    assertThat(ProcessHandle.of(pid).flatMap(process -> process.info().command())).isEmpty();
+  }
+
+  private JsonNode run(String tool) {
+    team.put("/tools/t", "{pool: site, command: c, " + tool + "}");
+    team.put("/runbooks/r", "steps: [{id: a, tool: t, args: {q: '$(touch no); x'}}]");
+    team.put("/workflows/w" + ++runs, "{'runbook': 'r', 'mode': 'serial'}").expect(201);
+    return team.settled("w" + runs);
+  }
+
+  private void start(String script, String command) throws IOException {
+    Path program = Files.writeString(directory.resolve("it"), "#!/bin/bash\n" + script + "\n");
+    assertThat(program.toFile().setExecutable(true)).isTrue();
+    String config =
+        "{role: worker, id: w0, connect: ['http://127.0.0.1:%d'], token: %s, commands: {c: {%s}}}"
+            .formatted(RIG.port, token, command);
+    worker =
+        Worker.start(
+            "w0",
+            NodeConfig.read(Files.writeString(directory.resolve("w.yaml"), config)),
+            Secrets.ofPool(null));
+  }
+}

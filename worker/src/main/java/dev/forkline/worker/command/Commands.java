@@ -1,0 +1,124 @@
+package dev.forkline.worker.command;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.transport.config.CommandConfig;
+import dev.forkline.worker.call.CommandOrder;
+import dev.forkline.worker.call.Verdicts;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
+
+/** Runs a worker's commands, each at most as many times at once as its owner says. */
+public final class Commands {
+  private static final int SHOWN_ERROR_CHARS = 380;
+
+  private final LongSupplier clock;
+  private final Map<String, Runner> runners = new HashMap<>();
+
+  /** No program inherits a variable of Forkline's, or one that holds the {@code token}. */
+  public Commands(
+      Map<String, CommandConfig> commands,
+      Map<String, String> environment,
+      String token,
+      LongSupplier clock) {
+    this.clock = clock;
+    var inherited = new HashMap<>(environment);
+    inherited
+        .entrySet()
+        .removeIf(it -> it.getKey().startsWith("FORKLINE_") || it.getValue().contains(token));
+    commands.forEach((name, command) -> runners.put(name, new Runner(name, command, inherited)));
+  }
+
+  public void run(CommandOrder order) {
+    requireNonNull(runners.get(order.verdicts().tool().command())).submit(order);
+  }
+
+  /** A pipeline's first process may have run, if it was the second that failed. */
+  static Outcome unstarted(Verdicts verdicts, IOException cause) {
+    String why =
+        "the command cannot be started: " + verdicts.quote(String.valueOf(cause.getMessage()));
+    boolean missing = Pattern.compile("error[=:] ?(2|13)\\b").matcher(why).find();
+    return missing ? new Outcome.Rejected(why, false) : new Outcome.Unknown(why, 0);
+  }
+
+  static String describeExit(Verdicts verdicts, ProcessSession session, int code) {
+    String errors = session.lastErrors();
+    String said =
+        verdicts.quote(errors.substring(Math.max(0, errors.length() - SHOWN_ERROR_CHARS)));
+    return session.neverStarted(code)
+        ? "the command cannot be started: " + said.replaceFirst("^setsid: ", "")
+        : "the command exited with " + code + (said.isEmpty() ? "" : ": " + said);
+  }
+
+  /** Waits until the worker has room for so much more of the call's reply. */
+  static void takeRoom(CommandOrder order, int bytes) {
+    var taken = new CompletableFuture<Boolean>();
+    if (!order.room().take(bytes, () -> taken.complete(true))) {
+      taken.join();
+    }
+  }
+
+  private final class Runner {
+    private final CommandConfig command;
+    private final Map<String, String> environment;
+    private final StdioServers servers;
+    private final ThreadPoolExecutor threads;
+    private final AtomicInteger open = new AtomicInteger();
+
+    Runner(String name, CommandConfig command, Map<String, String> inherited) {
+      this.command = command;
+      environment = new HashMap<>(inherited);
+      environment.putAll(command.environment());
+      servers = new StdioServers(command, environment);
+      threads =
+          new ThreadPoolExecutor(
+              command.atOnce(),
+              command.atOnce(),
+              1,
+              TimeUnit.MINUTES,
+              new LinkedBlockingQueue<>(),
+              new DefaultThreadFactory("command-" + name, true));
+      threads.allowCoreThreadTimeOut(true);
+    }
+
+    /** A guess never waits, and leaves a quarter of the places to confirmed calls. */
+    void submit(CommandOrder order) {
+      if (open.incrementAndGet() > command.atOnce() * 3 / 4 && order.call().speculative()) {
+        open.decrementAndGet();
+        order
+            .report()
+            .accept(new Outcome.NotApplied("the command has no room for a guess", 0, false));
+      } else {
+        order.room().beginWait();
+        threads.execute(() -> order.report().accept(make(order)));
+      }
+    }
+
+    private Outcome make(CommandOrder order) {
+      order.room().endWait();
+      var time = new CommandTime(order, clock);
+      try {
+        if (!time.mayBegin()) {
+          return new Outcome.NotSent();
+        }
+        return command.mcpTools() != null
+            ? servers.call(order, time)
+            : new ProgramCall(command, order, time).make(environment);
+      } catch (InterruptedException | RuntimeException | StackOverflowError bug) {
+        return Verdicts.unreadable(bug);
+      } finally {
+        open.decrementAndGet();
+      }
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package dev.forkline.worker.command;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.tool.ReplyReader;
+import dev.forkline.transport.config.CommandConfig;
+import dev.forkline.worker.call.CommandOrder;
+import dev.forkline.worker.call.Verdicts;
+import dev.forkline.worker.http.RequestEnding;
+import dev.forkline.worker.mcp.McpResults;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Calls one command's MCP servers, and keeps them between calls, since they are slow to start. */
+final class StdioServers {
+  private static final Executor WHEN_UNUSED =
+      CompletableFuture.delayedExecutor(5, TimeUnit.MINUTES, ProcessSession.PIPES);
+
+  private static final long EXIT_MILLIS = 1_000;
+
+  private final CommandConfig command;
+  private final Map<String, String> environment;
+
+  /** From the least lately used. */
+  private final Deque<StdioServer> idle = new ArrayDeque<>();
+
+  /** How many of those no call has needed since the last sweep; negative if none is due. */
+  private int unneeded = -1;
+
+  StdioServers(CommandConfig command, Map<String, String> environment) {
+    this.command = command;
+    this.environment = environment;
+  }
+
+  Outcome call(CommandOrder order, CommandTime time) throws InterruptedException {
+    StdioServer kept = takeIdle();
+    for (; kept != null && !kept.isUsable(); kept = takeIdle()) {
+      kept.session.kill();
+    }
+    StdioServer server;
+    try {
+      server = kept != null ? kept : new StdioServer(new ProcessSession(command, environment));
+    } catch (IOException e) {
+      return Commands.unstarted(order.verdicts(), e);
+    }
+    boolean reusable = false;
+    try {
+      Outcome refusal = kept != null ? null : shakeHands(server, order, time);
+      if (refusal != null) {
+        return refusal;
+      }
+      Outcome outcome = new Outcome.NotSent();
+      if (time.mayBegin()) {
+        order.sending().leftForProgram();
+        outcome = judge(server.call(order, time), server, order.verdicts());
+      }
+      reusable = !(outcome instanceof Outcome.Unknown) && server.isUsable();
+      return outcome;
+    } finally {
+      if (reusable) {
+        keep(server);
+      } else {
+        server.session.kill();
+      }
+    }
+  }
+
+  /** Null if that works. The tool has not been called, so the outcome is never unknown. */
+  private static @Nullable Outcome shakeHands(
+      StdioServer server, CommandOrder order, CommandTime time) throws InterruptedException {
+    Verdicts verdicts = order.verdicts();
+    return switch (server.initialize(order, time)) {
+      case StdioServer.Ending.Answered(var response) when response.error() == null -> null;
+      case StdioServer.Ending.Answered(var response) ->
+          new Outcome.Rejected(
+              "no MCP handshake: " + verdicts.quote(response.error().message()), false);
+      case StdioServer.Ending.Exited _ ->
+          new Outcome.Rejected("no MCP handshake: " + exitOf(server, verdicts), false);
+      case StdioServer.Ending.TimedOut _, StdioServer.Ending.TooLarge _ ->
+          new Outcome.NotApplied("no MCP handshake within the time-out", 0, false);
+    };
+  }
+
+  private static Outcome judge(StdioServer.Ending ending, StdioServer server, Verdicts verdicts)
+      throws InterruptedException {
+    return switch (ending) {
+      case StdioServer.Ending.Answered(var response) when response.error() != null ->
+          failure(
+              verdicts,
+              "MCP: " + verdicts.quote(response.error().message()),
+              McpResults.REFUSALS.contains(response.error().code()));
+      case StdioServer.Ending.Answered(var response) ->
+          response.result() instanceof Map<?, ?> result
+                  && (result.containsKey("content") || result.containsKey("structuredContent"))
+              ? new McpResults(verdicts).of(result)
+              : failure(verdicts, "MCP: the result has no content", false);
+      case StdioServer.Ending.TooLarge _ ->
+          failure(verdicts, ReplyReader.tooLarge(Limits.MAX_OUTPUT_BYTES), true);
+      case StdioServer.Ending.Exited _ -> failure(verdicts, exitOf(server, verdicts), false);
+      case StdioServer.Ending.TimedOut _ -> verdicts.of(new RequestEnding.TimedOut());
+    };
+  }
+
+  /** No error proves that a write did nothing. */
+  private static Outcome failure(Verdicts verdicts, String why, boolean wouldRecur) {
+    return wouldRecur && !verdicts.write()
+        ? new Outcome.Rejected(why, false)
+        : new Outcome.Unknown(why, 0);
+  }
+
+  private static String exitOf(StdioServer server, Verdicts verdicts) throws InterruptedException {
+    Integer code = server.session.awaitExit(EXIT_MILLIS);
+    return code == null
+        ? "the MCP server closed its output"
+        : Commands.describeExit(verdicts, server.session, code);
+  }
+
+  private synchronized @Nullable StdioServer takeIdle() {
+    StdioServer server = idle.pollLast();
+    unneeded = Math.min(unneeded, idle.size());
+    return server;
+  }
+
+  private synchronized void keep(StdioServer server) {
+    idle.addLast(server);
+    if (unneeded < 0) {
+      sweepLater();
+    }
+  }
+
+  private void sweepLater() {
+    unneeded = idle.isEmpty() ? -1 : idle.size();
+    if (unneeded > 0) {
+      WHEN_UNUSED.execute(this::sweep);
+    }
+  }
+
+  private synchronized void sweep() {
+    for (int i = 0; i < unneeded; i++) {
+      ProcessSession session = idle.removeFirst().session;
+      ProcessSession.PIPES.execute(
+          new FutureTask<>(
+              () -> {
+                session.kill();
+                return true;
+              }));
+    }
+    sweepLater();
+  }
+}
