@@ -92,6 +92,9 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--replicas", paramLabel = "N", description = "3 or 5. Default: 3.")
   int replicas = 3;
 
+ @Option(names = "--shards", paramLabel = "N", description = "At the founding. Fewer leave room for more growths.")
+ int shards;
+
   @Option(names = "--tls", description = "Give every node a certificate. No shards are moved then.")
   boolean tls;
 
@@ -237,7 +240,7 @@ public final class FaultsCommand implements Callable<Integer> {
     if (disks) {
       needs.add(FaultKind.Need.DISKS);
     }
-    return new Setup(replicas, tls, Duration.ofSeconds(history), needs);
+    return new Setup(shards, replicas, tls, Duration.ofSeconds(history), needs);
   }
 
   private static String launcher() {
