@@ -137,6 +137,11 @@ class AdminTest {
     assertThat(cluster.at("/workers/0/id").asText()).isEqualTo("w0");
     RIG.root.with(null).get("/readyz").expect(200);
     RIG.root.delete("/v1/cluster/coordinators/c0").expect(409);
+    RIG.root.put("/v1/cluster/growth", "{'shards': 1024}").expect(400);
+    RIG.root.put("/v1/cluster/growth", "{'shards': 3}").expect(409);
+    assertThat(RIG.root.put("/v1/cluster/growth", "{'shards': 2}").expect(202).has("growth"))
+        .isFalse();
+    RIG.root.delete("/v1/cluster/growth").expect(200);
     RIG.root.post("/v1/cluster/go-on", "{}").expect(400);
     assertThat(
             RIG.root.post("/v1/cluster/go-on", "{'accept_loss': true}").expect(200).get("groups"))

@@ -71,4 +71,22 @@ class RareAnswersTest {
           .anyMatch(line -> line.contains("Wipe?") && line.contains("To look only"));
     }
   }
+
+  @ParameterizedTest
+  @CsvSource({"done, '{}, {}', 0", "abandoned, {}, 1"})
+  void aGrowthIsFollowedPastANodeThatKnowsNothing(String stage, String shards, int exit)
+      throws IOException {
+    String status =
+        "{'cluster_id': 'x', 'metadata': {'leader': 'c0'}, 'shards': [%s], 'growth': {'stage': '%s', 'to': 2}}";
+    var answers =
+        new ConcurrentLinkedQueue<>(
+            List.of(
+                status.formatted("{}", "copying"),
+                "{'shards': [{}, {}]}",
+                status.formatted(shards, stage)));
+    try (var node = new StandInNode(_ -> answers.remove())) {
+      forkline("grow", "--shards", "2", "--address", node.address(), "--token", "t").exits(exit);
+    }
+    assertThat(answers).isEmpty();
+  }
 }

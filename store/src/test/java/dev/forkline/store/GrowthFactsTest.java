@@ -38,6 +38,7 @@ class GrowthFactsTest extends StoreFixture {
 
   private final Random random = new Random(1);
   private final Queue<Runnable> due = new ArrayDeque<>();
+  private @Nullable Descent served;
   private ShardStore child;
   private Steward parentsSteward;
   private Steward childsSteward;
@@ -154,6 +155,17 @@ class GrowthFactsTest extends StoreFixture {
     assertThat(store.remit()).isEqualTo(Remit.Serving.FIRST);
   }
 
+  /** Their terms would fence off the restored cluster's, which begin again. */
+  @Test
+  void aRestoredShardHasNoForebears() {
+    grow();
+    var grown = new Growth(1, 1, 1, 2, GrowthStage.DONE, 0, 2, 0, null);
+    new Steward(1, 3, child, new Ports(child), CONSIGNMENT_BYTES).heed(2, grown);
+    assertThat(requireNonNull(served).forebears()).containsExactly(new Descent.Forebear(0, 1));
+    new Steward(1, 2, child, new Ports(child), CONSIGNMENT_BYTES).heed(2, null);
+    assertThat(served).isEqualTo(new Descent(1, 2, List.of()));
+  }
+
   private static Facts moving(long startedAt) {
     return IntStream.iterate(0, i -> i + 1)
         .mapToObj(i -> Facts.of("w" + i, startedAt))
@@ -201,7 +213,9 @@ class GrowthFactsTest extends StoreFixture {
     }
 
     @Override
-    public void serve(int shards, @Nullable Descent descent) {}
+    public void serve(int shards, @Nullable Descent descent) {
+      served = descent;
+    }
 
     @Override
     public void stopServing(Runnable then) {

@@ -92,8 +92,11 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--replicas", paramLabel = "N", description = "3 or 5. Default: 3.")
   int replicas = 3;
 
- @Option(names = "--shards", paramLabel = "N", description = "At the founding. Fewer leave room for more growths.")
- int shards;
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "At the founding. Fewer leave room for more growths.")
+  int shards;
 
   @Option(names = "--tls", description = "Give every node a certificate. No shards are moved then.")
   boolean tls;

@@ -46,7 +46,10 @@ public final class LocalCluster implements AutoCloseable {
                     "--coordinators=" + setup.replicas(),
                     "--replicas=" + setup.replicas(),
                     "--workers=" + workers,
-                    "--port=" + port), Stream.concat(Stream.of("--shards=" + setup.shards()).filter(_ -> setup.shards() > 0), Stream.of(options)))
+                    "--port=" + port),
+                Stream.concat(
+                    Stream.of("--shards=" + setup.shards()).filter(_ -> setup.shards() > 0),
+                    Stream.of(options)))
             .toArray(String[]::new));
     boolean disks = setup.needs().contains(FaultKind.Need.DISKS);
     if (disks || setup.tls() || !setup.history().isZero()) {

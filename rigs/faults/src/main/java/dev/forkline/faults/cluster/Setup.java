@@ -11,7 +11,8 @@ import java.util.Set;
  * @param history for how long ended workflows are kept, or zero for the default
  * @param needs what the run's faults need of the machine
  */
-public record Setup(int shards, int replicas, boolean tls, Duration history, Set<FaultKind.Need> needs) {
+public record Setup(
+    int shards, int replicas, boolean tls, Duration history, Set<FaultKind.Need> needs) {
   /** What {@code forkline up} gives by itself. */
   public static final Setup PLAIN = new Setup(0, 3, false, Duration.ZERO, Set.of());
 
