@@ -5,14 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One call's part of its {@link StepRoom}. */
 final class CallRoom {
-  private static final long NOT_WAITING = Long.MAX_VALUE;
 
   private final StepRoom step;
   private final int argsBytes;
   private long heldBytes;
   private long bytesPerAttempt;
-  private long waitingSince = NOT_WAITING;
-  private long waitedMillis;
   private boolean granted;
 
   /** The size of a result that gave way. The call is then made only once more, in its turn. */
@@ -28,28 +25,14 @@ final class CallRoom {
   }
 
   /** Whether another attempt may start now. If not, a call in its turn is woken when it may. */
-  boolean admits(boolean inTurn, long now) {
+  boolean admits(boolean inTurn) {
     bytesPerAttempt = step.costOfCall(argsBytes, givenUpBytes);
     if (!inTurn) {
       granted = givenUpBytes == 0 && step.admitsEarly(bytesPerAttempt);
       return granted;
     }
     granted = step.admits(bytesPerAttempt);
-    waitedMillis += granted ? now - Math.min(now, waitingSince) : 0;
-    waitingSince = granted ? NOT_WAITING : Math.min(now, waitingSince);
     return granted;
-  }
-
-  /** The end of time unless it is waiting. */
-  long waitingSince() {
-    return waitingSince;
-  }
-
-  /** Since the last time that this was asked. */
-  long takeWaitedMillis() {
-    long waited = waitedMillis;
-    waitedMillis = 0;
-    return waited;
   }
 
   /**

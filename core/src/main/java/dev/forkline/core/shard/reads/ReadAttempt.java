@@ -40,9 +40,6 @@ final class ReadAttempt {
   /** Whether another attempt has had the same request open beside it, which a tool may reject. */
   boolean doubled;
 
-  /** Its reply was handed over by a preparation, which had it from another workflow. */
-  boolean shared;
-
   /** Null unless it is a hedge, or has one. */
   @Nullable HedgedPair pair;
 
@@ -64,6 +61,10 @@ final class ReadAttempt {
     this.guessed = guessed;
     this.sentAt = sentAt;
     this.permit = permit;
+  }
+
+  boolean isAtTool() {
+    return repliedAt == 0 && !lost;
   }
 
   boolean wasCrowdedOut() {

@@ -114,7 +114,7 @@ public final class ReadPauses {
     for (RequestPause pause : byRequest.getOrDefault(request(version, tool), List.of())) {
       boolean extra = pause.origin() == Origin.EXTRA;
       boolean mayFail = !extra && pause.after() == version.after();
-      long grace = mayFail && pause.origin() == Origin.SERIAL ? 0 : RetryTime.CROWDED_MILLIS;
+      long grace = mayFail && pause.origin() == Origin.SERIAL ? 0 : ReadRetries.CROWDED_MILLIS;
       if (pause.endsBy() <= now || (extra && pressed)) {
         continue;
       }

@@ -41,10 +41,8 @@ final class Sharer {
 
   private long wantedAt;
   private long joinedAt;
-  private long takenAt;
   private long sentFrom = Long.MIN_VALUE;
   private long joinFrom = Long.MIN_VALUE;
-  private long lostMillis;
   private int letdowns;
   private boolean contending;
   private boolean stoodBy;
@@ -153,10 +151,19 @@ final class Sharer {
     if (!isJoined()) {
       beginWaiting();
     }
-    takenAt = context.now();
     other = answered;
     close();
-    call.borrow(success.output());
+    call.borrow(
+        new ReadResult(
+            success.output(),
+            null,
+            null,
+            answered.sentAt(),
+            joinedAt,
+            context.now(),
+            success.tookMillis(),
+            guessed,
+            true));
   }
 
   private void join(SharedCall open) {
@@ -164,7 +171,7 @@ final class Sharer {
     if (other == null || !other.id().equals(open.id())) {
       letDown();
       beginWaiting();
-      call.onJoined();
+      call.leaveQueue(); // It needs no place at the tool to wait for another call.
       if (sure && Integer.bitCount(crowd(search)) == 1) {
         reads.wake(); // Each time that the crowd has doubled, its planner weighs a hedge.
       }
@@ -183,7 +190,7 @@ final class Sharer {
     if (isJoined()) {
       other = null;
       letdowns++;
-      lostMillis += call.isInTurn() ? context.now() - Math.max(joinedAt, reads.turnAt()) : 0;
+      call.onLetDown(joinedAt);
       reads.wake();
     }
   }
@@ -276,27 +283,5 @@ final class Sharer {
   /** Of the other workflow's call. */
   long sentAt() {
     return other == null ? context.now() : other.sentAt();
-  }
-
-  long tookMillis() {
-    return other == null || other.success() == null ? 0 : other.success().tookMillis();
-  }
-
-  long joinedAt() {
-    return joinedAt;
-  }
-
-  /** Whether its own arguments still rested on a guess when it joined. */
-  boolean wasGuessed() {
-    return guessed;
-  }
-
-  long takenAt() {
-    return takenAt;
-  }
-
-  /** How much of its turn went on calls that brought no reply. */
-  long lostMillis() {
-    return lostMillis;
   }
 }

@@ -114,7 +114,11 @@ record ReadRules(World world, History history) {
           && (isFresh(read, turnAt)
               || (!read.call.speculative()
                   && refusesUntil(read) >= turnAt + allowedMillis(read, use)))
-          && explains(read, use, error, retriedFrom(course, turnAt))) {
+          && explains(
+              read,
+              use,
+              error,
+              Math.max(retriedFrom(course, turnAt), firstTriedAt(course, use, read)))) {
         return;
       }
     }
@@ -131,6 +135,20 @@ record ReadRules(World world, History history) {
         .filter(read -> !read.call.speculative() && read.sentAt >= committedAt)
         .mapToLong(read -> read.sentAt)
         .reduce(turnAt, Math::min);
+  }
+
+  /**
+   * A wait before the first attempt uses none of {@code retry_for}, unless it is for another's call
+   * or for a pool. A poll's time runs from its turn.
+   */
+  private static long firstTriedAt(Course course, ScriptStep.Use use, Exchange read) {
+    if (use.pollMillis() > 0 || read.tool.isShared() || read.tool.pool() != null) {
+      return Long.MIN_VALUE;
+    }
+    return course.dossier.reads.stream()
+        .filter(each -> each.step == read.step && each.call.args().equals(read.call.args()))
+        .mapToLong(each -> each.arrivedAt)
+        .reduce(read.arrivedAt, Math::min);
   }
 
   private long allowedMillis(Exchange read, ScriptStep.Use use) {

@@ -1,0 +1,262 @@
+package dev.forkline.core.shard.reads;
+
+import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.shard.term.Alarms;
+import dev.forkline.core.shard.term.Backoff;
+import dev.forkline.core.shard.term.Pause;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Progress;
+import dev.forkline.runbook.CallLimits;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** When one read may next be sent, and whether a failure is its last. */
+final class ReadRetries {
+  /** A tool that is down for its own reasons must not hide behind other workflows' guesses. */
+  static final long CROWDED_MILLIS = 60_000;
+
+  /** How often a read that has timed out looks whether it may go again. */
+  private static final long LOOK_AGAIN_MILLIS = 2000;
+
+  private final WorkflowReads reads;
+  private final CallLimits limits;
+  private final ReadBudget budget;
+  private long retryAt;
+  private long queuedAt = Alarms.NEVER;
+  private long poolEmptyAt = Alarms.NEVER;
+  private long crowdedSince = Alarms.NEVER;
+  private int failures;
+  private @Nullable String setback;
+
+  /** The latest attempt that failed by the step's own time-out, while the tool still has it. */
+  private @Nullable ReadAttempt abandoned;
+
+  /** Whether the next attempt follows a time-out, and so waits until the gate takes it. */
+  private boolean timedOut;
+
+  private int timeouts;
+
+  /** Until then, the gate takes that attempt only if the tool is answering. */
+  private long restedAt;
+
+  ReadRetries(WorkflowReads reads, CallLimits limits) {
+    this.reads = reads;
+    this.limits = limits;
+    budget = new ReadBudget(limits.retryForMillis());
+  }
+
+  /** The step's turn has come. No backoff from before holds it. */
+  void takeTurn(long pollEndsAt, long now) {
+    budget.takeTurn(pollEndsAt, now);
+    retryAt = 0;
+    timedOut = false;
+    timeouts = 0;
+  }
+
+  /** When its time would be over, if all of it from {@code from} on were the tool's. */
+  long endsAt(long from) {
+    return budget.endsAt(from);
+  }
+
+  long retryAt() {
+    return retryAt;
+  }
+
+  /** Puts the next attempt off for the tool's sake, which is charged. */
+  void pauseUntil(long time, long now) {
+    budget.chargeWait(now, time);
+    waitUntil(time);
+  }
+
+  /** Puts the next attempt off at no charge. */
+  void waitUntil(long time) {
+    retryAt = Math.max(time, retryAt);
+  }
+
+  /** An attempt in the step's turn has failed that the serial run would not have made. */
+  void noteFailure(String reason) {
+    failures++;
+    setback = reason;
+  }
+
+  /**
+   * The tool may have rejected an attempt only for its copy. Backs off, to {@code latest} at most.
+   */
+  void awaitCopy(CallId rejected, long latest, long now) {
+    waitUntil(Backoff.retryAt(rejected, ++failures, 0, now, latest));
+  }
+
+  /** Another workflow's call has taken so much of the step's turn, and brought nothing. */
+  void waitedInVain(long millis, long now) {
+    budget.chargeCall(millis, now);
+  }
+
+  /** An attempt ahead of the step's turn has failed, which is never the last. */
+  void failedEarly(ReadAttempt failed, String reason, @Nullable Pause pause, long now) {
+    noteFailure(reason);
+    waitUntil(backOff(failed, pause, now));
+  }
+
+  /**
+   * An attempt of the serial run's has failed. Returns whether another follows.
+   *
+   * @param heldUntil when the pauses end that the tool has asked of any attempt
+   */
+  boolean failedInTurn(
+      ReadAttempt failed, String reason, @Nullable Pause pause, LongSupplier heldUntil, long now) {
+    noteFailure(reason);
+    if (failed.wasCrowdedOut()) {
+      crowdedSince = Math.min(crowdedSince, now);
+      if (now - crowdedSince < CROWDED_MILLIS) {
+        waitUntil(Backoff.retryAt(failed.id, failures, 0, now, Alarms.NEVER));
+        return true;
+      }
+    }
+    budget.start();
+    budget.chargeCall(
+        Math.min(failed.tookMillis, now - Math.max(failed.sentAt, reads.turnAt())), now);
+    long dueAt = backOff(failed, pause, now);
+    if (dueAt != Alarms.NEVER) {
+      pauseUntil(Math.max(dueAt, heldUntil.getAsLong()), now);
+    }
+    return dueAt != Alarms.NEVER;
+  }
+
+  private long backOff(ReadAttempt failed, @Nullable Pause pause, long now) {
+    timedOut = failed.tookMillis >= limits.timeoutMillis();
+    if (timedOut) {
+      restedAt = now + Backoff.restMillis(failed.id, ++timeouts, limits.timeoutMillis());
+    }
+    // Another attempt's pause is judged by itself, once the next attempt is due.
+    long pauseMillis = pause == null ? 0 : pause.endsAt(failed.pausedAt) - now;
+    return Backoff.retryAt(failed.id, failures, pauseMillis, now, lastAttemptAt(now));
+  }
+
+  private long lastAttemptAt(long now) {
+    return budget.hasStarted() ? budget.endsAt(now) : Alarms.NEVER;
+  }
+
+  /** Whether an attempt after a time-out is due, and must now {@link #askToRetry}. */
+  boolean needsLeave(long now) {
+    return timedOut && now >= retryAt;
+  }
+
+  /** The last attempt needs no leave, so a step fails no later and on no less evidence. */
+  void askToRetry(CallGate gate, CallGate.Target target, long now) {
+    long lastAt = lastAttemptAt(now);
+    if (now >= lastAt || gate.takesRetry(target, now >= restedAt, now)) {
+      timedOut = false;
+    } else {
+      pauseUntil(Math.min(lastAt, now + LOOK_AGAIN_MILLIS), now);
+    }
+  }
+
+  /** Its pool has no worker. Returns whether it has time to look again. */
+  boolean awaitPool(long now) {
+    budget.start();
+    poolEmptyAt = Math.min(poolEmptyAt, now);
+    long endsAt = budget.endsAt(poolEmptyAt);
+    waitUntil(Math.min(endsAt, now + Backoff.POOL_RECHECK_MILLIS));
+    return now < endsAt;
+  }
+
+  void stopAwaitingPool(long now) {
+    budget.chargeWait(poolEmptyAt, Math.min(now, retryAt));
+    poolEmptyAt = Alarms.NEVER;
+  }
+
+  void joinedQueue(long now) {
+    queuedAt = now;
+  }
+
+  void leftQueue(long now) {
+    if (!limits.excusesQueueing() || isBehindItself()) {
+      budget.chargeWait(queuedAt, now);
+    }
+    queuedAt = Alarms.NEVER;
+  }
+
+  @Nullable ReadAttempt abandoned() {
+    return abandoned;
+  }
+
+  void abandon(ReadAttempt overdue) {
+    abandoned = overdue;
+  }
+
+  /** The tool has let go of an attempt. */
+  void onEnded(ReadAttempt attempt, long now) {
+    if (attempt.equals(abandoned)) {
+      budget.chargeWait(queuedAt, now);
+      abandoned = null;
+    }
+  }
+
+  private boolean isBehindItself() {
+    return queuedAt != Alarms.NEVER && abandoned != null && reads.isAtTool(abandoned.id);
+  }
+
+  /**
+   * Whether its time has run out in the queue, behind the attempt that it replaces. To wait on
+   * would undo the step's time-out. If not, it is woken when that may be so.
+   */
+  boolean hasRunOutBehind(ReadAttempt overdue, long now) {
+    if (!budget.hasStarted()) {
+      // That attempt was not the serial run's, whose own would have taken as long.
+      budget.startWithAtLeast(limits.timeoutMillis());
+      budget.chargeCall(
+          Math.clamp(overdue.repliedAt - reads.turnAt(), 0, limits.timeoutMillis()), queuedAt);
+    }
+    long endsAt = budget.endsAt(queuedAt);
+    if (now >= endsAt && isBehindItself()) {
+      return true;
+    }
+    // Its worker may yet tell a new leader that it has the attempt.
+    reads.wakeAt(now < endsAt ? endsAt : now + LOOK_AGAIN_MILLIS);
+    return false;
+  }
+
+  boolean hasFailed() {
+    return failures > 0;
+  }
+
+  /** For how long guesses had crowded it out by this time, as far as that is not charged. */
+  long crowdedMillis(long time) {
+    return Math.clamp(time - Math.min(time, crowdedSince), 0, CROWDED_MILLIS);
+  }
+
+  Reply.@Nullable Retrying retrying(String step) {
+    return setback == null ? null : new Reply.Retrying(step, failures, setback);
+  }
+
+  /**
+   * Goes on from what an earlier leader logged. {@code overdue} stands for its abandoned attempt.
+   */
+  void inherit(Progress.Retry logged, @Nullable ReadAttempt overdue, long skewMillis, long now) {
+    budget.inherit(logged, skewMillis, now);
+    failures++;
+    if (overdue != null && abandoned == null) {
+      abandoned = overdue;
+      setback = limits.timeoutReason();
+    }
+  }
+
+  /** What a new leader must know, or null if there is nothing. */
+  Progress.@Nullable Retry toLog(int item, String tool, long notBefore, int tries) {
+    if (!budget.hasStarted() && notBefore == 0) {
+      return null;
+    }
+    // A wait behind its own attempt, or for its pool, is the tool's time with or without a leader.
+    long waitsSince = isBehindItself() ? queuedAt : poolEmptyAt;
+    boolean runsOn = waitsSince != Alarms.NEVER;
+    return new Progress.Retry(
+        item,
+        tool,
+        budget.endToLog(runsOn ? waitsSince : 0),
+        notBefore,
+        runsOn ? 0 : budget.chargedTo(),
+        abandoned == null || !budget.hasStarted() ? null : abandoned.id,
+        tries);
+  }
+}
