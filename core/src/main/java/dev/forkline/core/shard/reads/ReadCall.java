@@ -229,7 +229,8 @@ public final class ReadCall implements Outlook.Call {
       retries.joinedQueue(now);
     }
     ReadAttempt overdue = retries.abandoned();
- if (ticket.isGranted()) { CallGate.Permit permit = ticket.use();
+    if (ticket.isGranted()) {
+      CallGate.Permit permit = ticket.use();
       ticket = null;
       retries.leftQueue(now);
       if (send(ReadAttempt.Kind.CONFIRMED, false, permit) == null) {
