@@ -29,6 +29,10 @@ public record Clue(String name, JsonNode value) {
     return name.startsWith("steps.");
   }
 
+  static boolean isArgument(String name) {
+    return name.startsWith("args");
+  }
+
   /** The same on every node and after a restart, since the language fixes how strings hash. */
   long key() {
     long bits = (((long) name.hashCode() << 32) + value.hashCode()) * 0x9E3779B97F4A7C15L;

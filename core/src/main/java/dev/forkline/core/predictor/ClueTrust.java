@@ -79,10 +79,10 @@ final class ClueTrust {
   }
 
   /**
-   * Looks for an echo of this clue in an answer, and says whether its echoes are more than chance.
+   * Looks for an echo of this clue in an answer.
    * Only a change tells: two values that are usually the same need not follow each other.
    */
-  boolean isEchoed(Clue clue, JsonNode meaning, boolean answerChanged) {
+  void lookForEcho(Clue clue, JsonNode meaning, boolean answerChanged) {
     if (clue.key() != latestKey) {
       boolean echo = Echoes.repeats(meaning, clue);
       if (answerChanged || !echo) {
@@ -91,12 +91,15 @@ final class ClueTrust {
       }
       latestKey = clue.key();
     }
-    return echoes();
   }
 
   /** Whether answers repeat this clue more often than by chance. */
   boolean echoes() {
     return echoRate > MIN_ECHO_RATE;
+  }
+
+  double echoRate() {
+    return echoRate;
   }
 
   /** Records by how much following this clue did better than ignoring it, or worse. */

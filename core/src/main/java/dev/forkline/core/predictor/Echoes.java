@@ -1,5 +1,6 @@
 package dev.forkline.core.predictor;
 
+import java.util.Comparator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -16,7 +17,20 @@ final class Echoes {
   private static final String MARK = "\uFDD0";
 
   /** Shorter values turn up in an output by chance. */
-  private static final int MIN_CHARS = 3;
+  static final int MIN_CHARS = 3;
+
+  /** A clue that answers repeat, at this rate. */
+  record Source(Clue clue, double rate) {
+    /** Of two that do as well, the one that is known sooner is better. */
+    private double merit() {
+      return rate + (Clue.isOutput(clue.name()) ? 0 : Clue.isArgument(clue.name()) ? 0.1 : 0.2);
+    }
+  }
+
+  private static final Comparator<Source> BEST_FIRST =
+      Comparator.<Source>comparingInt(source -> source.clue().value().asText().length())
+          .thenComparingDouble(Source::merit)
+          .reversed();
 
   private Echoes() {}
 
@@ -28,6 +42,13 @@ final class Echoes {
       }
     }
     return output.isValueNode() && !toPatternLeaf(output, List.of(clue)).equals(output);
+  }
+
+  /** The order in which a pattern should try them. */
+  static List<Clue> ranked(List<Source> sources) {
+    return sources.isEmpty()
+        ? List.of()
+        : sources.stream().sorted(BEST_FIRST).map(Source::clue).toList();
   }
 
   /** Replaces each echo of a clue with the clue's name. The first clue that fits wins. */
@@ -45,8 +66,8 @@ final class Echoes {
   }
 
   /** Puts this question's clues into a pattern; null if one of them is missing. */
-  static @Nullable JsonNode fill(JsonNode pattern, List<Clue> clues) {
-    return mapLeaves(pattern, leaf -> fillLeaf(leaf, clues));
+  static @Nullable JsonNode fill(JsonNode pattern, Question question) {
+    return mapLeaves(pattern, leaf -> fillLeaf(leaf, question));
   }
 
   private static JsonNode toPatternLeaf(JsonNode leaf, List<Clue> clues) {
@@ -58,41 +79,57 @@ final class Echoes {
         return TextNode.valueOf(MARK + clue.name() + MARK);
       }
     }
-    for (Clue clue : clues) {
-      String word = clue.value().textValue();
-      int at = word != null && leaf.isTextual() ? indexOfWord(leaf.textValue(), word) : -1;
-      if (word != null && at >= 0) {
-        String text = leaf.textValue();
-        return TextNode.valueOf(
-            text.substring(0, at) + MARK + clue.name() + MARK + text.substring(at + word.length()));
+    return leaf.isTextual() ? TextNode.valueOf(toPatternText(leaf.textValue(), clues)) : leaf;
+  }
+
+  private static String toPatternText(String text, List<Clue> clues) {
+    for (int i = 0; i < clues.size(); i++) {
+      String word = clues.get(i).value().textValue();
+      int at = word == null ? -1 : indexOfWord(text, word, 0);
+      if (at >= 0) {
+        List<Clue> rest = clues.subList(i + 1, clues.size());
+        var pattern = new StringBuilder();
+        int done = 0;
+        for (; at >= 0; at = indexOfWord(text, word, done)) {
+          pattern.append(toPatternText(text.substring(done, at), rest));
+          pattern.append(MARK).append(clues.get(i).name()).append(MARK);
+          done = at + word.length();
+        }
+        return pattern.append(toPatternText(text.substring(done), rest)).toString();
       }
     }
-    return leaf;
+    return text;
   }
 
-  private static int indexOfWord(String text, String word) {
-    int at = word.length() < MIN_CHARS ? -1 : text.indexOf(word);
-    int end = at + word.length();
-    boolean whole =
-        at >= 0
-            && (at == 0 || !Character.isLetterOrDigit(text.charAt(at - 1)))
-            && (end == text.length() || !Character.isLetterOrDigit(text.charAt(end)));
-    return whole ? at : -1;
+  private static int indexOfWord(String text, String word, int from) {
+    int at = word.length() < MIN_CHARS ? -1 : text.indexOf(word, from);
+    while (at >= 0 && (isInWord(text, at - 1) || isInWord(text, at + word.length()))) {
+      at = text.indexOf(word, at + 1);
+    }
+    return at;
   }
 
-  private static @Nullable JsonNode fillLeaf(JsonNode leaf, List<Clue> clues) {
+  private static boolean isInWord(String text, int at) {
+    return at >= 0 && at < text.length() && Character.isLetterOrDigit(text.charAt(at));
+  }
+
+  private static @Nullable JsonNode fillLeaf(JsonNode leaf, Question question) {
     if (!leaf.isTextual() || !leaf.textValue().contains(MARK)) {
       return leaf;
     }
+    // Texts and clues' names take turns.
     String[] parts = leaf.textValue().split(MARK, -1);
-    for (Clue clue : clues) {
-      if (parts.length == 3 && clue.name().equals(parts[1])) {
-        return parts[0].isEmpty() && parts[2].isEmpty()
-            ? clue.value()
-            : TextNode.valueOf(parts[0] + clue.value().asText() + parts[2]);
+    for (int i = 1; i < parts.length; i += 2) {
+      Clue clue = question.clue(parts[i]);
+      if (clue == null) {
+        return null;
       }
+      if (parts.length == 3 && parts[0].isEmpty() && parts[2].isEmpty()) {
+        return clue.value();
+      }
+      parts[i] = clue.value().asText();
     }
-    return null;
+    return TextNode.valueOf(String.join("", parts));
   }
 
   private static @Nullable JsonNode mapLeaves(

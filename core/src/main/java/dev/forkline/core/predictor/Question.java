@@ -1,5 +1,6 @@
 package dev.forkline.core.predictor;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param context the workflow's inputs, and the earlier outputs that are known for real
  */
 public record Question(Topic topic, @Nullable List<Clue> arguments, List<Clue> context) {
-  /** Null if it has none of that name. */
+  /** A clue, or a {@link Piece} of one. Null if it has none of that name. */
   @Nullable Clue clue(String name) {
-    for (Clue clue : name.startsWith("args") && arguments != null ? arguments : context) {
+    for (Clue clue : Clue.isArgument(name) && arguments != null ? arguments : context) {
       if (clue.name().equals(name)) {
         return clue;
       }
     }
-    return null;
+    Piece piece = Piece.named(name);
+    String text = piece == null ? null : piece.in(this);
+    return text == null ? null : new Clue(name, TextNode.valueOf(text));
   }
 
   /** Whether no earlier output of its workflow is known. */
