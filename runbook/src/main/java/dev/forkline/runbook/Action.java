@@ -1,5 +1,6 @@
 package dev.forkline.runbook;
 
+import dev.forkline.runbook.expression.AccessPath;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
@@ -47,6 +48,27 @@ sealed interface Action {
               args,
               it -> reads(it, Variable.WORKFLOW) && !(listVaries && reads(it, Variable.ITEM)));
       return new Call(tool, forEach, blanked, sharedKey, continuesPerItem, flaw);
+    }
+
+    List<String> argsOfOneRun() {
+      return membersOfOneRun(args).toList();
+    }
+
+    /** One that reads anything else as well tells calls apart, and is not among them. */
+    private static Stream<String> membersOfOneRun(Template template) {
+      if (!(template instanceof Template.Members(var members))) {
+        return Stream.of();
+      }
+      return members.entrySet().stream()
+          .flatMap(
+              member ->
+                  Stream.concat(
+                      Stream.of(member.getKey()).filter(_ -> readsOnlyWorkflow(member.getValue())),
+                      membersOfOneRun(member.getValue()).map(it -> member.getKey() + "." + it)));
+    }
+
+    private static boolean readsOnlyWorkflow(Template template) {
+      return template.accesses().map(AccessPath::variable).distinct().toList().equals(List.of(Variable.WORKFLOW));
     }
 
     private static boolean reads(Expression expression, Variable variable) {

@@ -143,6 +143,11 @@ public final class Step {
     return ArgsPattern.common(patternsIn(scope), patternsIn(scope.ofAnotherRun()));
   }
 
+  /** The arguments that read only {@code workflow}. One inside an object has a dotted name. */
+  public List<String> argsOfOneRun() {
+    return action instanceof Action.Call call ? call.argsOfOneRun() : List.of();
+  }
+
   private List<Json> patternsIn(Scope scope) {
     try {
       return action instanceof Action.Call call

@@ -41,7 +41,7 @@ final class Facet {
 
   private final Topic topic;
   private final List<Use> uses;
-  private final Usage usage;
+  final Usage usage;
 
   Facet(int id, int rank, String namespace, String runbook, Step step, List<Use> uses) {
     this.id = id;

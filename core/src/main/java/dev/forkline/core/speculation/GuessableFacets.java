@@ -87,6 +87,7 @@ final class GuessableFacets {
 
   final String program;
   final int hedgesEpoch;
+  private final TrackRecord record;
   private final Links[] links;
   private final Facet[] facets;
   private final List<Step> earlyReads;
@@ -100,6 +101,7 @@ final class GuessableFacets {
   private volatile @Nullable KnownRules known;
 
   GuessableFacets(Outlook outlook, TrackRecord record) {
+    this.record = record;
     hedgesEpoch = record.shared.hedgesEpoch();
     program = outlook.submission().program();
     List<Step> steps = outlook.runbook().steps();
@@ -175,7 +177,7 @@ final class GuessableFacets {
       GuessingRules rules =
           latest != null && latest.tools().equals(tools)
               ? latest.rules()
-              : new GuessingRules(outlook, this);
+              : new GuessingRules(outlook, this, record);
       latest = new KnownRules(edition, tools, rules);
       known = latest;
     }

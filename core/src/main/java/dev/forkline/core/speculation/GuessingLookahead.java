@@ -61,6 +61,7 @@ final class GuessingLookahead implements Planner.Lookahead {
 
   @Override
   public Plan plan(long now) {
+    guesser.setTime(now);
     if (racingSince == 0) {
       racingSince = now;
       turnAt = now;
@@ -103,6 +104,7 @@ final class GuessingLookahead implements Planner.Lookahead {
 
   @Override
   public void confirmed(Step step, StepRecord result, List<Outlook.Call> calls, long now) {
+    guesser.setTime(now);
     boolean ran = result.result() != StepRecord.Result.SKIPPED;
     turnAt = now;
     if (ran && wiring.of(step.index()).holdsBack) {

@@ -1,5 +1,7 @@
 package dev.forkline.core.speculation;
 
+import org.jspecify.annotations.Nullable;
+import dev.forkline.core.predictor.Clue;
 import dev.forkline.core.predictor.Topic;
 import dev.forkline.runbook.MarkedValues;
 import dev.forkline.runbook.Scope;
@@ -14,24 +16,30 @@ final class GuessingRules {
   // By facet.
   private final boolean[] guessable;
   private final Topic[] topics;
+  private final CallNames[] callNames;
+  private final Persistence[] persistences;
 
   // By step.
   private final boolean[] hidesArguments;
   private final int[][] neverGuessedSources;
   private final List<Set<String>> pools;
 
-  GuessingRules(Outlook outlook, GuessableFacets wiring) {
+  GuessingRules(Outlook outlook, GuessableFacets wiring, TrackRecord record) {
     List<Step> steps = outlook.runbook().steps();
     var marked = new MarkedValues(outlook::tool, steps);
     pools = PoolOrigins.of(outlook::tool, steps);
     guessable = new boolean[wiring.facetCount()];
     topics = new Topic[guessable.length];
+    callNames = new CallNames[guessable.length];
+    persistences = new Persistence[guessable.length];
     hidesArguments = new boolean[steps.size()];
     for (int id = 0; id < guessable.length; id++) {
       Facet facet = wiring.facet(id);
       Step source = steps.get(facet.step);
       guessable[id] = facet.mayBeGuessed(source, marked);
       topics[id] = facet.topicIn(pools.get(facet.step));
+      callNames[id] = new CallNames(record.namespace, source, source.tool() == null ? "" : outlook.tool(source).digest(), pools.get(facet.step), facet.usage);
+      persistences[id] = record.persistence(topics[id]);
       hidesArguments[facet.step] = marked.feed(source);
     }
     neverGuessedSources =
@@ -63,6 +71,15 @@ final class GuessingRules {
 
   Topic topic(Facet facet) {
     return topics[facet.id];
+  }
+
+  /** The name of a call among the {@link LatestReplies}. */
+  long call(Facet facet, @Nullable List<Clue> arguments) {
+    return arguments == null ? LatestReplies.NO_CALL : callNames[facet.id].of(arguments);
+  }
+
+  Persistence persistence(Facet facet) {
+    return persistences[facet.id];
   }
 
   /** A guess may repeat its clues, so none comes from a pool that the step itself does not read. */

@@ -45,6 +45,7 @@ final class Learning {
   private final Predictor predictor;
 
   final TrackRecords records;
+  final LatestReplies latest = new LatestReplies();
   private final Map<TrackRecord, List<Lesson>> news = new LinkedHashMap<>();
   private int newsCount;
   private final AtomicInteger routineCount = new AtomicInteger();
@@ -65,7 +66,7 @@ final class Learning {
 
   /** Learns from a result that this node has seen, and keeps it for the others. */
   void teach(TrackRecord record, Lesson lesson) {
-    if (lesson instanceof Lesson.Answered(_, Answer answer, _)
+    if (lesson instanceof Lesson.Answered(_, Answer answer, _, _)
         && !TreeSize.isWithin(answer.example(), MAX_ANSWER_SIZE)) {
       return;
     }
@@ -102,7 +103,7 @@ final class Learning {
   /** Says whether the lesson was of any use. */
   private boolean learn(TrackRecord record, Lesson lesson) {
     switch (lesson) {
-      case Lesson.Answered(var question, var answer, boolean refuted) -> {
+      case Lesson.Answered(var question, var answer, boolean refuted, _) -> {
         if (refuted) {
           return predictor.overhear(question, answer);
         }
@@ -118,7 +119,7 @@ final class Learning {
     return true;
   }
 
-  byte @Nullable [] gossip() {
+  byte @Nullable [] gossip(int format) {
     var lessons = new ArrayList<Lesson>();
     synchronized (news) {
       news.values().forEach(lessons::addAll);
@@ -126,20 +127,23 @@ final class Learning {
       newsCount = 0;
       routineCount.set(0);
     }
-    return lessons.isEmpty() ? null : News.encode(lessons);
+    return lessons.isEmpty() ? null : News.encode(lessons, format);
   }
 
-  void absorb(byte[] gossip) {
+  void absorb(byte[] gossip, long now) {
     for (Lesson lesson : News.decode(gossip)) {
       TrackRecord record =
           switch (lesson) {
-            case Lesson.Answered(var question, _, _) ->
+            case Lesson.Answered(var question, _, _, _) ->
                 records.hearOf(question.topic().namespace(), question.topic().runbook());
             case Lesson.Timed timed -> records.hearOf(timed.namespace(), timed.runbook());
             case Lesson.Hedged hedged -> records.hearOf(hedged.namespace(), hedged.runbook());
           };
       if (record != null) {
         learn(record, lesson);
+      }
+      if (lesson instanceof Lesson.Answered answered) {
+        latest.note(answered, now);
       }
     }
   }

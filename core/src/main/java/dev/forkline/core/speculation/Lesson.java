@@ -1,5 +1,6 @@
 package dev.forkline.core.speculation;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.predictor.Answer;
@@ -7,8 +8,21 @@ import dev.forkline.core.predictor.Question;
 
 /** Something real that one coordinator has seen, and tells the others. Never a guess. */
 sealed interface Lesson {
-  /** A step gave this answer; if {@code refuted}, to arguments that its workflow did not need. */
-  record Answered(Question question, Answer answer, boolean refuted) implements Lesson {}
+  /**
+   * A step gave this answer; if {@code refuted}, to arguments that its workflow did not need.
+   *
+   * @param call its name among the {@link LatestReplies}, which is sent from the fourth format on
+   */
+  record Answered(
+      Question question,
+      Answer answer,
+      boolean refuted,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long call)
+      implements Lesson {
+    Answered withoutCall() {
+      return new Answered(question, answer, refuted, LatestReplies.NO_CALL);
+    }
+  }
 
   /** A step's tool took this long. */
   record Timed(String namespace, String runbook, String step, long millis) implements Lesson {}

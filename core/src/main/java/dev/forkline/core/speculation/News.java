@@ -26,13 +26,13 @@ record News(
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final TypeReference<List<Lesson.Answered>> ANSWERS = new TypeReference<>() {};
 
-  static byte[] encode(List<Lesson> lessons) {
+  static byte[] encode(List<Lesson> lessons, int format) {
     var answers = new ArrayList<Lesson.Answered>();
     var times = new ArrayList<Lesson.Timed>();
     var hedges = new ArrayList<Lesson.Hedged>();
     for (Lesson lesson : lessons) {
       switch (lesson) {
-        case Lesson.Answered answered -> answers.add(answered);
+        case Lesson.Answered answered -> answers.add(format >= Formats.FOURTH ? answered : answered.withoutCall());
         case Lesson.Timed timed -> times.add(timed);
         case Lesson.Hedged hedged -> hedges.add(hedged);
       }

@@ -26,6 +26,9 @@ final class Prospect {
   private static final int PART = VALUES + 2 * MAX_CHANCES;
   private static final int[] NO_CHANCES = {};
 
+  /** A reply of this class of age had this value, to which the predictor gave these odds. */
+  record Witness(Facet facet, int value, double odds, int age, @Nullable Witness earlier) {}
+
   final Step step;
   final int number;
 
@@ -45,6 +48,9 @@ final class Prospect {
 
   /** Whether {@link Refutations} follow it. */
   boolean isWatched;
+
+  /** The latest replies to its call that have yet to be scored. */
+  @Nullable Witness witness;
 
   private final int offers;
   private final int argsHash;
@@ -115,6 +121,36 @@ final class Prospect {
     int at = placeOf(facet, chances[facet.rank * PART + COUNT]++);
     chances[at] = value;
     chances[at + 1] = Float.floatToRawIntBits((float) odds);
+  }
+
+  /** A value's odds, which are 0 if it is not among the chances. */
+  double oddsOf(Facet facet, int value) {
+    double odds = 0;
+    for (int rank = 0; rank < chanceCount(facet); rank++) {
+      odds += value(facet, rank) == value ? odds(facet, rank) : 0;
+    }
+    return odds;
+  }
+
+  /** Gives one value a share of all the odds, and keeps the likeliest {@code width} values. */
+  void favour(Facet facet, int value, double share, int width) {
+    int count = chanceCount(facet);
+    double favoured = share + (1 - share) * oddsOf(facet, value);
+    int[] old = Arrays.copyOfRange(chances, placeOf(facet, 0), placeOf(facet, count));
+    chances[facet.rank * PART + COUNT] = 0;
+    boolean placed = false;
+    for (int rank = 0; chanceCount(facet) < width && (rank < count || !placed); ) {
+      double odds = rank < count ? (1 - share) * Float.intBitsToFloat(old[2 * rank + 1]) : 0;
+      if (!placed && favoured >= odds) {
+        addChance(facet, value, favoured);
+        placed = true;
+      } else {
+        if (old[2 * rank] != value) {
+          addChance(facet, old[2 * rank], odds);
+        }
+        rank++;
+      }
+    }
   }
 
   int chanceCount(Facet facet) {

@@ -66,12 +66,12 @@ public final class Speculator implements Planner {
    * null if there is nothing. Call it about four times a second. A message may be lost.
    */
   public byte @Nullable [] gossip() {
-    return learning.gossip();
+    return learning.gossip(catalog.format());
   }
 
   /** Learns from another coordinator's {@link #gossip}. */
   public void absorb(byte[] gossip, long now) {
-    learning.absorb(gossip);
+    learning.absorb(gossip, now);
   }
 
   /** All that this node knows of one runbook, for another's {@link #load}; null if nothing. */
@@ -87,6 +87,7 @@ public final class Speculator implements Planner {
   /** Drops from memory all that was learned for these namespaces. */
   public void forget(Predicate<String> namespaces) {
     learning.records.forget(namespaces);
+    learning.latest.forget(namespaces);
   }
 
   /** All that is in memory, for a later {@link #load} here or on a new node. */

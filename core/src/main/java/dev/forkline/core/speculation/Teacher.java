@@ -68,10 +68,16 @@ final class Teacher {
           return;
         }
         var answer = new Answer(meaning, facet.cut(view));
-        learning.teach(
-            record, new Lesson.Answered(guesser.question(facet, arguments), answer, false));
+        pass(facet, guesser.question(facet, arguments), answer, false);
       }
     }
+  }
+
+  private void pass(Facet facet, Question question, Answer answer, boolean refuted) {
+    long call = guesser.rules().call(facet, question.arguments());
+    var lesson = new Lesson.Answered(question, answer, refuted, call);
+    learning.latest.note(lesson, guesser.now());
+    learning.teach(record, lesson);
   }
 
   /** Passes on what the tool really said to a confirmed step's refuted forks. */
@@ -96,7 +102,7 @@ final class Teacher {
       if (rules.allowGuess(facet)) {
         var answer = new Answer(facet.meaning(real.scope(), view), facet.cut(view));
         var question = new Question(rules.topic(facet), guesser.arguments(fork), guesser.inputs);
-        learning.teach(record, new Lesson.Answered(question, answer, true));
+        pass(facet, question, answer, true);
       }
     }
   }

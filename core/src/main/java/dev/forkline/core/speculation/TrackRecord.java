@@ -59,6 +59,7 @@ final class TrackRecord {
 
   private final Map<String, StepTimes> times = new ConcurrentHashMap<>();
   private final Map<Topic, Rate> accuracies = new ConcurrentHashMap<>();
+  private final Map<Topic, Persistence> persistences = new ConcurrentHashMap<>();
   private volatile long missesInARow;
   private volatile @Nullable GuessableFacets wiring;
 
@@ -90,6 +91,10 @@ final class TrackRecord {
     return times.computeIfAbsent(step, _ -> new StepTimes());
   }
 
+  Persistence persistence(Topic topic) {
+    return persistences.computeIfAbsent(topic, _ -> new Persistence());
+  }
+
   /** By step, of those that have been timed. */
   private Map<String, Latency> latencies() {
     var latencies = new TreeMap<String, Latency>();
@@ -109,6 +114,7 @@ final class TrackRecord {
       wiring = null;
       times.clear();
       accuracies.clear();
+      persistences.clear();
     }
   }
 
