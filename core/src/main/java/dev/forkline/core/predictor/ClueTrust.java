@@ -136,6 +136,11 @@ final class ClueTrust {
     return lessons == PROBATION_LESSONS && !matters() && !echoes();
   }
 
+  /** Whether its last few values were all new. */
+  boolean isOftenNew() {
+    return newInARow > 1;
+  }
+
   /** Whether this clue's values ever come back. */
   boolean recurs() {
     return newInARow < MAX_NEW_IN_A_ROW;

@@ -44,6 +44,12 @@ record Piece(String whole, Span fields, Span words) {
     }
   }
 
+  /** The cuts that leave a name's stem, which outlasts a roll-out or a new port. */
+  static List<Piece> stemsOf(String whole) {
+    return List.of(
+        new Piece(whole, Span.ALL, new Span(0, -2)), new Piece(whole, Span.ALL, new Span(0, -3)));
+  }
+
   /** The cuts that give these words of a clue. */
   static List<Piece> giving(String whole, Words name, int first, int last) {
     int before = name.before(name.fieldOf(first));
