@@ -18,7 +18,7 @@ final class CallNames {
 
   CallNames(String namespace, Step step, String toolDigest, Set<String> pools, Usage parts) {
     String all = String.join("\n", namespace, toolDigest, pools.toString(), spell(parts));
-    start = Hashing.farmHashFingerprint64().hashString(all, UTF_8).asLong();
+    start = Hashing.sipHash24().hashString(all, UTF_8).asLong();
     leftOut = step.argsOfOneRun().stream().map(name -> "args." + name).toList();
   }
 
