@@ -1,7 +1,7 @@
 package dev.forkline.runbook;
 
-import dev.forkline.runbook.expression.AccessPath;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
@@ -68,7 +68,12 @@ sealed interface Action {
     }
 
     private static boolean readsOnlyWorkflow(Template template) {
-      return template.accesses().map(AccessPath::variable).distinct().toList().equals(List.of(Variable.WORKFLOW));
+      return template
+          .accesses()
+          .map(AccessPath::variable)
+          .distinct()
+          .toList()
+          .equals(List.of(Variable.WORKFLOW));
     }
 
     private static boolean reads(Expression expression, Variable variable) {

@@ -69,6 +69,11 @@ public final class UsersPredictor implements Predictor {
   }
 
   @Override
+  public boolean admitsLatestReplies() {
+    return attempt(predictor::admitsLatestReplies, false);
+  }
+
+  @Override
   public List<byte[]> save() {
     return predictor.save();
   }

@@ -79,8 +79,8 @@ final class ClueTrust {
   }
 
   /**
-   * Looks for an echo of this clue in an answer.
-   * Only a change tells: two values that are usually the same need not follow each other.
+   * Looks for an echo of this clue in an answer. Only a change tells: two values that are usually
+   * the same need not follow each other.
    */
   void lookForEcho(Clue clue, JsonNode meaning, boolean answerChanged) {
     if (clue.key() != latestKey) {

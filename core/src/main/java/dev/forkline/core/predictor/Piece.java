@@ -1,8 +1,9 @@
 package dev.forkline.core.predictor;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A way to cut a piece out of a clue's {@link Words}: some of its fields, and some words of those.
  * The piece is a clue too. Its name spells the cut, so a pattern that holds it needs nothing else.

@@ -1,14 +1,15 @@
 package dev.forkline.core.predictor;
 
-import com.fasterxml.jackson.databind.node.TextNode;
-import java.util.Set;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the pieces of clues that one topic's answers repeat. The pod {@code cart-7d9f8-x2k4q} gives
  * the set {@code cart-7d9f8}, which is both its first two words and all but its last. So each cut

@@ -31,6 +31,11 @@ public interface Predictor {
     return true;
   }
 
+  /** Whether the planner may add the latest reply to the same call to its guesses. */
+  default boolean admitsLatestReplies() {
+    return false;
+  }
+
   /** All that it has learned, in pieces that {@link #load} takes one by one. */
   default List<byte[]> save() {
     return List.of();

@@ -92,6 +92,11 @@ public final class TablePredictor implements Predictor {
     }
   }
 
+  @Override
+  public boolean admitsLatestReplies() {
+    return true;
+  }
+
   private void recount(Slot slot) {
     long size = slot.dropped ? 0 : slot.tables.bytes();
     bytes.addAndGet(size - slot.countedBytes);

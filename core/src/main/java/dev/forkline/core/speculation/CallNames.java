@@ -1,13 +1,15 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.runbook.json.Usage;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.forkline.runbook.Step;
-import java.util.Set;
-import java.util.List;
+
 import com.google.common.hash.Hashing;
-import java.util.stream.Collectors;
 import dev.forkline.core.predictor.Clue;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.json.Usage;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /**
  * Names a call, and the part of its reply that one facet reads, alike in every runbook and on every
  * node. Arguments that read only {@code workflow} are left out, since no two runs have the same.
@@ -34,7 +36,8 @@ final class CallNames {
     long name = start;
     for (Clue argument : arguments) {
       if (!leftOut.contains(argument.name())) {
-        name += Memo.extend(Memo.extend(0, argument.name().hashCode()), argument.value().hashCode());
+        name +=
+            Memo.extend(Memo.extend(0, argument.name().hashCode()), argument.value().hashCode());
       }
     }
     return name;

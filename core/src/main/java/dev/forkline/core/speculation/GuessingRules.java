@@ -1,6 +1,5 @@
 package dev.forkline.core.speculation;
 
-import org.jspecify.annotations.Nullable;
 import dev.forkline.core.predictor.Clue;
 import dev.forkline.core.predictor.Topic;
 import dev.forkline.runbook.MarkedValues;
@@ -10,6 +9,7 @@ import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.Use;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the tools of a runbook, as they are defined now, allow to be guessed. Immutable. */
 final class GuessingRules {
@@ -38,7 +38,13 @@ final class GuessingRules {
       Step source = steps.get(facet.step);
       guessable[id] = facet.mayBeGuessed(source, marked);
       topics[id] = facet.topicIn(pools.get(facet.step));
-      callNames[id] = new CallNames(record.namespace, source, source.tool() == null ? "" : outlook.tool(source).digest(), pools.get(facet.step), facet.usage);
+      callNames[id] =
+          new CallNames(
+              record.namespace,
+              source,
+              source.tool() == null ? "" : outlook.tool(source).digest(),
+              pools.get(facet.step),
+              facet.usage);
       persistences[id] = record.persistence(topics[id]);
       hidesArguments[facet.step] = marked.feed(source);
     }

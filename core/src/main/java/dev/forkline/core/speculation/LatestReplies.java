@@ -1,10 +1,10 @@
 package dev.forkline.core.speculation;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.json.TreeSize;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * What each call has lately returned, to a workflow of any runbook. The alerts of one incident ask
@@ -24,9 +24,15 @@ final class LatestReplies {
 
   private final AtomicReferenceArray<@Nullable Seen> places = new AtomicReferenceArray<>(PLACES);
 
+  private final boolean keepsAny;
+
+  LatestReplies(boolean keepsAny) {
+    this.keepsAny = keepsAny;
+  }
+
   void note(Lesson.Answered lesson, long now) {
     JsonNode example = lesson.answer().example();
-    if (lesson.call() != NO_CALL && TreeSize.isWithin(example, MAX_SIZE)) {
+    if (keepsAny && lesson.call() != NO_CALL && TreeSize.isWithin(example, MAX_SIZE)) {
       String namespace = lesson.question().topic().namespace();
       places.set(placeOf(lesson.call()), new Seen(namespace, lesson.call(), example, now));
     }

@@ -45,7 +45,7 @@ final class Learning {
   private final Predictor predictor;
 
   final TrackRecords records;
-  final LatestReplies latest = new LatestReplies();
+  final LatestReplies latest;
   private final Map<TrackRecord, List<Lesson>> news = new LinkedHashMap<>();
   private int newsCount;
   private final AtomicInteger routineCount = new AtomicInteger();
@@ -53,6 +53,7 @@ final class Learning {
   Learning(Predictor predictor, LessonArchive archive) {
 
     this.predictor = predictor;
+    latest = new LatestReplies(predictor.admitsLatestReplies());
     records = new TrackRecords(predictor, archive);
   }
 

@@ -32,7 +32,8 @@ record News(
     var hedges = new ArrayList<Lesson.Hedged>();
     for (Lesson lesson : lessons) {
       switch (lesson) {
-        case Lesson.Answered answered -> answers.add(format >= Formats.FOURTH ? answered : answered.withoutCall());
+        case Lesson.Answered answered ->
+            answers.add(format >= Formats.FOURTH ? answered : answered.withoutCall());
         case Lesson.Timed timed -> times.add(timed);
         case Lesson.Hedged hedged -> hedges.add(hedged);
       }

@@ -1,5 +1,7 @@
 package dev.forkline.core.speculation;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How far one topic's answers stay with the {@link LatestReplies latest reply}, beyond what the
  * predictor foresees. With a persistence of p, the answer is that reply's with odds p, and is
@@ -20,6 +22,13 @@ final class Persistence {
   private final double[] room = new double[held.length];
   private volatile boolean matters = true;
 
+  /** That of all its namespace's topics together, from which it starts. Null for that one. */
+  private final @Nullable Persistence usual;
+
+  Persistence(@Nullable Persistence usual) {
+    this.usual = usual;
+  }
+
   static int classOf(long ageMillis) {
     int passed = 0;
     while (passed < AGES_MILLIS.length && ageMillis > AGES_MILLIS[passed]) {
@@ -33,14 +42,18 @@ final class Persistence {
     return matters;
   }
 
-  /** It starts at a half, and leaves out a standard error, so that chance alone moves no guess. */
+  /** It leaves out a standard error, so that chance alone moves no guess. */
   synchronized double of(int age) {
-    double proved = (held[age] + 1 - Math.sqrt(room[age]) / 2) / (room[age] + 2);
+    double assumed = usual == null ? 0.5 : usual.of(age);
+    double proved = (held[age] + 2 * assumed - Math.sqrt(room[age]) / 2) / (room[age] + 2);
     return proved < LEAST ? 0 : proved;
   }
 
   /** The predictor gave a reply's value these odds, and the real answer has come. */
   synchronized void score(int age, double odds, boolean cameTrue) {
+    if (usual != null) {
+      usual.score(age, odds, cameTrue);
+    }
     double kept = 1 - 1.0 / MEMORY;
     held[age] = held[age] * kept + (cameTrue ? 1 : 0) - odds;
     room[age] = room[age] * kept + 1 - odds;

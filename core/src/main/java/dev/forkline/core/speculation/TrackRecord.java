@@ -92,7 +92,7 @@ final class TrackRecord {
   }
 
   Persistence persistence(Topic topic) {
-    return persistences.computeIfAbsent(topic, _ -> new Persistence());
+    return persistences.computeIfAbsent(topic, _ -> new Persistence(shared.persistence));
   }
 
   /** By step, of those that have been timed. */

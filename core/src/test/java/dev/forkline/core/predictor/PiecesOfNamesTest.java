@@ -1,13 +1,15 @@
 package dev.forkline.core.predictor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.node.TextNode;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Random;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class PiecesOfNamesTest {
   private static final Topic TOPIC = new Topic("default", "triage", "find", "steps.find.name");
 
@@ -88,10 +90,14 @@ class PiecesOfNamesTest {
   @Test
   void oddNamesAreHarmless() {
     var random = new Random(1);
-    List<String> parts = List.of("-", "/", "--", "abc", "é", "\uFDD0", "\uFDD1", "😀", "x".repeat(60));
+    List<String> parts =
+        List.of("-", "/", "--", "abc", "é", "\uFDD0", "\uFDD1", "😀", "x".repeat(60));
     for (int i = 0; i < 3_000; i++) {
       String name =
-          random.ints(random.nextInt(50), 0, parts.size()).mapToObj(parts::get).collect(Collectors.joining());
+          random
+              .ints(random.nextInt(50), 0, parts.size())
+              .mapToObj(parts::get)
+              .collect(Collectors.joining());
       learn(about(name), name.substring(random.nextInt(name.length() + 1)));
 
       assertThat(predictor.guess(about(name)).guesses()).allMatch(guess -> guess.odds() <= 1);

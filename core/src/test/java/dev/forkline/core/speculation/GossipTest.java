@@ -2,7 +2,9 @@ package dev.forkline.core.speculation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
+
 class GossipTest {
   private final Drill drill =
       new Drill(

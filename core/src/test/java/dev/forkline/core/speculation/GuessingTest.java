@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.predictor.Answer;
 import dev.forkline.core.predictor.Forecast;
@@ -245,7 +246,7 @@ class GuessingTest {
       times.add(new Lesson.Timed("team" + other, "drill", "a", 1));
     }
 
-    drill.planner.absorb(News.encode(times), 0);
+    drill.planner.absorb(News.encode(times, Formats.NEWEST), 0);
 
     assertThat(drill.planner.statistics("default")).hasSize(3);
   }

@@ -3,6 +3,7 @@ package dev.forkline.core.speculation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.predictor.TablePredictor;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +70,7 @@ class IdleRunbookTest implements LessonArchive {
     for (int i = 0; i < TrackRecords.KEPT_IDLE; i++) {
       others.add(new Lesson.Timed("others", "r" + i, "a", 100));
     }
-    drill.planner.absorb(News.encode(others), 0);
+    drill.planner.absorb(News.encode(others, Formats.NEWEST), 0);
     isHome = wasHome;
     drill.planner.archiveIdle();
     drill.planner.archiveIdle();

@@ -2,12 +2,13 @@ package dev.forkline.core.speculation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import java.util.List;
+
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.speculation.Drill.Sent;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 
 /** Two runbooks make the same call in steps of different names, so they share no topic. */
 class LatestReplyTest {
@@ -78,7 +79,7 @@ class LatestReplyTest {
   @Test
   void aTopicStopsHeedingRepliesThatHoldOnlyByChance() {
     var random = new Random(1);
-    var persistence = new Persistence();
+    var persistence = new Persistence(null);
     for (int i = 0; i < 2_000; i++) {
       persistence.score(0, 0.3, random.nextDouble() < 0.86);
       persistence.score(1, 0.3, random.nextDouble() < 0.3);
