@@ -110,10 +110,22 @@ public final class Workflows {
     return act(id, "resolve", verdict(step, attempt, "applied").set("output", output));
   }
 
+  /** The same for one of a state's {@code doubts}, which may be an item of an {@code at_once}. */
+  public JsonNode resolveApplied(String id, JsonNode doubt, JsonNode output)
+      throws InterruptedException {
+    return act(id, "resolve", verdict(doubt, "applied").set("output", output));
+  }
+
   /** Says that a write in doubt took no effect, so that it is sent again. */
   public JsonNode resolveNotApplied(String id, String step, int attempt, boolean force)
       throws InterruptedException {
     return act(id, "resolve", verdict(step, attempt, "not_applied").put("force", force));
+  }
+
+  /** The same for one of a state's {@code doubts}. */
+  public JsonNode resolveNotApplied(String id, JsonNode doubt, boolean force)
+      throws InterruptedException {
+    return act(id, "resolve", verdict(doubt, "not_applied").put("force", force));
   }
 
   /** Settles a doubt with a whole request, which may hold {@code send_rest}. */
@@ -139,6 +151,12 @@ public final class Workflows {
 
   private JsonNode act(String id, String action, JsonNode body) throws InterruptedException {
     return cluster.send(all.under(id, action).post(body).safeToRepeat());
+  }
+
+  private static ObjectNode verdict(JsonNode doubt, String outcome) {
+    ObjectNode verdict =
+        verdict(doubt.path("step").asText(), doubt.path("attempt").asInt(), outcome);
+    return doubt.has("index") ? verdict.set("index", doubt.get("index")) : verdict;
   }
 
   private static ObjectNode verdict(String step, int attempt, String outcome) {

@@ -37,6 +37,31 @@ public sealed interface Demand {
     }
   }
 
+  /**
+   * What all the members of a {@link WriteGroup} ask for. No single step's evaluation gives one.
+   *
+   * @param calls of those members that have one
+   */
+  record Group(Calls calls, List<Member> members) implements Demand {
+    /**
+     * @param call its place among the calls
+     * @param error why it has none; null if it is skipped
+     */
+    public record Member(int call, @Nullable String error) {
+      public static Member uncalled(@Nullable String error) {
+        return new Member(-1, error);
+      }
+
+      public boolean hasCall() {
+        return call >= 0;
+      }
+    }
+
+    public int firstCalled() {
+      return members.indexOf(new Member(0, null));
+    }
+  }
+
   /** The workflow completes here, with this output. */
   record Finish(Json output) implements Demand {}
 

@@ -2,7 +2,6 @@ package dev.forkline.runbook;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,8 +13,8 @@ public record KeyedStep(Runbook runbook, Step step, KeyShape key) {
   }
 
   private static Stream<KeyedStep> in(Json source) {
-    JsonNode written = source.tree().path("steps");
-    if (written.valueStream().noneMatch(step -> step.has("idempotency_key"))) {
+    List<Field> written = WrittenSteps.of(source);
+    if (written.stream().noneMatch(step -> step.node().has("idempotency_key"))) {
       return Stream.empty();
     }
     Runbook runbook;
@@ -32,7 +31,7 @@ public record KeyedStep(Runbook runbook, Step step, KeyShape key) {
                     runbook,
                     step,
                     KeyShape.ofTemplate(
-                        written.path(step.index()).path("idempotency_key").asText())));
+                        written.get(step.index()).node().path("idempotency_key").asText())));
   }
 
   public String tool() {

@@ -32,6 +32,7 @@ public final class Limits {
   public static final int MAX_JSON_DEPTH = 200;
   public static final int MAX_STEPS = 2_000;
   public static final int MAX_FOR_EACH_ITEMS = 1_000;
+  public static final int MAX_WRITES_AT_ONCE = 100;
   public static final int MAX_PAGES = 1_000;
   public static final int MAX_SHARED_KEY_CHARS = 4 * KIB;
   public static final int MAX_MESSAGE_CHARS = 64 * KIB;

@@ -27,6 +27,8 @@ final class Outline {
 
   private final List<String> ids;
   private final BitSet withRows = new BitSet();
+  private final BitSet members = new BitSet();
+  private final BitSet laterMembers = new BitSet();
   private final Map<String, Integer> indexes = new HashMap<>();
   private final Inputs inputs;
   private final KnownTools catalog;
@@ -35,7 +37,12 @@ final class Outline {
   private final NeededParts needed = new NeededParts();
   private boolean readsWorkflow;
 
-  Outline(List<Field> steps, Inputs inputs, KnownTools catalog) {
+  Outline(WrittenSteps written, Inputs inputs, KnownTools catalog) {
+    List<Field> steps = written.fields();
+    for (WrittenSteps.Span group : written.groups()) {
+      members.set(group.first(), group.end());
+      laterMembers.set(Math.min(group.first() + 1, group.end()), group.end());
+    }
     this.inputs = inputs;
     this.catalog = catalog;
     ids = steps.stream().map(step -> step.node().path("id").asText()).toList();
@@ -61,6 +68,16 @@ final class Outline {
   /** Whether a step's output is a {@link ItemRows}'s. */
   boolean hasRows(int step) {
     return withRows.get(step);
+  }
+
+  /** Whether a step is in a {@code together}. */
+  boolean isMember(int step) {
+    return members.get(step);
+  }
+
+  /** How many steps can be read from a place. A member reads only those before its group. */
+  int readableFrom(int position) {
+    return laterMembers.previousClearBit(position);
   }
 
   Set<String> toolsUsed() {
@@ -141,8 +158,8 @@ final class Outline {
   private void readStep(AccessPath access, Field field, int position, BitSet reads) {
     String id = access.member();
     if (id == null) {
-      reads.set(0, position);
-      Arrays.fill(usages, 0, position, Usage.whole());
+      reads.set(0, readableFrom(position));
+      Arrays.fill(usages, 0, readableFrom(position), Usage.whole());
       return;
     }
     int step = indexOf(id);
@@ -159,6 +176,8 @@ final class Outline {
       field.reject(
           what + ", which is this step itself.",
           "Read an earlier step. In \"until\", its own reply is output.");
+    } else if (readableFrom(step) == readableFrom(position)) {
+      field.reject(what + ", which leaves together with it.", "Move one of them out of the group.");
     } else if (step > position) {
       field.reject(what + ", which comes later.", "Move that step above this one.");
     } else {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Template;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +41,7 @@ public final class Runbook extends ParsedDefinition {
   private final boolean readsWorkflow;
   private final Outline outline;
   private final List<Step> steps;
+  private final @Nullable WriteGroup[] groups;
   private final Template output;
   private final @Nullable Notice onFailure;
   private final @Nullable Notice onDoubt;
@@ -53,28 +55,31 @@ public final class Runbook extends ParsedDefinition {
     prepares =
         prepare.expect(prepare.node().isBoolean(), "true or false", "Write it without quotes.")
             && prepare.node().booleanValue();
-    List<Field> fields = stepFields(runbook.required("steps", "List what the runbook does."));
-    outline = new Outline(fields, inputs, catalog);
+    var written = new WrittenSteps(runbook.required("steps", "List what the runbook does."));
+    outline = new Outline(written, inputs, catalog);
     var read = new ArrayList<Step>();
-    for (Field field : fields) {
+    for (Field field : written.fields()) {
       read.add(new StepReader(field, read.size(), outline).read());
     }
     steps = List.copyOf(read);
+    groups = groups(written);
     output = outline.reader(steps.size(), new BitSet()).value(runbook.get("output"));
     readsWorkflow = outline.readsWorkflow();
     onFailure = Notice.read(runbook.get("on_failure"), outline);
     onDoubt = Notice.read(runbook.get("on_doubt"), outline);
   }
 
-  private static List<Field> stepFields(Field steps) {
-    int count = steps.node().size();
-    if (steps.node().isArray() && (count == 0 || count > Limits.MAX_STEPS)) {
-      steps.reject(
-          "a runbook has 1 to " + Limits.MAX_STEPS + " steps, but this one has " + count + ".",
-          count == 0 ? "Add one." : "Split it, or use for_each.");
-      return List.of();
+  private @Nullable WriteGroup[] groups(WrittenSteps written) {
+    var found = new @Nullable WriteGroup[steps.size()];
+    for (Step step : steps) {
+      int width = StepReader.atOnce(written.fields().get(step.index()));
+      found[step.index()] = width == 0 ? null : new WriteGroup(List.of(step), width);
     }
-    return steps.items();
+    for (WrittenSteps.Span span : written.groups()) {
+      List<Step> members = steps.subList(span.first(), span.end());
+      Arrays.fill(found, span.first(), span.end(), new WriteGroup(members, members.size()));
+    }
+    return found;
   }
 
   /**
@@ -112,6 +117,17 @@ public final class Runbook extends ParsedDefinition {
 
   public List<Step> steps() {
     return steps;
+  }
+
+  /** Null unless the step's writes go side by side, with each other or with other steps'. */
+  public @Nullable WriteGroup groupOf(Step step) {
+    return groups[step.index()];
+  }
+
+  /** What the turn of this step asks for. A group takes one turn for all its steps. */
+  public Demand evaluateTurn(Step step, Scope scope) {
+    WriteGroup group = groupOf(step);
+    return group == null ? step.evaluate(scope) : group.evaluate(scope);
   }
 
   /** The tools that its steps and notices call, in order of their names. */

@@ -37,7 +37,14 @@ record ScopeBindings(
     implements Bindings {
 
   ScopeBindings(Scope scope, Outline outline, int position) {
-    this(scope, outline, position, false, NullNode.getInstance(), 0, new Budget());
+    this(
+        scope,
+        outline,
+        outline.readableFrom(position),
+        false,
+        NullNode.getInstance(),
+        0,
+        new Budget());
   }
 
   ScopeBindings with(JsonNode value) {

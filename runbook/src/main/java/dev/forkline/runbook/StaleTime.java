@@ -2,7 +2,6 @@ package dev.forkline.runbook;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonPointer;
 import dev.forkline.runbook.expression.Variable;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +32,7 @@ public final class StaleTime {
       if (tool != null && isIn(step, tool)) {
         mistakes.add(
             new Mistake(
-                JsonPointer.compile("/steps/" + step.index() + "/args"),
+                WrittenSteps.of(runbook.source()).get(step.index()).get("args").at(),
                 "the "
                     + tool
                     + " must answer afresh, but with \"prepare\" workflow.started_at may be a minute old.",

@@ -21,6 +21,7 @@ final class StepReader {
           "timeout",
           "retry_for",
           "for_each",
+          "at_once",
           "until",
           "every",
           "for",
@@ -52,6 +53,9 @@ final class StepReader {
     Expression condition = outline.reader(index, reads).expression(step.get("if"));
     int[] conditionReads = reads.stream().toArray();
     Action action = action();
+    if (outline.isMember(index)) {
+      checkMember(action);
+    }
     Poll poll = poll();
     boolean optional = continuesAfter("on_error");
     boolean optionalItems = action instanceof Action.Call call && call.continuesPerItem();
@@ -64,6 +68,32 @@ final class StepReader {
             new CallLimits.Declared(step, optional || optionalItems));
     return new Step(
         index, outline, condition, conditionReads, action, reads.stream().toArray(), rules);
+  }
+
+  /** 0 if the step has no {@code at_once}. */
+  static int atOnce(Field step) {
+    return step.get("at_once").integer(1, Limits.MAX_WRITES_AT_ONCE, 0);
+  }
+
+  private void checkMember(Action action) {
+    if (!(action instanceof Action.Call call)) {
+      step.reject("a member of a \"together\" must be a write.", "Move it out of the group.");
+      return;
+    }
+    ToolEffect effect = outline.effectOf(call.tool());
+    if (effect != null && effect != ToolEffect.WRITE) {
+      step.get("tool")
+          .reject(
+              "a member of a \"together\" must be a write, and "
+                  + Wording.quote(call.tool())
+                  + " is a read.",
+              "Move it out of the group. Reads run side by side anyway.");
+    } else if (call.forEach() != null) {
+      step.get("for_each")
+          .reject(
+              "a member of a \"together\" cannot have \"for_each\".",
+              "Move it out of the group, and give it at_once.");
+    }
   }
 
   private Action action() {
@@ -86,6 +116,7 @@ final class StepReader {
         "timeout",
         "retry_for",
         "for_each",
+        "at_once",
         "until",
         "idempotency_key",
         "idempotency_window",
@@ -122,6 +153,7 @@ final class StepReader {
     } else if (effect != null) {
       step.forbid(
           "is for writes only, and " + Wording.quote(tool) + " is a read",
+          "at_once",
           "idempotency_key",
           "idempotency_window",
           "on_doubt");
@@ -133,7 +165,7 @@ final class StepReader {
     TemplateReader reader =
         forEach != null ? outline.itemReader(index, reads, forEach) : outline.reader(index, reads);
     if (!list.present()) {
-      step.forbid("means nothing without \"for_each\"", "on_item_error");
+      step.forbid("means nothing without \"for_each\"", "on_item_error", "at_once");
     }
     Template args = reader.object(step.get("args"));
     int mistakesBefore = step.mistakes().size();

@@ -16,11 +16,11 @@ public final class SuspectExpressions {
   /** Paths that start with the document's kind. */
   private static final Pattern BARE =
       Pattern.compile(
-          "runbook/steps/\\d+/(if|for_each|until)|tool/(output|outcome|pages/next|job/(id|done|failed))");
+          "runbook/steps/\\d+(/together/\\d+)?/(if|for_each|until)|tool/(output|outcome|pages/next|job/(id|done|failed))");
 
   /** No placeholder is filled in under these. */
   private static final Pattern PLAIN =
-      Pattern.compile("[a-z]+(/steps/\\d+)?/description|runbook/inputs");
+      Pattern.compile("[a-z]+(/(steps|together)/\\d+)*/description|runbook/inputs");
 
   private final JsonNode document;
 

@@ -45,7 +45,7 @@ public final class UnusedArgs {
   static List<Field> callsOf(Json runbook, List<Mistake> mistakes) {
     Field root = Field.root(runbook.tree(), "a runbook", mistakes);
     return Stream.concat(
-            root.get("steps").items().stream(),
+            new WrittenSteps(root.get("steps")).fields().stream(),
             Stream.of(root.get("on_failure"), root.get("on_doubt")))
         .toList();
   }

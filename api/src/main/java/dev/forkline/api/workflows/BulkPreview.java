@@ -36,6 +36,7 @@ final class BulkPreview {
         apiRequest,
         body,
         EnumSet.of(Status.RUNNING, Status.WAITING, Status.IN_DOUBT),
+        _ -> true,
         page -> {
           BulkRoutes.each(
                   page,
@@ -74,6 +75,7 @@ final class BulkPreview {
         apiRequest,
         body,
         EnumSet.of(Status.IN_DOUBT),
+        row -> BulkResolution.covers(row.phase()),
         page -> {
           for (BulkItem item : page) {
             boolean kept =
@@ -109,6 +111,7 @@ final class BulkPreview {
       ApiRequest apiRequest,
       RequestFields body,
       Set<Status> allowed,
+      Predicate<Summary> fits,
       Predicate<List<BulkItem>> taker) {
     String step = body.has("step") ? body.text("step", Names.STEP_ID) : null;
     boolean onlyRestored = body.flag("restored", false);
@@ -118,6 +121,7 @@ final class BulkPreview {
       List<Summary> rows = apiRequest.coordinator().list(span).join();
       List<BulkItem> page =
           rows.stream()
+              .filter(fits)
               .map(BulkItem::of)
               .filter(item -> step == null || step.equals(item.step()))
               .filter(item -> !onlyRestored || item.restored() != null)

@@ -5,7 +5,9 @@ import dev.forkline.api.http.ProblemException;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
@@ -49,6 +51,12 @@ final class BulkResolution {
   BulkResolution(ApiRequest apiRequest, Settlement settlement) {
     this.apiRequest = apiRequest;
     trial = OutputTrial.of(settlement, apiRequest);
+  }
+
+  /** Whether one row of a list can stand for all that is in doubt. */
+  static boolean covers(@Nullable Phase phase) {
+    return !(phase instanceof Phase.Doubting doubting)
+        || (doubting.all().size() == 1 && doubting.all().getFirst().index() == null);
   }
 
   /** An answer for each request, in their order. */
@@ -103,18 +111,25 @@ final class BulkResolution {
   private Entry look(int place, Request.Resolve request) {
     try {
       Reply reply = BulkRoutes.look(apiRequest, request.key());
-      if (!(reply instanceof Reply.Found found
-          && DoubtView.shownBy(found) instanceof Phase.Doubting(_, var doubt, _)
-          && DoubtView.isNamed(found, request))) {
-        // A state shows one doubt at most, and a step that has carried on may have another.
+      if (reply instanceof Reply.Found found && !covers(found.progress().phase())) {
+        throw new ProblemException(
+            409,
+            "It has several writes in doubt, or an item of an at_once. Resolve each by itself.");
+      }
+      ShownDoubt shown =
+          reply instanceof Reply.Found found ? DoubtView.named(found, request) : null;
+      if (shown == null) {
+        // A step that has carried on may have a doubt that the state does not show.
         return new Entry(place, request, null, 0, tryOutput(request, reply));
       }
+      Doubt doubt = shown.doubt();
       // The sender's trial covers all who wait for its write, if their leaders can be asked.
       boolean covered =
           !doubt.write().workflow().equals(request.key())
               && apiRequest.coordinator().catalog().format() >= Formats.FOURTH;
       ProblemException misfit = covered ? null : tryOutput(request, reply);
-      return new Entry(place, request, doubt.write(), found.progress().committed(), misfit);
+      return new Entry(
+          place, request, doubt.write(), ((Reply.Found) reply).progress().committed(), misfit);
     } catch (CompletionException | ProblemException failure) {
       ProblemException problem = ProblemException.behind(failure);
       if (problem == null) {

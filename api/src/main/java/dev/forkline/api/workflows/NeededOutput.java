@@ -10,7 +10,7 @@ import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Doubt;
-import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.KeyShape;
 import dev.forkline.runbook.KeyedStep;
@@ -25,7 +25,7 @@ final class NeededOutput {
   private NeededOutput() {}
 
   static boolean isAskedFor(Reply.Found found) {
-    return DoubtView.shownBy(found) instanceof Phase.Doubting;
+    return !DoubtView.shownBy(found).isEmpty();
   }
 
   /** Why an output lacks what the state says is read, or null. */
@@ -36,20 +36,23 @@ final class NeededOutput {
     // Only the sender knows the key itself.
     boolean sent = doubt == null || doubt.write().workflow().equals(found.submission().key());
     return OutputCheck.lack(
-        sent ? Stream.concat(own, ofSharers(found, catalog).stream()) : own, output);
+        sent
+            ? Stream.concat(
+                own, ofSharers(found, DoubtView.shownBy(found).getFirst(), catalog).stream())
+            : own,
+        output);
   }
 
   /**
    * What else is read by runbooks that may share the write's key, now or later in its window. It
    * can take long.
    */
-  static List<String> ofSharers(Reply.Found found, LocalCatalog catalog) {
-    if (!(DoubtView.shownBy(found) instanceof Phase.Doubting(var step, _, _))) {
-      return List.of();
-    }
+  static List<String> ofSharers(Reply.Found found, ShownDoubt shown, LocalCatalog catalog) {
     NextStep next = found.remarks().next();
-    List<String> own = next == null ? List.of() : next.neededOutput();
-    return sharers(found, step, catalog)
+    NextStep.Doubted member = DoubtView.memberOf(found, shown.step(), shown.index());
+    List<String> own =
+        member != null ? member.neededOutput() : next == null ? List.of() : next.neededOutput();
+    return sharers(found, shown.step(), shown.index(), catalog)
         .flatMap(other -> other.step().neededOutput(null).stream())
         .filter(pointer -> !own.contains(pointer))
         .distinct()
@@ -58,13 +61,15 @@ final class NeededOutput {
   }
 
   /** Whether any step that may share this one's key reads anything of the output. */
-  static boolean isReadBySharers(Reply.Found found, String step, LocalCatalog catalog) {
-    return sharers(found, step, catalog).anyMatch(other -> other.step().usage() != null);
+  static boolean isReadBySharers(
+      Reply.Found found, String step, @Nullable Integer index, LocalCatalog catalog) {
+    return sharers(found, step, index, catalog).anyMatch(other -> other.step().usage() != null);
   }
 
-  private static Stream<KeyedStep> sharers(Reply.Found found, String step, LocalCatalog catalog) {
+  private static Stream<KeyedStep> sharers(
+      Reply.Found found, String step, @Nullable Integer index, LocalCatalog catalog) {
     String namespace = found.submission().key().namespace();
-    return keysOf(found, step, catalog).entrySet().stream()
+    return keysOf(found, step, index, catalog).entrySet().stream()
         .flatMap(
             keys ->
                 KeyedStep.in(catalog.callers(namespace, keys.getKey()).stream())
@@ -73,11 +78,14 @@ final class NeededOutput {
 
   /** What the step's key may be, by its tool. */
   private static Map<String, List<KeyShape>> keysOf(
-      Reply.Found found, String step, LocalCatalog catalog) {
+      Reply.Found found, String step, @Nullable Integer index, LocalCatalog catalog) {
     NextStep next = found.remarks().next();
-    if (next != null && next.id().equals(step) && next.write() != null) {
-      String key = next.write().sharedKey();
-      return key == null ? Map.of() : Map.of(next.tool(), List.of(KeyShape.ofKey(key)));
+    NextStep.Doubted member = DoubtView.memberOf(found, step, index);
+    if (member != null && member.write() != null) {
+      return keyOf(member.tool(), member.write());
+    }
+    if (next != null && next.doubts() == null && next.id().equals(step) && next.write() != null) {
+      return keyOf(next.tool(), next.write());
     }
     Stream<Json> versions =
         Stream.ofNullable(catalog.state().namespaces().get(found.submission().key().namespace()))
@@ -87,5 +95,10 @@ final class NeededOutput {
     return KeyedStep.in(versions)
         .filter(own -> own.step().id().equals(step))
         .collect(groupingBy(KeyedStep::tool, mapping(KeyedStep::key, toList())));
+  }
+
+  private static Map<String, List<KeyShape>> keyOf(String tool, NextStep.Sending write) {
+    String key = write.sharedKey();
+    return key == null ? Map.of() : Map.of(tool, List.of(KeyShape.ofKey(key)));
   }
 }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.state.ShownDoubt;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The tool step after the committed ones, for a person who must act on its workflow. */
@@ -21,11 +23,15 @@ record NextStepView(
     @Nullable List<String> neededOutput,
     @Nullable List<String> neededBySharers) {
 
-  static @Nullable NextStepView of(Reply.Found found, List<String> neededBySharers) {
+  static @Nullable NextStepView of(
+      Reply.Found found, Function<ShownDoubt, List<String>> ofSharers) {
     NextStep next = found.remarks().next();
     if (next == null) {
       return null;
     }
+    List<ShownDoubt> doubts = DoubtView.shownBy(found);
+    List<String> neededBySharers =
+        doubts.isEmpty() ? List.of() : ofSharers.apply(doubts.getFirst());
     NextStep.Sending write = next.write();
     return new NextStepView(
         next.id(),

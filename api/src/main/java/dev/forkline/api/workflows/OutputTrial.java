@@ -6,9 +6,9 @@ import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
-import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
@@ -60,13 +60,13 @@ final class OutputTrial {
     if (catalog.format() < Formats.FOURTH) {
       // A leader of that format takes any output.
       String lack =
-          DoubtView.isNamed(found, word)
+          DoubtView.named(found, word) != null
               ? NeededOutput.lackOf(output.tree(), found, catalog)
               : null;
       return lack == null ? null : OutputCheck.refusal(lack);
     }
     WriteId write = writeOf(word, found);
-    if (write == null || !NeededOutput.isReadBySharers(found, word.step(), catalog)) {
+    if (write == null || !NeededOutput.isReadBySharers(found, word.step(), word.index(), catalog)) {
       return null;
     }
     return BulkRoutes.each(waitingFor(write), sharer -> ask(sharer, write)).stream()
@@ -76,8 +76,8 @@ final class OutputTrial {
   }
 
   private static @Nullable WriteId writeOf(Request.Resolve word, Reply.Found found) {
-    if (DoubtView.isNamed(found, word)
-        && DoubtView.shownBy(found) instanceof Phase.Doubting shown) {
+    ShownDoubt shown = DoubtView.named(found, word);
+    if (shown != null) {
       return shown.doubt().write();
     }
     return Stream.ofNullable(found.progress().carriedDoubts())
@@ -112,9 +112,13 @@ final class OutputTrial {
     while (true) {
       List<Summary> rows = apiRequest.coordinator().list(query).join();
       for (Summary row : rows) {
-        if (row.phase() instanceof Phase.Doubting(_, Doubt doubt, _)
-            && !doubt.write().workflow().equals(row.key())) {
-          found.computeIfAbsent(doubt.write(), _ -> new ArrayList<>()).add(row.key());
+        if (row.phase() instanceof Phase.Doubting doubting) {
+          doubting.all().stream()
+              .map(shown -> shown.doubt().write())
+              .filter(write -> !write.workflow().equals(row.key()))
+              .distinct()
+              .forEach(
+                  write -> found.computeIfAbsent(write, _ -> new ArrayList<>()).add(row.key()));
         }
       }
       if (rows.size() < query.limit()) {

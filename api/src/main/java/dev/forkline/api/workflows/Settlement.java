@@ -1,7 +1,9 @@
 package dev.forkline.api.workflows;
 
 import dev.forkline.api.http.ApiRequest;
+import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
@@ -44,6 +46,13 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
   /** The request for the attempt that {@code doubt} names. */
   Request.Resolve of(WorkflowKey key, RequestFields doubt, ApiRequest apiRequest) {
     boolean restored = apiRequest.coordinator().catalog().restore() != null;
+    Integer index =
+        doubt.has("index")
+            ? Integer.valueOf(doubt.integer("index", 0, Limits.MAX_FOR_EACH_ITEMS - 1))
+            : null;
+    if (index != null && apiRequest.coordinator().catalog().format() < Formats.FOURTH) {
+      throw new ProblemException(503, "\"index\" needs every node to be upgraded.");
+    }
     return new Request.Resolve(
         key,
         doubt.text("step", STEP),
@@ -51,6 +60,7 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
         output,
         force,
         apiRequest.token().name(),
-        (sendRest && restored) ? true : null);
+        (sendRest && restored) ? true : null,
+        index);
   }
 }

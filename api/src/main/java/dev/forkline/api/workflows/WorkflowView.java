@@ -9,12 +9,14 @@ import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Json;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A workflow's state, as clients see it. */
@@ -35,6 +37,7 @@ record WorkflowView(
     Reply.@Nullable Retrying retrying,
     @Nullable WaitingView waiting,
     @Nullable DoubtView inDoubt,
+    @Nullable List<DoubtView> doubts,
     @Nullable List<PostscriptViews.LateResolution> resolvedLater,
     @Nullable List<PostscriptViews.UndeliveredNotice> undeliveredNotices,
     @Nullable Cancelled cancelled,
@@ -67,7 +70,7 @@ record WorkflowView(
       Reply.Found found, @Nullable List<StepView> steps, ApiRequest apiRequest) {
     if (!NeededOutput.isAskedFor(found)) {
       return CompletableFuture.completedFuture(
-          view(found, steps, apiRequest.coordinator().lead(), List.of()));
+          view(found, steps, apiRequest.coordinator().lead(), _ -> List.of()));
     }
     LocalCatalog catalog = apiRequest.coordinator().catalog();
     return CompletableFuture.supplyAsync(
@@ -76,12 +79,15 @@ record WorkflowView(
                 found,
                 steps,
                 apiRequest.coordinator().lead(),
-                NeededOutput.ofSharers(found, catalog)),
+                shown -> NeededOutput.ofSharers(found, shown, catalog)),
         Thread::startVirtualThread);
   }
 
   private static WorkflowView view(
-      Reply.Found found, @Nullable List<StepView> steps, Lead clock, List<String> neededBySharers) {
+      Reply.Found found,
+      @Nullable List<StepView> steps,
+      Lead clock,
+      Function<ShownDoubt, List<String>> neededBySharers) {
     Submission submission = found.submission();
     Progress progress = found.progress();
     Status status = progress.status();
@@ -89,6 +95,7 @@ record WorkflowView(
     Json output = ended == null ? null : ended.output();
     int leftOut = steps == null ? 0 : progress.committed() - steps.size();
     long lead = submission.leadMillis();
+    List<DoubtView> doubts = DoubtView.all(found, neededBySharers);
     return new WorkflowView(
         submission.key().id(),
         submission.key().namespace(),
@@ -107,7 +114,8 @@ record WorkflowView(
         NextStepView.of(found, neededBySharers),
         found.remarks().retrying(),
         WaitingView.of(progress.phase(), clock),
-        DoubtView.of(found, neededBySharers),
+        doubts.isEmpty() ? null : doubts.getFirst(),
+        doubts.isEmpty() ? null : doubts,
         PostscriptViews.resolutions(found),
         PostscriptViews.notices(found),
         Cancelled.of(progress.stop()),

@@ -2,6 +2,7 @@ package dev.forkline.cli.explain;
 
 import dev.forkline.core.state.Mode;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.WriteGroup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -41,7 +42,14 @@ record CriticalPath(long time, List<String> path) {
           }
         }
       }
-      var end = new End(start.at + cost.applyAsLong(step), step, start);
+      long takes = cost.applyAsLong(step);
+      WriteGroup group = graph.groupOf(step);
+      if (mode != Mode.SERIAL && group != null) {
+        start = graph.barrier(step).map(each -> confirmed.get(each.index())).orElse(End.START);
+        long call = Math.max(1, firstCall.applyAsLong(step));
+        takes = Math.min(takes, Math.ceilDiv(takes, call * group.width()) * call);
+      }
+      var end = new End(start.at + takes, step, start);
       long laterRounds = cost.applyAsLong(step) - firstCall.applyAsLong(step);
       if (step.poll() != null && laterRounds > 0) {
         end = end.orLater(new End(last.at + laterRounds, step, last));

@@ -4,27 +4,33 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.state.Program;
+import dev.forkline.runbook.Field;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.WriteGroup;
+import dev.forkline.runbook.WrittenSteps;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What keeps each step of a runbook from starting, if only its {@code end} steps are skipped. */
 final class Graph {
   private final Program program;
   private final List<Step> steps;
-  private final JsonNode written;
+  private final List<Field> written;
+  private final Runbook runbook;
 
   Graph(Program program) {
     this.program = program;
-    steps = Runbook.of(program.runbook()).steps();
-    written = program.runbook().tree().path("steps");
+    runbook = Runbook.of(program.runbook());
+    steps = runbook.steps();
+    written = WrittenSteps.of(program.runbook());
   }
 
   List<Step> steps() {
@@ -33,7 +39,11 @@ final class Graph {
 
   /** The step as it is written. */
   JsonNode source(Step step) {
-    return written.path(step.index());
+    return written.get(step.index()).node();
+  }
+
+  @Nullable WriteGroup groupOf(Step step) {
+    return runbook.groupOf(step);
   }
 
   Tool tool(Step step) {
@@ -71,7 +81,11 @@ final class Graph {
 
   /** The last step that must be confirmed, with all before it, before this one starts. */
   Optional<Step> barrier(Step step) {
-    return steps.subList(0, step.index()).reversed().stream()
+    WriteGroup group = groupOf(step);
+    return steps
+        .subList(0, (group == null ? step : group.steps().getFirst()).index())
+        .reversed()
+        .stream()
         .filter(earlier -> !mayStartEarly(step) || holdsBack(earlier, step))
         .findFirst();
   }

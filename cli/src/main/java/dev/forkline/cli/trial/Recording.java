@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.WriteGroup;
 import dev.forkline.runbook.json.JsonText;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,7 +58,10 @@ final class Recording {
     int committed = state.path("steps").size();
     if (committed < runbook.steps().size() && !failedAtAStep() && !state.has("output")) {
       Step open = runbook.steps().get(committed);
-      replies.put(open.id(), takesNoReply(open) ? List.of() : List.of(silence()));
+      WriteGroup group = runbook.groupOf(open);
+      for (Step step : group == null ? List.of(open) : group.steps()) {
+        replies.putIfAbsent(step.id(), takesNoReply(step) ? List.of() : List.of(silence()));
+      }
     }
     replies.values().removeIf(List::isEmpty);
     line(2, replies.isEmpty() ? "replies: {}" : "replies:");
@@ -112,8 +116,10 @@ final class Recording {
   }
 
   private boolean failedAtAStep() {
-    JsonNode last = state.path("steps").path(state.path("steps").size() - 1);
-    return last.path("status").asText().equals("failed") && !last.has("carried_on");
+    return state
+        .path("steps")
+        .valueStream()
+        .anyMatch(it -> it.path("status").asText().equals("failed") && !it.has("carried_on"));
   }
 
   private static boolean takesNoReply(Step step) {

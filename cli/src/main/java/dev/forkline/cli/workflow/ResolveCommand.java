@@ -9,6 +9,7 @@ import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.client.Workflows;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,9 @@ public final class ResolveCommand extends WorkflowCommand {
   @Option(names = "--attempt", paramLabel = "N", description = "Only if this attempt is in doubt.")
   @Nullable Integer attempt;
 
+  @Option(names = "--index", paramLabel = "N", description = "Which item of a step with at_once.")
+  @Nullable Integer index;
+
   @Mixin BulkOptions bulk;
 
   @Option(
@@ -91,7 +95,7 @@ public final class ResolveCommand extends WorkflowCommand {
     boolean named = step != null && attempt != null;
     JsonNode state =
         named ? orNothingIfGone(() -> workflows.get(workflow)) : workflows.get(workflow);
-    JsonNode doubt = state.path("in_doubt");
+    JsonNode doubt = chosenDoubt(state);
     if (doubt.isMissingNode() && !named) {
       throw new IllegalArgumentException(
           workflow
@@ -100,16 +104,20 @@ public final class ResolveCommand extends WorkflowCommand {
     String which = requireNonNullElse(step, doubt.path("step").asText());
     int number = requireNonNullElse(attempt, doubt.path("attempt").asInt());
     // A command that is late or repeated must not settle a doubt that nobody has looked into.
-    if ((attempt == null && number > 1) || (step == null && mayHaveWritten(cluster, state))) {
+    if ((attempt == null && number > 1)
+        || (step == null && (isOfGroup(doubt, state) || mayHaveWritten(cluster, state)))) {
       throw new IllegalArgumentException(
           "This may not be the doubt that you looked at. Check with `forkline get`, and add --step %s --attempt %d."
               .formatted(which, number));
+    }
+    if (index != null) {
+      verdict.put("index", index);
     }
     try {
       return showState(
           workflows.resolve(workflow, verdict.put("step", which).put("attempt", number)));
     } catch (ForklineException.Refused refused) {
-      if (refused.status() == 400 && applied && !force) {
+      if (refused.status() == 400 && applied && !force && doubt.has("index") == (index != null)) {
         throw new IllegalArgumentException(
             refused.getMessage() + " The options are --output JSON and --force.", refused);
       }
@@ -120,6 +128,28 @@ public final class ResolveCommand extends WorkflowCommand {
           refused.problem(),
           () -> terminal.line("It is resolved. The workflow's history has been dropped."));
     }
+  }
+
+  private JsonNode chosenDoubt(JsonNode state) {
+    List<JsonNode> fitting =
+        state
+            .path("doubts")
+            .valueStream()
+            .filter(it -> step == null || step.equals(it.path("step").asText()))
+            .filter(it -> index == null || index == it.path("index").asInt(-1))
+            .toList();
+    if (fitting.size() > 1 || (index == null && fitting.stream().anyMatch(it -> it.has("index")))) {
+      throw new IllegalArgumentException(
+          fitting.stream()
+              .map(WorkflowPrinter::optionsFor)
+              .collect(Collectors.joining("; ", "Say which write you looked at: ", ".")));
+    }
+    return fitting.isEmpty() ? state.path("in_doubt") : fitting.getFirst();
+  }
+
+  /** While a workflow lives, only the doubts of a group name their own tools. */
+  private static boolean isOfGroup(JsonNode doubt, JsonNode state) {
+    return doubt.has("tool") && !Workflows.hasEnded(state);
   }
 
   /** A missing node if it has been deleted. */
@@ -172,8 +202,8 @@ public final class ResolveCommand extends WorkflowCommand {
   }
 
   private int resolveAll(Cluster cluster, ObjectNode verdict) throws InterruptedException {
-    if (attempt != null) {
-      throw terminal.misuse("--attempt is for one workflow.");
+    if (attempt != null || index != null) {
+      throw terminal.misuse("--attempt and --index are for one workflow.");
     }
     // A doubt that arose after the preview is one that nobody has looked into.
     if (bulk.confirmed && preview == null) {

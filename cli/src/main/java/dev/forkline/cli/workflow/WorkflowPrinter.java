@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.client.Workflows;
-import dev.forkline.core.state.Doubt;
 import dev.forkline.runbook.OutputCheck;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,10 +43,14 @@ final class WorkflowPrinter {
 
   /** What a workflow waits for, in a few words; empty if for nothing. */
   static String waitsFor(JsonNode state) {
-    JsonNode doubt = state.path("in_doubt");
-    if (doubt.isObject()) {
-      return "attempt %s of %s is in doubt: %s"
-          .formatted(text(doubt, "attempt"), text(doubt, "step"), text(doubt, "reason"));
+    List<JsonNode> doubts = doubts(state);
+    if (doubts.size() > 1) {
+      return doubts.stream()
+          .map(WorkflowPrinter::nameOf)
+          .collect(Collectors.joining(", ", doubts.size() + " writes are in doubt: ", ""));
+    }
+    if (!doubts.isEmpty()) {
+      return describe(doubts.getFirst());
     }
     JsonNode next = state.path("next_step");
     if (next.has("blocked_by")) {
@@ -72,6 +75,32 @@ final class WorkflowPrinter {
     };
   }
 
+  /** A list's row has only the first. */
+  private static List<JsonNode> doubts(JsonNode state) {
+    return state.has("doubts")
+        ? state.path("doubts").valueStream().toList()
+        : Stream.ofNullable(state.get("in_doubt")).toList();
+  }
+
+  private static String describe(JsonNode doubt) {
+    return nameOf(doubt) + " is in doubt: " + text(doubt, "reason");
+  }
+
+  private static String nameOf(JsonNode doubt) {
+    String item = doubt.has("index") ? "[" + text(doubt, "index") + "]" : "";
+    return "attempt " + text(doubt, "attempt") + " of " + text(doubt, "step") + item;
+  }
+
+  /** Those by which {@code resolve} names it. */
+  static String optionsFor(JsonNode doubt) {
+    String item = doubt.has("index") ? " --index " + text(doubt, "index") : "";
+    return "--step " + text(doubt, "step") + item + " --attempt " + text(doubt, "attempt");
+  }
+
+  private static JsonNode writeOf(JsonNode state, JsonNode doubt) {
+    return (doubt.has("tool") || !state.has("next_step")) ? doubt : state.path("next_step");
+  }
+
   private static String sentSoFar(JsonNode next) {
     return (next.path("items_done").asInt() == 0
             ? ""
@@ -81,12 +110,9 @@ final class WorkflowPrinter {
   }
 
   /** What is read later of the output of the write in doubt, here or by those who may share it. */
-  static List<String> neededOutput(JsonNode state) {
-    return Stream.of(
-            "/next_step/needed_output",
-            "/next_step/needed_by_sharers",
-            "/in_doubt/needed_by_sharers")
-        .flatMap(field -> state.at(field).valueStream())
+  private static List<String> neededOutput(JsonNode write) {
+    return Stream.of("needed_output", "needed_by_sharers")
+        .flatMap(field -> write.path(field).valueStream())
         .map(JsonNode::asText)
         .toList();
   }
@@ -195,46 +221,13 @@ final class WorkflowPrinter {
   private void advise(JsonNode state) {
     String namespace = text(state, "namespace");
     String id = text(state, "id") + (namespace.equals("default") ? "" : " -n " + namespace);
-    JsonNode doubt = state.path("in_doubt");
-    if (doubt.isObject()) {
-      String needed = OutputCheck.describe(neededOutput(state));
-      String resolve =
-          "forkline resolve %s --step %s --attempt %s"
-              .formatted(id, text(doubt, "step"), text(doubt, "attempt"));
-      terminal.line(
-          doubt.has("shared_from")
-              ? "For what was sent, see: forkline get " + text(doubt, "shared_from")
-              : (doubt.has("restored") || text(doubt, "reason").startsWith(Doubt.MAY_REPEAT)
-                      ? "This cluster would send: "
-                      : "It was sent with: ")
-                  + doubt.path("args"));
-      showWrite(state.has("next_step") ? state.path("next_step") : doubt);
-      terminal.line("Look at the tool to see whether the write took effect. Then one of:");
-      terminal.line(
-          "  "
-              + resolve
-              + (needed.isEmpty() ? " --applied [--output JSON]" : " --applied --output JSON"));
-      terminal.line(
-          "  "
-              + resolve
-              + " --not-applied"
-              + (doubt.has("halted") ? "    # this workflow will not send it again" : ""));
-      if (!needed.isEmpty()) {
-        terminal.line(
-            (state.path("next_step").has("needed_by_sharers") || doubt.has("needed_by_sharers")
-                    ? "Runbooks that may share its key go on"
-                    : "The runbook goes on")
-                + " to read this of the output: "
-                + needed);
+    List<JsonNode> doubts = doubts(state);
+    for (JsonNode doubt : doubts) {
+      if (doubts.size() > 1) {
+        terminal.line("");
+        terminal.line(describe(doubt));
       }
-      if (doubt.has("restored")) {
-        terminal.line("  forkline cancel " + id + "    # if the old cluster has dealt with it");
-        terminal.line(
-            "The old cluster may have sent other arguments. If it got no further, add --send-rest.");
-      }
-      if (!doubt.path("sender_stopped").asBoolean()) {
-        terminal.line("Its worker might still send it.");
-      }
+      advise(state, id, doubt);
     }
     JsonNode waiting = state.path("waiting");
     switch (text(waiting, "for")) {
@@ -244,6 +237,46 @@ final class WorkflowPrinter {
       case "hold" ->
           terminal.line("  `forkline hold` lists the holds, and `forkline release` lifts one.");
       default -> {}
+    }
+  }
+
+  private void advise(JsonNode state, String id, JsonNode doubt) {
+    JsonNode write = writeOf(state, doubt);
+    String needed = OutputCheck.describe(neededOutput(write));
+    String resolve = "forkline resolve " + id + " " + optionsFor(doubt);
+    terminal.line(
+        doubt.has("shared_from")
+            ? "For what was sent, see: forkline get " + text(doubt, "shared_from")
+            : (doubt.has("restored") || doubt.has("may_repeat")
+                    ? "This cluster would send: "
+                    : "It was sent with: ")
+                + doubt.path("args"));
+    showWrite(write);
+    terminal.line("Look at the tool to see whether the write took effect. Then one of:");
+    terminal.line(
+        "  "
+            + resolve
+            + (needed.isEmpty() ? " --applied [--output JSON]" : " --applied --output JSON"));
+    terminal.line(
+        "  "
+            + resolve
+            + " --not-applied"
+            + (doubt.has("halted") ? "    # this workflow will not send it again" : ""));
+    if (!needed.isEmpty()) {
+      terminal.line(
+          (write.has("needed_by_sharers")
+                  ? "Runbooks that may share its key go on"
+                  : "The runbook goes on")
+              + " to read this of the output: "
+              + needed);
+    }
+    if (doubt.has("restored")) {
+      terminal.line("  forkline cancel " + id + "    # if the old cluster has dealt with it");
+      terminal.line(
+          "The old cluster may have sent other arguments. If it got no further, add --send-rest.");
+    }
+    if (!doubt.path("sender_stopped").asBoolean()) {
+      terminal.line("Its worker might still send it.");
     }
   }
 

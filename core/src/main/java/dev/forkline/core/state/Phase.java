@@ -59,6 +59,11 @@ public sealed interface Phase {
       this(step, doubt, null);
     }
 
+    /** As a person names them. Only {@link Progress#doubts} knows the offset of a sole one. */
+    public List<ShownDoubt> all() {
+      return ofGroup != null ? ofGroup : List.of(new ShownDoubt(step, null, doubt, 0));
+    }
+
     public static Doubting of(List<ShownDoubt> group) {
       return new Doubting(group.getFirst().step(), group.getFirst().doubt(), List.copyOf(group));
     }

@@ -223,6 +223,10 @@ public record Progress(
         : TurnState.NONE;
   }
 
+  public List<GroupMember> openMembers() {
+    return members == null ? List.of() : members;
+  }
+
   public Progress withTurn(TurnState turn) {
     return movedTo(committed, phase, items, stop, turn);
   }

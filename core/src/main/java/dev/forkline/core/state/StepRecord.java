@@ -53,6 +53,26 @@ public record StepRecord(
         id, result, sent, got, error, sharedFrom, resolved, carriedOn, timing, item);
   }
 
+  /** The same, as a settled member of a group. */
+  public StepRecord asItem(int number, boolean goesOn) {
+    return new StepRecord(
+        id, result, args, output, error, sharedFrom, resolved, goesOn, timing, number);
+  }
+
+  /** A settled member, as the step that is confirmed once its whole group is settled. */
+  public StepRecord asStep(long confirmedAt) {
+    return new StepRecord(
+        id,
+        result,
+        args,
+        output,
+        error,
+        sharedFrom,
+        resolved,
+        carriedOn,
+        timing.confirmed(confirmedAt));
+  }
+
   /** The size of its JSON values. */
   public long bytes() {
     return (args == null ? 0L : args.size()) + (output == null ? 0L : output.size());
@@ -97,6 +117,10 @@ public record StepRecord(
     public Timing asShared() {
       return new Timing(
           turnAt, sentAt, repliedAt, confirmedAt, attempts, guessed, readyAt, sums, true);
+    }
+
+    private Timing confirmed(long at) {
+      return new Timing(turnAt, sentAt, repliedAt, at, attempts, guessed, readyAt, sums, shared);
     }
 
     public boolean isShared() {

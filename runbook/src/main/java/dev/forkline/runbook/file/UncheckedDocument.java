@@ -47,10 +47,15 @@ record UncheckedDocument(String file, Tree tree) {
   }
 
   private Problem problem(JsonPointer at, int line, String cause, String fix) {
-    JsonNode id =
-        at.matchesProperty("steps")
-            ? tree.root().path("steps").path(at.tail().getMatchingIndex()).path("id")
-            : MissingNode.getInstance();
+    JsonNode step = MissingNode.getInstance();
+    if (at.matchesProperty("steps") && !at.tail().matches()) {
+      step = tree.root().path("steps").path(at.tail().getMatchingIndex());
+      JsonPointer within = at.tail().tail();
+      if (within.matchesProperty("together")) {
+        step = step.path("together").path(within.tail().getMatchingIndex());
+      }
+    }
+    JsonNode id = step.path("id");
     return new Problem(
         file, line, at.toString(), id.isTextual() ? id.textValue() : null, cause, fix);
   }

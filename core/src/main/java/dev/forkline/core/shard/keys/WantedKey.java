@@ -9,6 +9,7 @@ import dev.forkline.core.shard.term.Digests;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.KeyBasis;
+import dev.forkline.runbook.Step;
 import dev.forkline.runbook.expression.Dialect;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param spelling set if the same write may have been made under another text
  */
 public record WantedKey(String text, KeyId id, KeyMessage.@Nullable Spelling spelling) {
-  /** Null unless this call of the step whose turn it is has a shared key. */
-  public static @Nullable WantedKey of(Context context, Prefix prefix, Invocation call) {
+  /** Null unless this call of the step has a shared key. */
+  public static @Nullable WantedKey of(Context context, Prefix prefix, Step step, Invocation call) {
     String text = call.sharedKey();
     if (text == null) {
       return null;
@@ -27,20 +28,19 @@ public record WantedKey(String text, KeyId id, KeyMessage.@Nullable Spelling spe
     boolean began = prefix.dialect() == Dialect.ORIGINAL;
     KeyBasis basis =
         began || !OlderKeys.haveEnded(context)
-            ? KeyBasis.of(prefix.runbook(), prefix.next(), prefix::pinnedTool)
+            ? KeyBasis.of(prefix.runbook(), step, prefix::pinnedTool)
             : KeyBasis.PLAIN;
     // Its text may be that of another key altogether, which it must neither share nor take.
     boolean older = began && basis == KeyBasis.DERIVED;
     return new WantedKey(
         text,
-        id(prefix, older ? Digests.of("older", text) : Digests.of(text)),
+        id(prefix, step, older ? Digests.of("older", text) : Digests.of(text)),
         basis == KeyBasis.PLAIN
             ? null
             : new KeyMessage.Spelling(Digests.ofValue(call.args()), older));
   }
 
-  private static KeyId id(Prefix prefix, String digest) {
-    return new KeyId(
-        prefix.submission().key().namespace(), requireNonNull(prefix.next().tool()), digest);
+  private static KeyId id(Prefix prefix, Step step, String digest) {
+    return new KeyId(prefix.submission().key().namespace(), requireNonNull(step.tool()), digest);
   }
 }

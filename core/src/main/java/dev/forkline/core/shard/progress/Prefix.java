@@ -27,6 +27,7 @@ import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.WriteGroup;
 import dev.forkline.runbook.expression.Dialect;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,10 @@ public final class Prefix {
   private int length;
   private long bytes;
   private long confirmedAt;
-  private boolean lastSucceeded;
+
+  // Of the steps that the last turn confirmed.
+  private boolean turnDidAny;
+  private boolean turnFellShort;
 
   /** By step, the tools that have been looked up in this edition of the catalog. */
   private @Nullable Tool[] tools = {};
@@ -143,9 +147,16 @@ public final class Prefix {
     stopwatch.add(step, record, isRead(step));
     confirmedAt = Math.max(confirmedAt, record.timing().confirmedAt());
     bytes += record.bytes();
-    lastSucceeded =
+    boolean succeeded =
         record.result() == StepRecord.Result.COMPLETED
             && !(step.continuesPerItem() && record.error() != null);
+    WriteGroup group = runbook.groupOf(step);
+    if (group == null || group.steps().getFirst().equals(step)) {
+      turnDidAny = false;
+      turnFellShort = false;
+    }
+    turnDidAny |= succeeded;
+    turnFellShort |= !succeeded && record.result() != StepRecord.Result.SKIPPED;
     length++;
   }
 
@@ -312,9 +323,9 @@ public final class Prefix {
     return bytes;
   }
 
-  /** The last step, unless it did all that it asked for. */
+  /** The last step, unless its turn did all that it asked for. */
   public @Nullable Step lastShortfall() {
-    return lastSucceeded ? null : runbook.steps().get(length - 1);
+    return (turnDidAny && !turnFellShort) ? null : runbook.steps().get(length - 1);
   }
 
   /** Whether no step is left to run. */

@@ -9,6 +9,7 @@ import dev.forkline.core.shard.term.ArgsPortions;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.GroupMember;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.RequestPause;
@@ -16,6 +17,7 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.TurnState;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
@@ -79,8 +81,16 @@ public final class ProgressLog {
     return progress.wasCancelled();
   }
 
+  /** What follows a confirmed step. */
+  public enum Sequel {
+    NEXT_TURN,
+    /** Another step of its group. */
+    SAME_TURN,
+    FAILURE
+  }
+
   /** {@code discarded} is asked once the step is committed. */
-  public void addStep(Step step, StepRecord record, IntSupplier discarded) {
+  public void addStep(Step step, StepRecord record, Sequel sequel, IntSupplier discarded) {
     context.pendingFacts.record(
         namespace(),
         new Fact.StepCommitted(submission.key(), step.index(), record),
@@ -92,17 +102,36 @@ public final class ProgressLog {
           observe(new Effect.Observation.StepCommitted(record, step.tool(), discarded.getAsInt()));
         });
     numbering = null;
-    progress = progress.withTurn(TurnState.NONE);
+    if (sequel != Sequel.SAME_TURN) {
+      progress = progress.withTurn(TurnState.NONE);
+    }
     // A failed step keeps its items, so that resuming it repeats none of their writes.
-    List<StepRecord> items = record.endsWorkflow() ? progress.items() : List.of();
+    List<StepRecord> items = sequel == Sequel.NEXT_TURN ? List.of() : progress.items();
     update(step.index() + 1, Phase.RUNNING, items, progress.stop());
   }
 
   /** Logs one finished write of a {@code for_each} step. */
   public void addItem(StepRecord item) {
+    add(item, Phase.RUNNING);
+  }
+
+  /** Logs one settled write of a group. The others' doubts stand. */
+  public void addMember(StepRecord item) {
+    add(item, progress.phase());
+  }
+
+  /** Logs which writes of a group are unsettled, if that is news. */
+  public void noteMembers(List<GroupMember> open) {
+    if (!open.equals(progress.members())) {
+      progress = progress.withTurn(new TurnState.Grouped(open));
+      log();
+    }
+  }
+
+  private void add(StepRecord item, Phase phase) {
     var items = new ArrayList<>(progress.items());
     items.add(item);
-    update(progress.committed(), Phase.RUNNING, List.copyOf(items), progress.stop());
+    update(progress.committed(), phase, List.copyOf(items), progress.stop());
     lightenOnceCommitted();
   }
 
@@ -181,9 +210,9 @@ public final class ProgressLog {
   }
 
   /** Notes a doubt that still holds a shared key. It is logged with the item or the step. */
-  public void remember(String step, Doubt doubt) {
-
-    int item = progress.items().size();
+  public void remember(WriteId own, Doubt doubt) {
+    String step = own.step();
+    int item = own.item();
     var all = new ArrayList<>(requireNonNullElse(progress.carriedDoubts(), List.of()));
     all.removeIf(known -> known.step().equals(step) && known.item() == item);
     all.add(new Progress.CarriedDoubt(step, item, doubt.write(), doubt.attempt()));
@@ -193,13 +222,25 @@ public final class ProgressLog {
 
   public void enter(Phase phase) {
     if (!shows(phase)) {
+      List<Phase> news = newsIn(phase);
       update(progress.committed(), phase, progress.items(), progress.stop());
       context.pendingFacts.eventually(
-          namespace(), () -> observe(new Effect.Observation.Entered(phase)));
+          namespace(), () -> news.forEach(it -> observe(new Effect.Observation.Entered(it))));
       if (phase instanceof Phase.Doubting) {
         lightenOnceCommitted();
       }
     }
+  }
+
+  /** Operators hear once of each doubt of a group, however often the others change. */
+  private List<Phase> newsIn(Phase phase) {
+    if (!(phase instanceof Phase.Doubting(_, _, var ofGroup)) || ofGroup == null) {
+      return List.of(phase);
+    }
+    return ofGroup.stream()
+        .filter(it -> !progress.doubts().contains(it))
+        .<Phase>map(it -> Phase.Doubting.of(List.of(it)))
+        .toList();
   }
 
   boolean shows(Phase phase) {

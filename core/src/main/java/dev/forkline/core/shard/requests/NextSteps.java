@@ -22,13 +22,18 @@ final class NextSteps {
     if (run == null
         || run.isOver()
         || run.prefix().isWhole()
-        || run.prefix().length() != committed.committed()
-        || run.progress().items().size() != committed.items().size()) {
+        || run.prefix().length() != committed.committed()) {
+      return null;
+    }
+    if (run.prefix().runbook().groupOf(run.prefix().next()) != null) {
+      return NextMembers.of(run, committed, step -> obstacle(context.node.workers(), run));
+    }
+    if (run.progress().items().size() != committed.items().size()) {
       return null;
     }
     Step step = run.prefix().next();
     String tool = step.tool();
-    WriteInTurn write = run.write();
+    WriteInTurn write = run.writes().isEmpty() ? null : run.writes().getFirst();
     // After a restore, the key and the time that matter are the old cluster's, which are not known.
     Doubt doubt = committed.doubt();
     boolean restored = doubt != null && doubt.restored() != null;
@@ -40,7 +45,7 @@ final class NextSteps {
             tool,
             committed.status() == Status.RUNNING ? obstacle(context.node.workers(), run) : null,
             write != null && listed ? Integer.valueOf(write.rows()) : null,
-            write == null || restored ? null : write.sending(),
+            write == null || restored ? null : write.write().sending(),
             committed.status() == Status.IN_DOUBT && !committed.wasCancelled()
                 ? step.neededOutput(write == null ? committed.items().size() : write.row())
                 : List.of(),

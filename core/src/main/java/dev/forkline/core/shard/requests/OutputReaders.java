@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.shard.progress.ProgressLog;
 import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.turns.StepWrite;
 import dev.forkline.core.shard.turns.WriteInTurn;
 import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.shard.workflow.Runs;
@@ -13,16 +14,20 @@ import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.KeyShape;
 import dev.forkline.runbook.KeyedStep;
 import dev.forkline.runbook.OutputCheck;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.expression.WorkRation;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,28 +62,42 @@ final class OutputReaders {
    * A live workflow that waits at the write. Past its deadline it still reads the output, in its
    * notice and in a resume. Once cancelled, it reads nothing.
    */
-  static OutputReaders waiting(Context context, Runs runs, WorkflowKey key) {
+  static OutputReaders waiting(Context context, Runs runs, WorkflowKey key, WriteId write) {
     ProgressLog progressLog = requireNonNull(runs.progressLog(key));
     if (progressLog.isCancelled()) {
       return NONE;
     }
     Run run = runs.get(key);
-    WriteInTurn turn = run == null ? null : run.write();
-    if (turn != null) {
-      OutputCheck check = turn.outputCheck();
-      return new OutputReaders(output -> Optional.ofNullable(check.flawOf(output)));
+    List<WriteInTurn> inTurn = run == null ? List.of() : run.writes();
+    if (!inTurn.isEmpty()) {
+      List<OutputCheck> checks =
+          inTurn.stream()
+              .filter(it -> it.write().awaits(write))
+              .map(WriteInTurn::outputCheck)
+              .toList();
+      return new OutputReaders(output -> firstFlaw(checks.stream(), output));
     }
     // It is parked, so its values cannot be relied on to load.
     Submission submission = requireNonNull(context.store.submission(key));
     Program program = requireNonNull(context.store.program(submission.program()));
-    int index = progressLog.progress().committed();
+    Set<String> steps =
+        new HashSet<>(write.workflow().equals(key) ? Set.of(write.step()) : Set.of());
+    progressLog.progress().doubts().stream()
+        .filter(shown -> shown.doubt().write().equals(write))
+        .forEach(shown -> steps.add(shown.step()));
     return new OutputReaders(
         output -> {
           Runbook runbook = Runbook.of(program.runbook());
-          return Optional.ofNullable(
-              OutputCheck.ofAnyWorkflow(runbook, runbook.steps().get(index), UNKNOWN_TOOLS)
-                  .flawOf(output));
+          return firstFlaw(
+              runbook.steps().stream()
+                  .filter(step -> steps.contains(step.id()))
+                  .map(step -> OutputCheck.ofAnyWorkflow(runbook, step, UNKNOWN_TOOLS)),
+              output);
         });
+  }
+
+  private static Optional<String> firstFlaw(Stream<OutputCheck> checks, Json output) {
+    return checks.map(check -> check.flawOf(output)).filter(Objects::nonNull).findFirst();
   }
 
   /** Every step of the namespace that may share the write's key, now or later in its window. */
@@ -106,8 +125,15 @@ final class OutputReaders {
   /** Only a step that still waits for its write knows more of the key than a digest. */
   private static @Nullable String keyText(Runs runs, Write.Order write) {
     Run run = runs.get(write.id().workflow());
-    WriteInTurn turn = run != null && run.awaits(write.id()) ? run.write() : null;
-    NextStep.Sending sending = turn == null ? null : turn.sending();
+    NextStep.Sending sending =
+        run == null
+            ? null
+            : run.writes().stream()
+                .map(WriteInTurn::write)
+                .filter(own -> own.id().equals(write.id()))
+                .findFirst()
+                .map(StepWrite::sending)
+                .orElse(null);
     return sending == null ? null : sending.sharedKey();
   }
 

@@ -17,11 +17,12 @@ import dev.forkline.core.shard.writes.Postscripts;
 import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.Doubt;
-import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.GroupMember;
 import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Progress.CarriedDoubt;
 import dev.forkline.core.state.Resolution;
+import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
@@ -84,15 +85,33 @@ final class Resolving {
     if (progress == null) {
       return writes.of(key).isEmpty() ? Watchers.notFound(key) : resolveCarriedOn(word);
     }
-    if (!(progress.phase() instanceof Phase.Doubting(String step, Doubt shown, _)
-        && step.equals(word.step()))) {
+    GroupMember member =
+        progress.openMembers().stream()
+            .filter(it -> it.step().equals(word.step()))
+            .findFirst()
+            .orElse(null);
+    if (member != null && member.index() != null && word.index() == null) {
+      return SubmissionCheck.invalid(
+          "Step \"%s\" has at_once, so give the \"index\" of the item.".formatted(word.step()));
+    }
+    if (word.index() != null
+        && progress.doubts().stream().anyMatch(it -> it.isAt(word.step(), null))) {
+      return SubmissionCheck.invalid(
+          "Step \"%s\" has no at_once, so leave out \"index\".".formatted(word.step()));
+    }
+    ShownDoubt shown =
+        progress.doubts().stream()
+            .filter(it -> it.isAt(word.step(), word.index()))
+            .findFirst()
+            .orElse(null);
+    if (shown == null) {
       Reply elsewhere = passOnCarriedDoubt(word, progress);
       return elsewhere != null ? elsewhere : resolveCarriedOn(word);
     }
-    if (shown.attempt() != word.attempt()) {
-      return wrongAttempt(shown.attempt(), word);
+    if (shown.doubt().attempt() != word.attempt()) {
+      return wrongAttempt(shown.doubt().attempt(), word);
     }
-    Doubt doubt = requireNonNull(progress.doubt());
+    Doubt doubt = shown.ofWrite();
     if (!doubt.write().workflow().equals(key)) {
       return passOn(word, doubt, progress);
     }
@@ -105,10 +124,13 @@ final class Resolving {
 
   /** It changes nothing. */
   private Reply tryOutput(Request.TryOutput trial, @Nullable Progress progress) {
-    Doubt doubt = progress == null ? null : progress.doubt();
     Reply refusal =
-        doubt != null && doubt.write().equals(trial.write())
-            ? checkOutput(trial.output(), () -> OutputReaders.waiting(context, runs, trial.key()))
+        progress != null
+                && progress.doubts().stream()
+                    .anyMatch(it -> it.doubt().write().equals(trial.write()))
+            ? checkOutput(
+                trial.output(),
+                () -> OutputReaders.waiting(context, runs, trial.key(), trial.write()))
             : null;
     return refusal != null ? refusal : new Reply.Usable();
   }
@@ -116,7 +138,8 @@ final class Resolving {
   /** To the workflow that holds the key for which this one waits. */
   private Reply passOn(Request.Resolve word, Doubt doubt, Progress progress) {
     WorkflowKey key = word.key();
-    Reply refusal = checkOutput(word, () -> OutputReaders.waiting(context, runs, key));
+    Reply refusal =
+        checkOutput(word, () -> OutputReaders.waiting(context, runs, key, doubt.write()));
     if (refusal != null) {
       return refusal;
     }
@@ -136,7 +159,7 @@ final class Resolving {
   /** Null unless the step carried on past that doubt, and the write was another workflow's. */
   private static @Nullable Reply passOnCarriedDoubt(Request.Resolve word, Progress progress) {
     for (var carried : requireNonNullElse(progress.carriedDoubts(), List.<CarriedDoubt>of())) {
-      if (carried.step().equals(word.step())
+      if (names(word, carried.step(), carried.item())
           && carried.number() == word.attempt()
           && !carried.write().workflow().equals(word.key())) {
         return new Reply.Elsewhere(
@@ -155,7 +178,7 @@ final class Resolving {
     Reply refusal = notInDoubt(word);
     for (WriteDriver write : writes.of(word.key())) {
       Doubt doubt = write.doubt();
-      if (doubt != null && doubt.write().step().equals(word.step())) {
+      if (doubt != null && names(word, doubt.write().step(), doubt.write().item())) {
         if (doubt.attemptOnceCarriedOn() == word.attempt()) {
           return settle(write, about(doubt.attempt(), word));
         }
@@ -163,6 +186,10 @@ final class Resolving {
       }
     }
     return refusal;
+  }
+
+  private static boolean names(Request.Resolve word, String step, int item) {
+    return word.step().equals(step) && (word.index() == null || word.index() == item);
   }
 
   /** The same word, with the attempt as the write itself counts it. */
@@ -199,7 +226,7 @@ final class Resolving {
     Write.Order order = write.order();
     OutputReaders own =
         !write.state().detached() && runs.awaits(order.id())
-            ? OutputReaders.waiting(context, runs, order.id().workflow())
+            ? OutputReaders.waiting(context, runs, order.id().workflow(), order.id())
             : OutputReaders.NONE;
     return own.and(OutputReaders.sharing(context, runs, order));
   }

@@ -110,8 +110,15 @@ final class Resumption {
             whole,
             program,
             values.load(steps),
-            values.load(progress.items())),
+            values.load(
+                progress.items().stream().filter(item -> isInherited(item, steps)).toList())),
         null);
+  }
+
+  /** A group logs its failed and unsent members too, and those are sent again. */
+  private static boolean isInherited(StepRecord item, List<StepRecord> steps) {
+    return item.item() == null
+        || (!item.endsWorkflow() && steps.stream().noneMatch(step -> step.id().equals(item.id())));
   }
 
   /** What the resumed workflow's expressions see as {@code workflow}; null below format 3. */

@@ -61,7 +61,8 @@ public final class KeptCalls {
     if (!working.isGranted()) {
       calls = null;
     } else if (calls == null) {
-      calls = (Demand.Calls) host.evaluate();
+      Demand again = host.evaluate();
+      calls = again instanceof Demand.Group group ? group.calls() : (Demand.Calls) again;
     }
     return calls;
   }

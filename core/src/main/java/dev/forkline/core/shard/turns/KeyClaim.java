@@ -12,9 +12,7 @@ import dev.forkline.core.shard.term.ShardMail;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Restore;
-import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WriteId;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +26,7 @@ public final class KeyClaim {
   private final Context context;
   private final ShardMail mail;
   private final TurnHost host;
+  private final WritePlace place;
   private KeyMessage.Claim claim;
 
   /** When it began to wait, under whichever leader. A held write does not wait. */
@@ -48,23 +47,18 @@ public final class KeyClaim {
   private KeyMessage.@Nullable Shared shared;
   private @Nullable Doubt doubt;
 
-  KeyClaim(
-      Context context,
-      ShardMail mail,
-      TurnHost host,
-      WantedKey key,
-      WriteId write,
-      long windowMillis) {
-    this.context = context;
-    this.mail = mail;
-    this.host = host;
+  KeyClaim(TurnParts parts, WritePlace place, WantedKey key, WriteId write, long windowMillis) {
+    context = parts.context();
+    mail = parts.mail();
+    host = parts.host();
+    this.place = place;
     String runbook = host.prefix().submission().runbook();
     claim =
         new KeyMessage.Claim(
             key.id(), write, windowMillis, runbook, null, null, null, null, key.spelling());
     // An earlier leader may have shown a doubt, which stands until the key's shard says otherwise.
-    doubt = host.progress().doubt();
-    since = host.progressLog().keyWaitedSince();
+    doubt = place.shownDoubt();
+    since = place.keyWaitedSince();
     if (since == null && doubt != null) {
       since = host.prefix().confirmedAt(); // An earlier format logged only its turn's time.
     }
@@ -111,12 +105,9 @@ public final class KeyClaim {
   /** No hold ends its wait for a write of the old cluster, if its turn had come there. */
   private @Nullable Long restoredAt() {
     Restore restore = context.node.catalog().restore();
-    List<StepRecord> items = host.progress().items();
-    long turnAt =
-        items.isEmpty() ? host.prefix().confirmedAt() : items.getLast().timing().confirmedAt();
     return restore != null
             && host.prefix().submission().startedAt() <= restore.at()
-            && turnAt <= restore.at()
+            && place.turnCameAt() <= restore.at()
         ? Long.valueOf(restore.at())
         : null;
   }
@@ -133,7 +124,7 @@ public final class KeyClaim {
   void onHeld() {
     withdraw();
     since = null;
-    host.progressLog().noteKeyWait(null);
+    place.noteKeyWait(null);
   }
 
   /** Its write is logged with the key. */
@@ -204,7 +195,7 @@ public final class KeyClaim {
     if (!Objects.equals(doubt, taken.doubt())) {
       leaveDoubt();
       doubt = taken.doubt();
-      host.progressLog().noteKeyWait(claim.since());
+      place.noteKeyWait(claim.since());
       host.wake();
     }
   }
@@ -224,6 +215,11 @@ public final class KeyClaim {
     KeyId key = claim.key();
     String runbook = host.prefix().submission().runbook();
     return context.node.catalog().holds(key.namespace(), runbook, key.tool());
+  }
+
+  /** Whether it has been asked for, by this leader or an earlier one. */
+  boolean hasBegun() {
+    return asked || doubt != null || isAnswered();
   }
 
   boolean isGranted() {

@@ -4,6 +4,7 @@ import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.runbook.ItemRows;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,11 @@ record StepRecorder(Context context, Step step, long turnAt, long readyAt) {
   /** For a step whose turn came under an earlier leader. */
   StepRecorder since(long earlier) {
     return new StepRecorder(context, step, earlier, readyAt);
+  }
+
+  /** For another step of the same turn. */
+  StepRecorder forStep(Step other) {
+    return new StepRecorder(context, other, turnAt, readyAt);
   }
 
   StepRecord skipped() {
@@ -77,5 +83,15 @@ record StepRecorder(Context context, Step step, long turnAt, long readyAt) {
         readyAt < turnAt ? Long.valueOf(readyAt) : null,
         sums,
         null);
+  }
+
+  static ItemRows.Row row(StepRecord item) {
+    ItemRows.Status status =
+        switch (item.result()) {
+          case COMPLETED, SKIPPED -> ItemRows.Status.COMPLETED;
+          case FAILED -> ItemRows.Status.FAILED;
+          case IN_DOUBT -> ItemRows.Status.IN_DOUBT;
+        };
+    return new ItemRows.Row(status, item.output(), item.error());
   }
 }

@@ -37,13 +37,9 @@ public interface Turn {
     return false;
   }
 
-  /** The claim that the step waits on, until it is granted. */
-  default @Nullable KeyClaim claim() {
-    return null;
-  }
-
-  default @Nullable WriteInTurn write() {
-    return null;
+  /** The writes that it waits for, in written order. */
+  default List<WriteInTurn> writes() {
+    return List.of();
   }
 
   /** What a turn spends its time on. */
@@ -83,6 +79,14 @@ public interface Turn {
         this(record, List.of());
       }
     }
+
+    /**
+     * A group is settled, and this is its next step. The turn goes on until the {@code last}.
+     *
+     * @param failure the first of its steps that ends the workflow
+     */
+    record Grouped(StepRecord record, boolean last, @Nullable StepRecord failure)
+        implements Verdict {}
 
     /** A dry run has come to this write, and ends. */
     record WouldWrite(Step step, Json args) implements Verdict {}

@@ -10,6 +10,7 @@ import dev.forkline.core.state.Phase;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.WriteGroup;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the kind of {@link Turn} for a workflow's next step. Nothing else names the kinds. */
@@ -29,11 +30,15 @@ public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMai
 
   /** Whether the log has a write of the next step. */
   public boolean hasLoggedWrite() {
-    return begunStep() != null;
+    return host.progress().members() != null || begunStep() != null;
   }
 
   private @Nullable BegunStep begunStep() {
-    return BegunStep.of(host.prefix(), host.progress().items(), writes);
+    return group() != null ? null : BegunStep.of(host.prefix(), host.progress().items(), writes);
+  }
+
+  private @Nullable WriteGroup group() {
+    return host.prefix().runbook().groupOf(host.prefix().next());
   }
 
   /** {@code kept} has the calls of a read, and is null for any other step. */
@@ -41,9 +46,15 @@ public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMai
     Prefix prefix = host.prefix();
     var entry = new StepRecorder(context, prefix);
     Step step = entry.step();
+    var parts = new TurnParts(context, host, writes, mail);
+    WriteGroup group = group();
+    if (group != null
+        && (host.progress().members() != null || !host.progress().items().isEmpty())) {
+      return new GroupTurn(parts, entry, group, demand);
+    }
     BegunStep logged = begunStep();
     if (logged != null) {
-      return WriteTurn.goingOnWith(logged, host, entry, demand, writes, mail);
+      return WriteTurn.goingOnWith(logged, parts, entry, demand);
     }
     return switch (demand) {
       case Demand.Skip() -> () -> new Turn.Verdict.Confirmed(entry.skipped());
@@ -57,7 +68,13 @@ public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMai
           new ReadTurn(host, entry, calls, requireNonNull(kept));
       case Demand.Calls calls when prefix.submission().dryRun() && !calls.items().isEmpty() ->
           () -> new Turn.Verdict.WouldWrite(step, calls.items().getFirst().args());
-      case Demand.Calls calls -> new WriteTurn(host, entry, calls, true, writes, mail);
+      case Demand.Calls calls -> new WriteTurn(parts, entry, calls, true);
+      case Demand.Group all when prefix.submission().dryRun() && !all.calls().items().isEmpty() ->
+          () ->
+              new Turn.Verdict.WouldWrite(
+                  requireNonNull(group).stepAt(all.firstCalled()),
+                  all.calls().items().getFirst().args());
+      case Demand.Group all -> new GroupTurn(parts, entry, requireNonNull(group), all);
     };
   }
 }

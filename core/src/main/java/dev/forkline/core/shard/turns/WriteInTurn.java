@@ -1,6 +1,5 @@
 package dev.forkline.core.shard.turns;
 
-import dev.forkline.core.protocol.NextStep;
 import dev.forkline.runbook.OutputCheck;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +16,5 @@ public interface WriteInTurn {
 
   OutputCheck outputCheck();
 
-  /** Null until it is logged. */
-  NextStep.@Nullable Sending sending();
+  StepWrite write();
 }

@@ -1,25 +1,13 @@
 package dev.forkline.core.shard.turns;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toMap;
 
-import dev.forkline.core.protocol.KeyMessage;
-import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
-import dev.forkline.core.shard.keys.WantedKey;
-import dev.forkline.core.shard.progress.Prefix;
-import dev.forkline.core.shard.term.Backoff;
-import dev.forkline.core.shard.term.ShardMail;
 import dev.forkline.core.shard.writes.WriteDriver;
-import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.Doubt;
-import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Resolution;
-import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.StepRecord;
-import dev.forkline.core.state.Write;
-import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.ItemRows;
@@ -27,11 +15,9 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.OutputCheck;
 import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class WriteTurn implements Turn, WriteInTurn {
   private static final String STOPPED = "it was stopped";
 
-  private static final String AWAITS_UPGRADE =
-      "Its computed key waits for the end of the upgrade, since it may repeat one of release 0.1.";
   private static final String TOO_LARGE = "its writes' replies are too large together";
   private static final String DIVERGED =
       "its list no longer begins with the items that it has begun, so the rest are not sent";
@@ -59,67 +43,50 @@ final class WriteTurn implements Turn, WriteInTurn {
   /** The places in the list of the items that have no call, in order. */
   private final int[] uncalled;
 
-  private final Writes writes;
-  private final ShardMail mail;
+  private final TurnParts parts;
 
-  /** The {@code idempotency_key} of the item whose turn it is. */
-  private @Nullable WantedKey sharedKey;
+  /** That of the item whose turn it is. */
+  private StepWrite write;
 
-  private @Nullable WriteDriver delivery;
-  private @Nullable KeyClaim claim;
-  private Reply.@Nullable Retrying retrying;
   private boolean stopping;
 
   /** Set if the log and the evaluation disagree. The demand then holds only what is logged. */
   private boolean diverged;
 
-  // When the item's latest attempt left, and when it was last seen to be open; 0 if not seen.
-  private long sentAt;
-  private long openUntil;
-  private boolean open;
-
-  WriteTurn(
-      TurnHost host,
-      StepRecorder entry,
-      Demand.Calls demand,
-      boolean evaluated,
-      Writes writes,
-      ShardMail mail) {
-    this.host = host;
+  WriteTurn(TurnParts parts, StepRecorder entry, Demand.Calls demand, boolean evaluated) {
+    this.parts = parts;
     this.entry = entry;
-    this.step = entry.step();
-    this.writes = writes;
-    this.mail = mail;
+    host = parts.host();
+    step = entry.step();
     calls = host.keep(demand, evaluated);
     items = demand.items().size();
     List<ItemRows.Item> listed = demand.roster() == null ? List.of() : demand.roster().items();
     uncalled =
         IntStream.range(0, listed.size()).filter(i -> listed.get(i).error() != null).toArray();
-    turnToNextItem(demand);
+    write = nextItem(demand);
   }
 
-  private void turnToNextItem(Demand.Calls demand) {
-    sharedKey =
-        done().size() < items
-            ? WantedKey.of(entry.context(), host.prefix(), demand.items().get(done().size()))
-            : null;
+  private StepWrite nextItem(Demand.Calls demand) {
+    int item = done().size();
+    return new StepWrite(
+        parts,
+        new SolePlace(host, calls, item),
+        entry,
+        item,
+        item < items ? demand.items().get(item) : null);
   }
 
   /** The turn of a step that has begun, and that is now evaluated as {@code demand}. */
   static WriteTurn goingOnWith(
-      BegunStep logged,
-      TurnHost host,
-      StepRecorder entry,
-      Demand demand,
-      Writes writes,
-      ShardMail mail) {
+      BegunStep logged, TurnParts parts, StepRecorder entry, Demand demand) {
     WriteDriver open = logged.open();
     // With no stop, it was halted by a leader whose evaluation did not fit.
-    boolean halted = open != null && open.state().halted() && host.progress().stop() == null;
+    boolean halted =
+        open != null && open.state().halted() && parts.host().progress().stop() == null;
     if (!halted && logged.fits(demand)) {
-      return new WriteTurn(host, entry, (Demand.Calls) demand, true, writes, mail);
+      return new WriteTurn(parts, entry, (Demand.Calls) demand, true);
     }
-    var turn = new WriteTurn(host, entry, logged.demand(), false, writes, mail);
+    var turn = new WriteTurn(parts, entry, logged.demand(), false);
     turn.diverged = entry.step().isForEach();
     if (turn.diverged && open != null) {
       open.halt(false);
@@ -128,18 +95,18 @@ final class WriteTurn implements Turn, WriteInTurn {
   }
 
   @Override
-  public WriteInTurn write() {
-    return this;
+  public List<WriteInTurn> writes() {
+    return List.of(this);
   }
 
   @Override
-  public @Nullable KeyClaim claim() {
-    return claim;
+  public StepWrite write() {
+    return write;
   }
 
   @Override
   public Reply.@Nullable Retrying retrying() {
-    return retrying;
+    return write.retrying();
   }
 
   @Override
@@ -168,29 +135,8 @@ final class WriteTurn implements Turn, WriteInTurn {
   @Override
   public OutputCheck outputCheck() {
     List<ItemRows.Row> earlier =
-        host.prefix().stored().load(done()).stream().map(WriteTurn::row).toList();
-    Prefix prefix = host.prefix();
-    var tools = prefix.runbook().tools().stream().collect(toMap(name -> name, prefix::tool));
-    return OutputCheck.of(
-        step,
-        prefix.scope(),
-        new OutputCheck.Place(row(), earlier),
-        new TrialRequests(tools, prefix.dialect()));
-  }
-
-  @Override
-  public NextStep.@Nullable Sending sending() {
-    if (delivery == null) {
-      return null;
-    }
-    Write.State state = delivery.state();
-    boolean mayHaveArrived = state.maybeApplied() || !state.senders().isEmpty();
-    String text =
-        sharedKey != null && sharedKey.id().equals(delivery.order().sharedKey())
-            ? sharedKey.text()
-            : null;
-    return new NextStep.Sending(
-        delivery.order().idempotencyKey(), text, mayHaveArrived ? state.firstAt() : 0);
+        host.prefix().stored().load(done()).stream().map(StepRecorder::row).toList();
+    return parts.outputCheck(step, host.prefix().scope(), new OutputCheck.Place(row(), earlier));
   }
 
   @Override
@@ -206,12 +152,12 @@ final class WriteTurn implements Turn, WriteInTurn {
 
   @Override
   public Verdict poll() {
-    Verdict verdict = step.isForEach() ? pollItems() : pollItem(0);
+    Verdict verdict = step.isForEach() ? pollItems() : pollItem();
     if (verdict instanceof Verdict.Pending) {
-      calls.putDown(step.isForEach() || delivery == null);
+      calls.putDown(step.isForEach() || !write.isLogged());
       return verdict;
     }
-    finishItem();
+    write.finish();
     return diverged ? ending(requireNonNull(calls.take()), DIVERGED) : verdict;
   }
 
@@ -219,8 +165,9 @@ final class WriteTurn implements Turn, WriteInTurn {
     while (true) {
       int index = done().size();
       // A resume inherits the replies that were too large, and must not add to them.
-      boolean full = isTooLarge() && writes.get(host.prefix().writeId(step.id(), index)) == null;
-      Verdict verdict = index == items || full ? null : pollItem(index);
+      boolean full =
+          isTooLarge() && parts.writes().get(host.prefix().writeId(step.id(), index)) == null;
+      Verdict verdict = index == items || full ? null : pollItem();
       if (verdict instanceof Verdict.Pending
           || (verdict instanceof Verdict.Abandoned && index == 0)) {
         return verdict;
@@ -238,9 +185,9 @@ final class WriteTurn implements Turn, WriteInTurn {
       if (item.result() == StepRecord.Result.FAILED && !step.continuesPerItem()) {
         return all(demand, StepRecord.Result.FAILED, item.error(), item);
       }
-      finishItem();
+      write.finish();
       host.progressLog().addItem(item);
-      turnToNextItem(demand);
+      write = nextItem(demand);
       if (isTooLarge()) {
         return all(demand, StepRecord.Result.FAILED, TOO_LARGE);
       }
@@ -268,189 +215,27 @@ final class WriteTurn implements Turn, WriteInTurn {
     return host.progress().items();
   }
 
-  private Verdict pollItem(int item) {
-    if (delivery == null) {
-      Prefix prefix = host.prefix();
-      WriteId id = prefix.writeId(step.id(), item);
-      delivery = writes.get(id);
-      if (delivery == null && stopping) {
-        return new Verdict.Abandoned();
-      }
-      if (delivery == null) {
-        if (sharedKey != null && claim == null) {
-          claim =
-              new KeyClaim(
-                  entry.context(), mail, host, sharedKey, id, step.idempotencyWindowMillis());
-        }
-        if (claim != null && claim.awaitsVerdict()) {
-          return Verdict.RUNNING;
-        }
-        if (claim != null && !claim.isGranted()) {
-          return pollClaim(claim);
-        }
-        Demand.Calls demand = calls.take();
-        if (demand == null) {
-          return Verdict.RUNNING;
-        }
-        KeyId key = claim == null ? null : claim.granted().key();
-        Json args = demand.items().get(item).args();
-        Write.Order order = prefix.order(step.id(), item, currentTool(), args, key);
-        delivery = writes.begin(order, false, host.isCleared());
-        delivery.prefer(host.warmWorker());
-        if (claim != null) {
-          if (claim.granted().mayRepeat() != null) {
-            delivery.askWhetherItRepeats();
-          }
-          claim.onUsed();
-          claim = null;
-        }
-      }
-      delivery.attach(
-          step,
-          host.prefix().pinnedTool(step),
-          host.prefix().deadline(),
-          this::currentTool,
-          host::wake);
-    }
-    return pollDelivery(delivery);
-  }
-
-  private Verdict pollClaim(KeyClaim claim) {
-    KeyMessage.Shared shared = claim.shared();
-    if (shared != null) {
-      SharedKey.Receipt receipt = shared.receipt();
-      return new Verdict.Confirmed(
-          entry.of(
-              StepRecord.Result.COMPLETED,
-              receipt.args(),
-              receipt.output(),
-              receipt.error(),
-              shared.holder().workflow().id(),
-              receipt.resolved(),
-              entry.timing()));
-    }
-    Doubt doubt = claim.doubt();
-    // A held write does not ask for the key, which it would keep from runbooks that are not held.
-    if (doubt == null) {
-      boolean held = claim.isHeld();
-      host.wakeAt(
-          entry.context().now() + (held ? Backoff.RECHECK_MILLIS : ShardMail.REPEAT_MILLIS));
-      if (held) {
-        claim.onHeld();
-        return held();
-      }
-    }
-    claim.ask();
-    retrying = claim.awaitsUpgrade() ? new Reply.Retrying(step.id(), 0, AWAITS_UPGRADE) : null;
-    return doubt == null
-        ? Verdict.RUNNING
-        : inDoubt(doubt, () -> Json.NULL, doubt.write().workflow().id(), entry.timing());
-  }
-
-  private Tool currentTool() {
-    return step.limits(host.prefix().tool(step)).tool();
-  }
-
-  private Verdict pollDelivery(WriteDriver delivery) {
-    Write.State state = delivery.state();
-    StepRecord.Timing timing = timing(state);
-    if (state.stage() instanceof Write.Stage.Due due && !due.reason().isEmpty()) {
-      retrying = new Reply.Retrying(step.id(), state.attempts(), due.reason());
-    }
-    return switch (state.stage()) {
-      case Write.Stage.Due _ when delivery.isHeld() -> held();
-      case Write.Stage.Due _, Write.Stage.Released _ -> Verdict.RUNNING;
-      case Write.Stage.InDoubt _
-          when host.progressLog().isCancelled() && delivery.isInDoubtForItsKeyAlone() ->
-          new Verdict.Abandoned();
-      case Write.Stage.InDoubt _ ->
-          inDoubt(requireNonNull(delivery.doubt()), delivery::args, null, timing);
-      case Write.Stage.Withdrawn _ -> new Verdict.Abandoned();
-      case Write.Stage.Failed(String error) ->
-          new Verdict.Confirmed(
-              entry.of(
-                  StepRecord.Result.FAILED,
-                  delivery.args(),
-                  null,
-                  error,
-                  null,
-                  state.resolved(),
-                  timing));
-      case Write.Stage.Applied(Json output, var error, _, _) ->
-          new Verdict.Confirmed(
-              entry.of(
-                  StepRecord.Result.COMPLETED,
-                  delivery.args(),
-                  output,
-                  error,
-                  null,
-                  state.resolved(),
-                  timing));
+  private Verdict pollItem() {
+    return switch (write.poll(stopping)) {
+      case StepWrite.Standing.Pending(Phase phase) -> new Verdict.Pending(phase);
+      case StepWrite.Standing.Doubted(Doubt doubt) -> inDoubt(doubt);
+      case StepWrite.Standing.Settled(StepRecord record) -> new Verdict.Confirmed(record);
+      case StepWrite.Standing.Stopped() -> new Verdict.Abandoned();
     };
   }
 
-  /** Only the time for which an attempt was open is the tool's: a hold or a doubt is not. */
-  private StepRecord.Timing timing(Write.State state) {
-    long now = entry.context().now();
-    openUntil = open ? now : openUntil;
-    open = state.stage() instanceof Write.Stage.Released;
-    if (state.stage() instanceof Write.Stage.Released released) {
-      sentAt = released.at();
-    }
-    if (state.stage() instanceof Write.Stage.Applied applied
-        && (state.resolved() == null || !state.resolved().applied())) {
-      return entry.timing(applied.sentAt(), applied.at(), state.attempts(), false, null);
-    }
-    return sentAt == 0
-        ? entry.timing(now, now, state.attempts(), false, null)
-        : entry.timing(sentAt, openUntil, state.attempts(), false, null);
-  }
-
-  private Verdict held() {
-    return new Verdict.Pending(new Phase.Held(step.id(), requireNonNull(step.tool())));
-  }
-
-  private Verdict inDoubt(
-      Doubt doubt, Supplier<Json> args, @Nullable String sharedFrom, StepRecord.Timing timing) {
-    // on_doubt is about a tool that went quiet. To carry on here would drop a write unasked.
-    boolean awaitsDecision = doubt.needsDecision();
-    boolean waits = awaitsDecision || !step.continuesOnDoubt();
+  private Verdict inDoubt(Doubt doubt) {
+    boolean waits = write.waitsFor(doubt);
     // Only its logged item tells a new leader that the notice has been sent.
     if (!waits && step.isForEach() && calls.take() == null) {
       return Verdict.RUNNING;
     }
-    if (doubt.restored() == null || host.isCleared()) {
-      host.noticeDoubt(step.id(), doubt);
-    }
+    write.notice(doubt);
     if (waits) {
-      return new Verdict.Pending(host.progressLog().doubting(step.id(), doubt, args));
+      return new Verdict.Pending(host.progressLog().doubting(step.id(), doubt, write::sentArgs));
     }
     host.progressLog().carryOnPast(doubt);
-    if (step.idempotencyWindowMillis() > 0) {
-      host.progressLog().remember(step.id(), doubt);
-    }
-    return new Verdict.Confirmed(
-        entry.of(
-            StepRecord.Result.IN_DOUBT,
-            args.get(),
-            null,
-            doubt.reason(),
-            sharedFrom,
-            null,
-            timing));
-  }
-
-  private void finishItem() {
-    if (delivery != null) {
-      delivery.detach();
-    }
-    if (claim != null) {
-      claim.withdraw();
-    }
-    delivery = null;
-    claim = null;
-    retrying = null;
-    sentAt = 0;
+    return new Verdict.Confirmed(write.carryOn(doubt));
   }
 
   private Verdict.Confirmed all(
@@ -479,7 +264,7 @@ final class WriteTurn implements Turn, WriteInTurn {
       error = error != null ? error : item.error();
     }
     ItemRows roster = demand.roster();
-    List<ItemRows.Row> rows = finished.stream().map(WriteTurn::row).toList();
+    List<ItemRows.Row> rows = finished.stream().map(StepRecorder::row).toList();
     if (result == StepRecord.Result.FAILED) {
       String total = diverged ? "its" : Integer.toString(args.size());
       error = "after %d of %s items: %s".formatted(outputs.size(), total, error);
@@ -525,15 +310,5 @@ final class WriteTurn implements Turn, WriteInTurn {
         ? ""
         : "; items %s are in doubt, the first because: %s"
             .formatted(doubted, items.get(doubted.getFirst()).error());
-  }
-
-  private static ItemRows.Row row(StepRecord item) {
-    ItemRows.Status status =
-        switch (item.result()) {
-          case COMPLETED, SKIPPED -> ItemRows.Status.COMPLETED;
-          case FAILED -> ItemRows.Status.FAILED;
-          case IN_DOUBT -> ItemRows.Status.IN_DOUBT;
-        };
-    return new ItemRows.Row(status, item.output(), item.error());
   }
 }

@@ -1,5 +1,7 @@
 package dev.forkline.core.shard.workflow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.shard.progress.Prefix;
@@ -11,15 +13,19 @@ import dev.forkline.core.shard.writes.LostNotices;
 import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.GroupMember;
 import dev.forkline.core.state.OlderTexts;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Progress.OwedNotice;
+import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.TurnState;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -115,20 +121,24 @@ public final class ParkedRun {
     if (isEnded() || !settleOwedNotice()) {
       return;
     }
-    WriteDriver open =
-        writes.of(key).stream().filter(write -> !write.state().detached()).findAny().orElse(null);
+    List<WriteDriver> open =
+        writes.of(key).stream().filter(write -> !write.state().detached()).toList();
     boolean late = context.now() >= deadline;
-    if (late && open != null && progressLog.progress().stop() == null) {
+    if (late && !open.isEmpty() && progressLog.progress().stop() == null) {
       progressLog.stop(null);
-      open.halt(false);
+      open.forEach(write -> write.halt(false));
     }
     boolean cancelled = progressLog.isCancelled();
-    Doubt doubt = open == null ? null : open.doubt();
-    if (open != null && doubt != null && !(cancelled && open.isInDoubtForItsKeyAlone())) {
-      show(doubt, open);
-    } else if ((cancelled || late) && (open == null || !open.isUnderWay())) {
+    List<WriteDriver> doubted =
+        open.stream()
+            .filter(
+                write -> write.doubt() != null && !(cancelled && write.isInDoubtForItsKeyAlone()))
+            .toList();
+    if (!doubted.isEmpty()) {
+      show(doubted);
+    } else if ((cancelled || late) && open.stream().noneMatch(WriteDriver::isUnderWay)) {
       stop(open);
-    } else if (open != null && progressLog.progress().doubt() != null) {
+    } else if (!open.isEmpty() && progressLog.progress().doubt() != null) {
       progressLog.enter(Phase.RUNNING);
     }
   }
@@ -164,20 +174,50 @@ public final class ParkedRun {
     return late;
   }
 
-  /** A later leader takes a doubt that is shown for one that has had its notice. */
-  private void show(Doubt doubt, WriteDriver write) {
-    boolean untold =
-        !progressLog.isCancelled()
-            && !Notices.isSame(progressLog.progress().doubt(), doubt)
-            && (doubt.restored() == null || progressLog.isCleared());
-    if (!untold || tell(true, false, step, doubt.reason())) {
+  private void show(List<WriteDriver> doubted) {
+    if (progressLog.progress().turn() instanceof TurnState.Grouped(var members)) {
+      showGroup(members, doubted);
+      return;
+    }
+    WriteDriver write = doubted.getFirst();
+    Doubt doubt = requireNonNull(write.doubt());
+    if (isTold(step, doubt)) {
       progressLog.enter(progressLog.doubting(doubt.write().step(), doubt, write::args));
     }
   }
 
-  private void stop(@Nullable WriteDriver open) {
+  private void showGroup(List<GroupMember> members, List<WriteDriver> doubted) {
+    var numbered = new ArrayList<GroupMember>();
+    var shown = new ArrayList<ShownDoubt>();
+    for (GroupMember member : members) {
+      WriteDriver write = writes.get(new WriteId(key, nonce, member.step(), member.item()));
+      Doubt doubt = (write != null && doubted.contains(write)) ? write.doubt() : null;
+      if (doubt != null && isTold(member.step(), doubt)) {
+        numbered.add(member.doubting(doubt));
+        shown.add(numbered.getLast().show(doubt));
+      } else {
+        numbered.add(member);
+      }
+    }
+    progressLog.noteMembers(numbered);
+    progressLog.enter(shown.isEmpty() ? Phase.RUNNING : Phase.Doubting.of(shown));
+  }
+
+  /** A later leader takes a doubt that is shown for one that has had its notice. */
+  private boolean isTold(String at, Doubt doubt) {
+    boolean untold =
+        !progressLog.isCancelled()
+            && progressLog.progress().doubts().stream()
+                .noneMatch(shown -> Notices.isSame(shown.ofWrite(), doubt))
+            && (doubt.restored() == null || progressLog.isCleared());
+    return !untold || tell(true, false, at, doubt.reason());
+  }
+
+  private void stop(List<WriteDriver> open) {
     boolean unrecorded =
-        hasParkedWrite || (open != null && open.state().stage() instanceof Write.Stage.Applied);
+        hasParkedWrite
+            || open.stream()
+                .anyMatch(write -> write.state().stage() instanceof Write.Stage.Applied);
     String unshown =
         unrecorded
             ? OlderTexts.UNRECORDED
@@ -189,9 +229,7 @@ public final class ParkedRun {
         return;
       }
     }
-    if (open != null) {
-      open.detach();
-    }
+    open.forEach(WriteDriver::detach);
     end(error, unrecorded);
   }
 

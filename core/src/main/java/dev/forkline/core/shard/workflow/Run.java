@@ -26,6 +26,7 @@ import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WorkerId;
@@ -40,6 +41,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +78,8 @@ public final class Run implements ReadsOwner, TurnHost {
   /** What the step whose turn it is asks for, if that is calls. */
   private @Nullable KeptCalls kept;
 
-  private @Nullable Doubt noticed;
+  /** The doubts of this turn that have had their notice, and the last one before it. */
+  private List<Doubt> noticed;
 
   /** Set once one of its reads has met a bug. */
   private @Nullable String readsBug;
@@ -109,7 +112,10 @@ public final class Run implements ReadsOwner, TurnHost {
 
     this.onEndCommitted = onEndCommitted;
     progressLog = parts.progressLog(prefix.submission(), progress, this::wake);
-    noticed = progress.doubt();
+    noticed =
+        progress.doubt() == null
+            ? List.of()
+            : progress.doubts().stream().map(ShownDoubt::ofWrite).toList();
 
     alarm = context.alarms.make(this::wake);
     warming = new ConnectionWarming(context);
@@ -171,7 +177,8 @@ public final class Run implements ReadsOwner, TurnHost {
           orPark(
               () ->
                   requireNonNullElseGet(
-                      turns.loggedDemand(), () -> prefix.next().evaluate(prefix.scope())));
+                      turns.loggedDemand(),
+                      () -> prefix.runbook().evaluateTurn(prefix.next(), prefix.scope())));
       if (demand != null) {
         begin(demand);
         claimant.insist(this::advance);
@@ -300,8 +307,12 @@ public final class Run implements ReadsOwner, TurnHost {
     plansClosed = false;
   }
 
-  /** Whether this is the write of the item whose turn it is. */
+  /** Whether this is a write that its turn is at. */
   public boolean awaits(WriteId write) {
+    if (progress().members() != null) {
+      return progress().openMembers().stream()
+          .anyMatch(member -> write.equals(prefix.writeId(member.step(), member.item())));
+    }
     return !prefix.isWhole()
         && write.equals(prefix.writeId(prefix.next().id(), progress().items().size()));
   }
@@ -326,9 +337,17 @@ public final class Run implements ReadsOwner, TurnHost {
       case Turn.Verdict.WouldWrite(Step step, Json args) -> endDryRun(step, args);
       case Turn.Verdict.Confirmed(StepRecord record, List<ReadCall> calls) -> {
         if (!record.endsWorkflow() || mayFail(prefix.next().id(), failure(record))) {
-          confirm(record, calls);
+          confirmLast(record, calls, record.endsWorkflow() ? record : null);
           return true;
         }
+      }
+      case Turn.Verdict.Grouped(StepRecord record, boolean last, var failure) -> {
+        if (last) {
+          confirmLast(record, List.of(), failure);
+        } else {
+          confirm(record, List.of(), ProgressLog.Sequel.SAME_TURN);
+        }
+        return true;
       }
     }
     return false;
@@ -376,7 +395,10 @@ public final class Run implements ReadsOwner, TurnHost {
     Step step = prefix.next();
     Scope scope = prefix.scope();
     Demand demand =
-        reads.offThreadEvals().get(step.index(), step, Demand.class, () -> step.evaluate(scope));
+        reads
+            .offThreadEvals()
+            .get(
+                step.index(), step, Demand.class, () -> prefix.runbook().evaluateTurn(step, scope));
     if (demand != null) {
       reads.offThreadEvals().drop(step.index(), step);
     }
@@ -391,6 +413,7 @@ public final class Run implements ReadsOwner, TurnHost {
 
   private void endTurn() {
     turn = null;
+    noticed = noticed.size() > 1 ? List.of(noticed.getLast()) : noticed;
     if (kept != null) {
       kept.close();
       kept = null;
@@ -404,24 +427,34 @@ public final class Run implements ReadsOwner, TurnHost {
     return turn;
   }
 
-  private void confirm(StepRecord record, List<ReadCall> calls) {
+  private void confirm(StepRecord record, List<ReadCall> calls, ProgressLog.Sequel sequel) {
     Step step = prefix.next();
     boolean plain = calls.size() == 1 && Objects.equals(calls.getFirst().output(), record.output());
     Planner.Lookahead planner = lookahead(); // It must have seen the step as unconfirmed.
     prefix.extend(record, plain ? calls.getFirst().view() : null);
-    progressLog.addStep(step, record, () -> reads.takeSpareAttempts(step.index()));
-    endTurn();
+    progressLog.addStep(step, record, sequel, () -> reads.takeSpareAttempts(step.index()));
+    if (sequel != ProgressLog.Sequel.SAME_TURN) {
+      endTurn();
+    }
     if (record.result() != StepRecord.Result.SKIPPED) {
       reads.onStepRan(step);
     }
     planner.confirmed(step, record, List.copyOf(calls), context.now());
     reads.retire(step.index(), calls);
-    if (record.endsWorkflow() && isCancelled()) {
+  }
+
+  /**
+   * Confirms the step that ends a turn. {@code failed} is the turn's step that ends the workflow.
+   */
+  private void confirmLast(StepRecord record, List<ReadCall> calls, @Nullable StepRecord failed) {
+    confirm(
+        record, calls, failed == null ? ProgressLog.Sequel.NEXT_TURN : ProgressLog.Sequel.FAILURE);
+    if (failed != null && isCancelled()) {
       endStopped();
-    } else if (record.endsWorkflow()) {
-      fail(step.id(), failure(record));
+    } else if (failed != null) {
+      fail(failed.id(), failure(failed));
     } else if (prefix.bytes() > MAX_HISTORY_BYTES) {
-      fail(step.id(), "its steps hold more than " + MAX_HISTORY_BYTES + " bytes together");
+      fail(record.id(), "its steps hold more than " + MAX_HISTORY_BYTES + " bytes together");
     }
   }
 
@@ -470,8 +503,12 @@ public final class Run implements ReadsOwner, TurnHost {
 
   @Override
   public void noticeDoubt(String step, Doubt doubt) {
-    if (!Notices.isSame(noticed, doubt) && !isCancelled()) {
-      noticed = doubt;
+    if (noticed.stream().noneMatch(told -> Notices.isSame(told, doubt)) && !isCancelled()) {
+      noticed =
+          Stream.concat(
+                  noticed.stream().filter(told -> !told.write().equals(doubt.write())),
+                  Stream.of(doubt))
+              .toList();
       notices.send(notices.of(step, doubt));
     }
   }
@@ -582,12 +619,17 @@ public final class Run implements ReadsOwner, TurnHost {
     return turn == null ? null : turn.retrying();
   }
 
-  public @Nullable WriteInTurn write() {
-    return turn == null ? null : turn.write();
+  public List<WriteInTurn> writes() {
+    return turn == null ? List.of() : turn.writes();
   }
 
+  Stream<KeyClaim> claims() {
+    return writes().stream().map(it -> it.write().claim()).filter(Objects::nonNull);
+  }
+
+  /** The claim that alone keeps its turn from ending. A group has none such. */
   public @Nullable KeyClaim claim() {
-    return turn == null ? null : turn.claim();
+    return progress().members() != null ? null : claims().findFirst().orElse(null);
   }
 
   @Override

@@ -26,7 +26,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Function;
@@ -232,9 +231,10 @@ public final class Runs {
 
   /** The claim that this write is waiting on now, unless that is for another key. */
   public Optional<KeyClaim> claimOf(WriteId write, KeyId key) {
-    return Optional.ofNullable(caughtUp(write.workflow()))
-        .map(Run::claim)
-        .filter(claim -> claim.isOf(write, key));
+    return Stream.ofNullable(caughtUp(write.workflow()))
+        .flatMap(Run::claims)
+        .filter(claim -> claim.isOf(write, key))
+        .findFirst();
   }
 
   /** Whether one of them reads its expressions by the rules of release 0.1. */
@@ -269,7 +269,7 @@ public final class Runs {
   }
 
   public List<KeyClaim> claims() {
-    return live.values().stream().map(Run::claim).filter(Objects::nonNull).toList();
+    return live.values().stream().flatMap(Run::claims).toList();
   }
 
   public void wakeAll() {

@@ -1,0 +1,124 @@
+package dev.forkline.core.shard.turns;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.GroupMember;
+import dev.forkline.core.state.ShownDoubt;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.OutputCheck;
+import org.jspecify.annotations.Nullable;
+
+/** A member of a group, from the start of its batch until it is settled. */
+final class OpenMember implements WritePlace, WriteInTurn {
+  private final TurnHost host;
+  private final GroupRecords records;
+  private final KeptCalls calls;
+  private final int place;
+  private final long cameAt;
+  private final StepWrite write;
+  private GroupMember logged;
+
+  OpenMember(
+      TurnParts parts,
+      GroupRecords records,
+      KeptCalls calls,
+      Demand.Calls demand,
+      int place,
+      long cameAt) {
+    this.records = records;
+    this.calls = calls;
+    this.place = place;
+    this.cameAt = cameAt;
+    host = parts.host();
+    GroupMember fresh = records.memberAt(place);
+    logged =
+        host.progress().openMembers().stream()
+            .filter(it -> it.is(fresh.step(), fresh.item()))
+            .findFirst()
+            .orElse(fresh);
+    if (!host.isCleared()) {
+      logged = logged.askingAfter(parts.context().restoreId());
+    }
+    write =
+        new StepWrite(
+            parts, this, records.recorderAt(place), fresh.item(), records.callAt(place, demand));
+  }
+
+  GroupMember logged() {
+    return logged;
+  }
+
+  ShownDoubt show(Doubt doubt) {
+    logged = logged.doubting(doubt);
+    return logged.show(doubt);
+  }
+
+  @Override
+  public @Nullable Json args() {
+    Demand.Calls demand = calls.take();
+    return demand == null ? null : requireNonNull(records.callAt(place, demand)).args();
+  }
+
+  @Override
+  public long turnCameAt() {
+    return cameAt;
+  }
+
+  @Override
+  public @Nullable Doubt shownDoubt() {
+    return host.progress().doubts().stream()
+        .filter(shown -> shown.isAt(logged.step(), logged.index()))
+        .map(ShownDoubt::ofWrite)
+        .findFirst()
+        .orElse(null);
+  }
+
+  @Override
+  public @Nullable Long keyWaitedSince() {
+    return logged.keyWaitSince();
+  }
+
+  @Override
+  public void noteKeyWait(@Nullable Long since) {
+    logged = logged.waitingSince(since);
+  }
+
+  @Override
+  public boolean isCleared() {
+    return logged.askAfter() == null;
+  }
+
+  /** The others spread out, so that one worker's death does not put them all in doubt. */
+  @Override
+  public @Nullable WorkerId preferredWorker() {
+    return place == 0 ? host.warmWorker() : null;
+  }
+
+  @Override
+  public StepWrite write() {
+    return write;
+  }
+
+  @Override
+  public @Nullable Integer items() {
+    return logged.index() == null ? null : Integer.valueOf(rows());
+  }
+
+  @Override
+  public int rows() {
+    return records.size();
+  }
+
+  @Override
+  public int row() {
+    return place;
+  }
+
+  @Override
+  public OutputCheck outputCheck() {
+    return records.outputCheck(place);
+  }
+}

@@ -1,0 +1,333 @@
+package dev.forkline.core.shard.turns;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.NextStep;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.shard.keys.WantedKey;
+import dev.forkline.core.shard.progress.Prefix;
+import dev.forkline.core.shard.term.Backoff;
+import dev.forkline.core.shard.term.ShardMail;
+import dev.forkline.core.shard.writes.WriteDriver;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Resolution;
+import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import org.jspecify.annotations.Nullable;
+
+/** One write of a step, from its claim on a shared key until it has its record. */
+public final class StepWrite {
+  private static final String AWAITS_UPGRADE =
+      "Its computed key waits for the end of the upgrade, since it may repeat one of release 0.1.";
+
+  /** Where a write stands. */
+  sealed interface Standing {
+    Pending RUNNING = new Pending(Phase.RUNNING);
+
+    /** On its way, or held. */
+    record Pending(Phase phase) implements Standing {}
+
+    record Doubted(Doubt doubt) implements Standing {}
+
+    record Settled(StepRecord record) implements Standing {}
+
+    /** Given up, and it changed nothing. */
+    record Stopped() implements Standing {}
+  }
+
+  private final TurnParts parts;
+  private final TurnHost host;
+  private final WritePlace place;
+  private final StepRecorder entry;
+  private final Step step;
+  private final WriteId id;
+  private final @Nullable WantedKey sharedKey;
+
+  private @Nullable WriteDriver delivery;
+  private @Nullable KeyClaim claim;
+  private Reply.@Nullable Retrying retrying;
+
+  // When its latest attempt left, and when that was last seen to be open; 0 if not seen.
+  private long sentAt;
+  private long openUntil;
+  private boolean open;
+
+  /** {@code call} is null if only the log knows of it. */
+  StepWrite(
+      TurnParts parts, WritePlace place, StepRecorder entry, int item, @Nullable Invocation call) {
+    this.parts = parts;
+    this.place = place;
+    this.entry = entry;
+    host = parts.host();
+    step = entry.step();
+    id = host.prefix().writeId(step.id(), item);
+    sharedKey = call == null ? null : WantedKey.of(parts.context(), host.prefix(), step, call);
+  }
+
+  /**
+   * Makes it ready for news of its key, and asks for nothing. A grant that found no claim would be
+   * given back, although the write is still to come.
+   *
+   * @return whether this leader or an earlier one has begun it
+   */
+  boolean listen() {
+    if (delivery != null || parts.writes().get(id) != null) {
+      return true;
+    }
+    if (sharedKey != null && claim == null) {
+      claim = new KeyClaim(parts, place, sharedKey, id, step.idempotencyWindowMillis());
+    }
+    return claim != null && claim.hasBegun();
+  }
+
+  /** Does whatever is due. With {@code stopping}, it begins nothing. */
+  Standing poll(boolean stopping) {
+    if (delivery == null) {
+      delivery = parts.writes().get(id);
+      if (delivery == null && stopping) {
+        return new Standing.Stopped();
+      }
+      if (delivery == null) {
+        listen();
+        if (claim != null && claim.awaitsVerdict()) {
+          return Standing.RUNNING;
+        }
+        if (claim != null && !claim.isGranted()) {
+          return pollClaim(claim);
+        }
+        Json args = place.args();
+        if (args == null) {
+          return Standing.RUNNING;
+        }
+        delivery = begin(args);
+      }
+      Prefix prefix = host.prefix();
+      delivery.attach(
+          step, prefix.pinnedTool(step), prefix.deadline(), this::currentTool, host::wake);
+    }
+    return pollDelivery(delivery);
+  }
+
+  private WriteDriver begin(Json args) {
+    KeyId key = claim == null ? null : claim.granted().key();
+    Write.Order order = host.prefix().order(step.id(), id.item(), currentTool(), args, key);
+    WriteDriver begun = parts.writes().begin(order, false, place.isCleared());
+    begun.prefer(place.preferredWorker());
+    if (claim != null) {
+      if (claim.granted().mayRepeat() != null) {
+        begun.askWhetherItRepeats();
+      }
+      claim.onUsed();
+      claim = null;
+    }
+    return begun;
+  }
+
+  private Standing pollClaim(KeyClaim claim) {
+    KeyMessage.Shared shared = claim.shared();
+    if (shared != null) {
+      SharedKey.Receipt receipt = shared.receipt();
+      return new Standing.Settled(
+          entry.of(
+              StepRecord.Result.COMPLETED,
+              receipt.args(),
+              receipt.output(),
+              receipt.error(),
+              shared.holder().workflow().id(),
+              receipt.resolved(),
+              entry.timing()));
+    }
+    Doubt doubt = claim.doubt();
+    // A held write does not ask for the key, which it would keep from runbooks that are not held.
+    if (doubt == null) {
+      boolean held = claim.isHeld();
+      host.wakeAt(
+          entry.context().now() + (held ? Backoff.RECHECK_MILLIS : ShardMail.REPEAT_MILLIS));
+      if (held) {
+        claim.onHeld();
+        return held();
+      }
+    }
+    claim.ask();
+    retrying = claim.awaitsUpgrade() ? new Reply.Retrying(step.id(), 0, AWAITS_UPGRADE) : null;
+    return doubt == null ? Standing.RUNNING : new Standing.Doubted(doubt);
+  }
+
+  private Tool currentTool() {
+    return step.limits(host.prefix().tool(step)).tool();
+  }
+
+  private Standing pollDelivery(WriteDriver delivery) {
+    Write.State state = delivery.state();
+    StepRecord.Timing timing = timing(state);
+    if (state.stage() instanceof Write.Stage.Due due && !due.reason().isEmpty()) {
+      retrying = new Reply.Retrying(step.id(), state.attempts(), due.reason());
+    }
+    return switch (state.stage()) {
+      case Write.Stage.Due _ when delivery.isHeld() -> held();
+      case Write.Stage.Due _, Write.Stage.Released _ -> Standing.RUNNING;
+      case Write.Stage.InDoubt _
+          when host.progressLog().isCancelled() && delivery.isInDoubtForItsKeyAlone() ->
+          new Standing.Stopped();
+      case Write.Stage.InDoubt _ -> new Standing.Doubted(requireNonNull(delivery.doubt()));
+      case Write.Stage.Withdrawn _ -> new Standing.Stopped();
+      case Write.Stage.Failed(String error) ->
+          new Standing.Settled(
+              entry.of(
+                  StepRecord.Result.FAILED,
+                  delivery.args(),
+                  null,
+                  error,
+                  null,
+                  state.resolved(),
+                  timing));
+      case Write.Stage.Applied(Json output, var error, _, _) ->
+          new Standing.Settled(
+              entry.of(
+                  StepRecord.Result.COMPLETED,
+                  delivery.args(),
+                  output,
+                  error,
+                  null,
+                  state.resolved(),
+                  timing));
+    };
+  }
+
+  /** Only the time for which an attempt was open is the tool's: a hold or a doubt is not. */
+  private StepRecord.Timing timing(Write.State state) {
+    long now = entry.context().now();
+    openUntil = open ? now : openUntil;
+    open = state.stage() instanceof Write.Stage.Released;
+    if (state.stage() instanceof Write.Stage.Released released) {
+      sentAt = released.at();
+    }
+    if (state.stage() instanceof Write.Stage.Applied applied
+        && (state.resolved() == null || !state.resolved().applied())) {
+      return entry.timing(applied.sentAt(), applied.at(), state.attempts(), false, null);
+    }
+    return sentAt == 0
+        ? entry.timing(now, now, state.attempts(), false, null)
+        : entry.timing(sentAt, openUntil, state.attempts(), false, null);
+  }
+
+  private StepRecord.Timing timing() {
+    return delivery == null ? entry.timing() : timing(delivery.state());
+  }
+
+  private Standing held() {
+    return new Standing.Pending(new Phase.Held(step.id(), requireNonNull(step.tool())));
+  }
+
+  /**
+   * {@code on_doubt} is about a tool that went quiet. Past any other doubt, it would drop a write.
+   */
+  boolean waitsFor(Doubt doubt) {
+    return doubt.needsDecision() || !step.continuesOnDoubt();
+  }
+
+  void notice(Doubt doubt) {
+    if (doubt.restored() == null || place.isCleared()) {
+      host.noticeDoubt(step.id(), doubt);
+    }
+  }
+
+  StepRecord carryOn(Doubt doubt) {
+    if (step.idempotencyWindowMillis() > 0) {
+      host.progressLog().remember(id, doubt);
+    }
+    String sharedFrom = delivery == null ? doubt.write().workflow().id() : null;
+    return entry.of(
+        StepRecord.Result.IN_DOUBT, sentArgs(), null, doubt.reason(), sharedFrom, null, timing());
+  }
+
+  /** Of one that has been stopped. It alone of a write's records has no arguments. */
+  StepRecord unsent(String why) {
+    Resolution word = delivery == null ? null : delivery.state().resolved();
+    String how =
+        (word != null || retrying != null) ? " again" : place.isCleared() ? "" : " by this cluster";
+    return entry
+        .of(
+            StepRecord.Result.FAILED,
+            null,
+            null,
+            "it was not sent" + how + ", since " + why,
+            null,
+            word,
+            timing())
+        .ending();
+  }
+
+  /** Its step waits for it no longer. */
+  void finish() {
+    if (delivery != null) {
+      delivery.detach();
+    }
+    if (claim != null) {
+      claim.withdraw();
+    }
+    delivery = null;
+    claim = null;
+    retrying = null;
+  }
+
+  boolean isLogged() {
+    return delivery != null;
+  }
+
+  Reply.@Nullable Retrying retrying() {
+    return retrying;
+  }
+
+  public Step step() {
+    return step;
+  }
+
+  public WriteId id() {
+    return id;
+  }
+
+  /** The claim that it waits on, until that is granted. */
+  public @Nullable KeyClaim claim() {
+    return claim;
+  }
+
+  /** Whether it is that write, or is to get its reply. */
+  public boolean awaits(WriteId write) {
+    Doubt doubt = claim == null ? null : claim.doubt();
+    return id.equals(write) || (doubt != null && doubt.write().equals(write));
+  }
+
+  /** JSON's null unless the write is its own. */
+  public Json sentArgs() {
+    return delivery == null ? Json.NULL : delivery.args();
+  }
+
+  public int sentBytes() {
+    return delivery == null ? 0 : delivery.order().args().size();
+  }
+
+  /** Null until it is logged. */
+  public NextStep.@Nullable Sending sending() {
+    if (delivery == null) {
+      return null;
+    }
+    Write.State state = delivery.state();
+    boolean mayHaveArrived = state.maybeApplied() || !state.senders().isEmpty();
+    String text =
+        sharedKey != null && sharedKey.id().equals(delivery.order().sharedKey())
+            ? sharedKey.text()
+            : null;
+    return new NextStep.Sending(
+        delivery.order().idempotencyKey(), text, mayHaveArrived ? state.firstAt() : 0);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.forkline.core.shard.turns;
+
+import dev.forkline.core.shard.progress.Prefix;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.term.ShardMail;
+import dev.forkline.core.shard.writes.Writes;
+import dev.forkline.runbook.OutputCheck;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Step;
+import java.util.stream.Collectors;
+
+/** What the turns of one workflow's writes use. */
+record TurnParts(Context context, TurnHost host, Writes writes, ShardMail mail) {
+  OutputCheck outputCheck(Step step, Scope scope, OutputCheck.Place place) {
+    Prefix prefix = host.prefix();
+    var tools =
+        prefix.runbook().tools().stream().collect(Collectors.toMap(name -> name, prefix::tool));
+    return OutputCheck.of(step, scope, place, new TrialRequests(tools, prefix.dialect()));
+  }
+}
