@@ -57,6 +57,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   boolean holding;
   @Nullable String heldRunbook;
+  @Nullable String heldTool;
 
   /** Whoever asks whether this tool is held meets a bug. */
   @Nullable String brokenTool;
@@ -177,7 +178,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
     if (tool.equals(brokenTool)) {
       throw new IllegalStateException("a planted bug");
     }
-    return holding || name.equals(heldRunbook);
+    return holding || name.equals(heldRunbook) || tool.equals(heldTool);
   }
 
   @Override

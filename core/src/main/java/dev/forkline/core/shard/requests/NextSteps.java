@@ -26,7 +26,7 @@ final class NextSteps {
       return null;
     }
     if (run.prefix().runbook().groupOf(run.prefix().next()) != null) {
-      return NextMembers.of(run, committed, step -> obstacle(context.node.workers(), run));
+      return NextMembers.of(run, committed, step -> obstacle(context.node.workers(), run, step));
     }
     if (run.progress().items().size() != committed.items().size()) {
       return null;
@@ -43,7 +43,7 @@ final class NextSteps {
         : new NextStep(
             step.id(),
             tool,
-            committed.status() == Status.RUNNING ? obstacle(context.node.workers(), run) : null,
+            committed.status() == Status.RUNNING ? obstacle(context.node.workers(), run, step) : null,
             write != null && listed ? Integer.valueOf(write.rows()) : null,
             write == null || restored ? null : write.write().sending(),
             committed.status() == Status.IN_DOUBT && !committed.wasCancelled()
@@ -53,10 +53,10 @@ final class NextSteps {
             null);
   }
 
-  private static NextStep.@Nullable Obstacle obstacle(Workers workers, Run run) {
+  private static NextStep.@Nullable Obstacle obstacle(Workers workers, Run run, Step step) {
     Prefix prefix = run.prefix();
     String namespace = prefix.submission().key().namespace();
-    if (!workers.groupFor(namespace, prefix.tool(prefix.next())).hasTaker()) {
+    if (!workers.groupFor(namespace, prefix.tool(step)).hasTaker()) {
       return NextStep.Obstacle.NO_WORKER;
     }
     return run.claim() == null ? null : NextStep.Obstacle.SHARED_KEY;

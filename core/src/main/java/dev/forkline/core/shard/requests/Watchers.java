@@ -1,5 +1,7 @@
 package dev.forkline.core.shard.requests;
 
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.ShownDoubt;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Formats;
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers clients from committed state, at once or when what they wait for has happened. */
 public final class Watchers implements ProgressListener {
-  private record Watcher(long id, Request.Get get, long until, Alarms.Alarm alarm) {}
+  private record Watcher(long id, Request.Get get, long until, Alarms.Alarm alarm, @Nullable List<ShownDoubt> groupDoubts) {}
 
   private final Context context;
   private final Function<WorkflowKey, @Nullable Progress> latest;
@@ -60,7 +62,7 @@ public final class Watchers implements ProgressListener {
 
   void watch(long id, Request.Get get) {
     Alarms.Alarm alarm = context.alarms.make(() -> release(get.key(), each -> each.id() == id));
-    watch(new Watcher(id, get, context.now() + get.waitMillis(), alarm));
+    watch(new Watcher(id, get, context.now() + get.waitMillis(), alarm, get.whileStatus() == Status.IN_DOUBT ? groupDoubts(context.store.progress(get.key())) : null));
   }
 
   private void watch(Watcher watcher) {
@@ -74,7 +76,7 @@ public final class Watchers implements ProgressListener {
   }
 
   private boolean isOver(Watcher watcher, @Nullable Progress progress) {
-    return progress == null || context.now() >= watcher.until() || isMet(watcher.get(), progress);
+    return progress == null || context.now() >= watcher.until() || isMet(watcher, progress);
   }
 
   /** A status can change and change back within one batch, and then the client goes on waiting. */
@@ -93,13 +95,19 @@ public final class Watchers implements ProgressListener {
 
   @Override
   public void onChange(WorkflowKey key, Progress progress) {
-    release(key, watcher -> isMet(watcher.get(), progress));
+    release(key, watcher -> isMet(watcher, progress));
   }
 
-  private static boolean isMet(Request.Get get, Progress progress) {
+  /** They can change while the status does not. */
+  private static @Nullable List<ShownDoubt> groupDoubts(@Nullable Progress progress) {
+    return progress != null && progress.phase() instanceof Phase.Doubting it ? it.ofGroup() : null;
+  }
+
+  private static boolean isMet(Watcher watcher, Progress progress) {
+    Request.Get get = watcher.get();
     return progress.status().isEnded()
         || progress.status() != get.whileStatus()
-        || progress.committed() > get.afterSteps();
+        || progress.committed() > get.afterSteps() || (watcher.groupDoubts() != null && !watcher.groupDoubts().equals(groupDoubts(progress)));
   }
 
   public void drop(long id, WorkflowKey key) {

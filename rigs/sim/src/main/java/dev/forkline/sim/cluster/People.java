@@ -8,6 +8,7 @@ import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
@@ -19,6 +20,7 @@ import dev.forkline.sim.world.World;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Those on call. They approve, refuse and resolve, slowly and more than once. They never lie about
@@ -75,8 +77,9 @@ final class People {
     Phase phase = progress.phase();
     if (phase instanceof Phase.Approving approving) {
       desk.ask(new Request.Decide(key, approving.step(), dice.chance(0.85), "", NAME), _ -> {});
-    } else if (phase instanceof Phase.Doubting(String step, Doubt shown, _)) {
-      resolve(key, step, shown.attempt(), requireNonNull(progress.doubt()));
+    } else if (phase instanceof Phase.Doubting) {
+      ShownDoubt shown = dice.among(progress.doubts());
+      resolve(key, shown.step(), shown.index(), shown.doubt().attempt(), shown.ofWrite());
     }
     return needsPerson(phase);
   }
@@ -86,14 +89,15 @@ final class People {
     for (Write write : cluster.logOf(id.workflow()).committed().writes()) {
       Doubt doubt = write.doubt(false);
       if (write.order().id().equals(id) && doubt != null) {
-        resolve(id.workflow(), id.step(), doubt.attemptOnceCarriedOn(), doubt);
+        resolve(id.workflow(), id.step(), null, doubt.attemptOnceCarriedOn(), doubt);
         return true;
       }
     }
     return false;
   }
 
-  private void resolve(WorkflowKey shownBy, String step, int number, Doubt doubt) {
+  private void resolve(
+      WorkflowKey shownBy, String step, @Nullable Integer index, int number, Doubt doubt) {
     WriteId write = doubt.write();
     Json effect = oracle.effectOf(write);
     if (effect == null && oracle.isAtTool(write)) {
@@ -102,7 +106,7 @@ final class People {
     // Long after the last fault, a sender that is still silent is surely gone.
     boolean force = world.strikes(Fault.FORCED_RESOLVE) || world.now() > world.calmAt() + 40_000;
     Boolean sendRest = (doubt.restored() != null && dice.chance(0.3)) ? true : null;
-    var word = new Request.Resolve(shownBy, step, number, effect, force, NAME, sendRest);
+    var word = new Request.Resolve(shownBy, step, number, effect, force, NAME, sendRest, index);
     desk.ask(word, request -> arrives(request, doubt, word), _ -> {});
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
@@ -19,6 +20,8 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Has a new leader evaluate a write step that has begun differently, as another release may. */
 final class Rereading {
@@ -32,24 +35,34 @@ final class Rereading {
     this.store = store;
     for (WorkflowKey key : store.live()) {
       Progress progress = requireNonNull(store.progress(key));
-      if (hasBegun(key, progress) && world.strikes(Fault.REREADING)) {
+      Optional<String> begun = begunStep(key, progress);
+      if (begun.isPresent() && world.strikes(Fault.REREADING)) {
         oracle.reread(key);
-        reread(requireNonNull(store.submission(key)), progress.committed());
+        reread(requireNonNull(store.submission(key)), begun.get());
       }
     }
   }
 
-  private boolean hasBegun(WorkflowKey key, Progress progress) {
-    return progress.owedNotice() == null
-        && (!progress.items().isEmpty()
-            || store.writes().stream()
-                .anyMatch(it -> it.order().id().workflow().equals(key) && !it.state().detached()));
+  /** Of a group, it is one member that has begun. */
+  private Optional<String> begunStep(WorkflowKey key, Progress progress) {
+    return Stream.concat(
+            store.writes().stream()
+                .filter(it -> it.order().id().workflow().equals(key) && !it.state().detached())
+                .map(it -> it.order().id().step()),
+            progress.items().stream().filter(item -> item.args() != null).map(StepRecord::id))
+        .filter(_ -> progress.owedNotice() == null)
+        .findFirst();
   }
 
-  private void reread(Submission old, int index) {
+  private void reread(Submission old, String id) {
     Program program = requireNonNull(store.program(old.program()));
     JsonNode runbook = program.runbook().tree();
-    var step = (ObjectNode) runbook.path("steps").path(index);
+    var step =
+        (ObjectNode)
+            runbook.findParents("id").stream()
+                .filter(it -> it.path("id").asText().equals(id))
+                .findFirst()
+                .orElseThrow();
     // Items that were shared have no arguments of their own, by which a shift could be seen.
     if (step.has("for_each") && !step.has("idempotency_key") && world.dice().chance(0.5)) {
       step.put("for_each", "['x'] + (" + step.path("for_each").asText() + ")");

@@ -46,8 +46,13 @@ final class Course {
 
   long endedAt = Long.MAX_VALUE;
 
-  /** Whether a cancel or a deadline has stopped its last step between two items. */
+  /** Whether a cancel or a deadline has stopped the step that is being committed. */
   boolean cutShort;
+
+  /** When the last reply came to the writes of this turn so far. */
+  long writtenAt;
+
+  private int firstFailed = -1;
 
   Course(
       Submission submission,
@@ -103,7 +108,14 @@ final class Course {
         script.steps().get(steps.size()).action() instanceof ScriptStep.Use use
             && use.continuesPerItem()
             && step.result() == StepRecord.Result.IN_DOUBT;
+    if (!hasFailedStep()
+        && step.result() == StepRecord.Result.FAILED
+        && (cutShort || !script.steps().get(steps.size()).continuesOnError())) {
+      firstFailed = steps.size();
+    }
+    cutShort = false;
     steps.add(step);
+    earliestTurn = isWithinGroup() ? earliestTurn : Math.max(earliestTurn, writtenAt);
     committedAt.add(at);
     Json output = hasRows || step.result() == StepRecord.Result.COMPLETED ? step.output() : null;
     outputs.add(output == null ? NullNode.getInstance() : output.tree());
@@ -114,9 +126,12 @@ final class Course {
   }
 
   boolean hasFailedStep() {
-    return !steps.isEmpty()
-        && steps.getLast().result() == StepRecord.Result.FAILED
-        && (cutShort || !script.steps().get(steps.size() - 1).continuesOnError());
+    return firstFailed >= 0;
+  }
+
+  /** Whether some of a group's steps are committed, and others are not. */
+  boolean isWithinGroup() {
+    return script.groups().first(steps.size()) < steps.size();
   }
 
   boolean endedEarly() {
@@ -136,9 +151,12 @@ final class Course {
 
   /** Whether it may hide this write: one of the step at which it was set aside, if it says so. */
   boolean admitsToHiding(WriteId write) {
-    return endedParked()
-        && endedWith("writes that are not shown")
-        && ScriptStep.indexOf(write.step()) == steps.size();
+    return endedParked() && endedWith("writes that are not shown") && isInTurn(write);
+  }
+
+  boolean isInTurn(WriteId write) {
+    int step = ScriptStep.indexOf(write.step());
+    return script.groups().first(step) <= steps.size() && steps.size() <= step;
   }
 
   private boolean endedWith(String words) {
@@ -149,7 +167,7 @@ final class Course {
 
   /** How many steps one that resumes this takes over. */
   int bequest() {
-    return steps.size() - (hasFailedStep() ? 1 : 0);
+    return hasFailedStep() ? firstFailed : steps.size();
   }
 
   /** The first workflow of its line. */

@@ -25,6 +25,9 @@ final class Deed {
   final @Nullable Key key;
   final long windowMillis;
 
+  /** Its turn cannot have come sooner. */
+  final long earliestTurn;
+
   /** The intents that the log has committed, in order. */
   final List<Write.Attempt> intents = new ArrayList<>();
 
@@ -60,6 +63,7 @@ final class Deed {
     this.order = order;
     latest = order;
     this.course = course;
+    earliestTurn = course.earliestTurn;
     this.key = key;
     this.windowMillis = windowMillis;
     purpose = new Purpose(course.root().submission.key(), order.id().step(), order.id().item());

@@ -11,6 +11,7 @@ import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.script.Toolbox;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
+import java.util.stream.IntStream;
 
 /** Rule 4: how a workflow may end. */
 record EndRules(World world) {
@@ -25,6 +26,10 @@ record EndRules(World world) {
     world.reachedIf(
         end.status() == Status.CANCELLED && end.error() != null, Race.CANCELLED_WHILE_PARKED);
     world.reachedIf(end.status() == Status.FAILED && course.endedParked(), Race.LATE_WHILE_PARKED);
+    require(
+        !course.isWithinGroup() || course.endedParked() || course.submission.dryRun(),
+        "rule 4: a group shows all its members or none",
+        course);
     boolean right =
         switch (end.status()) {
           case COMPLETED ->
@@ -40,8 +45,14 @@ record EndRules(World world) {
   }
 
   private static boolean fellShort(Course course) {
-    StepRecord last = course.steps.getLast();
-    return course.script.steps().get(course.steps.size() - 1).action() instanceof ScriptStep.Use use
+    int steps = course.steps.size();
+    return IntStream.range(course.script.groups().first(steps - 1), steps)
+        .anyMatch(step -> fellShort(course, step));
+  }
+
+  private static boolean fellShort(Course course, int step) {
+    StepRecord last = course.steps.get(step);
+    return course.script.steps().get(step).action() instanceof ScriptStep.Use use
         && Toolbox.WRITES.contains(use.tool())
         && last.result() != StepRecord.Result.SKIPPED
         && (last.result() != StepRecord.Result.COMPLETED || last.error() != null);
@@ -61,7 +72,12 @@ record EndRules(World world) {
   }
 
   private static boolean isDryAtWrite(Course course) {
-    int step = course.steps.size();
+    int next = course.steps.size();
+    return IntStream.range(next, course.script.groups().end(next))
+        .anyMatch(step -> isDryAtWrite(course, step));
+  }
+
+  private static boolean isDryAtWrite(Course course, int step) {
     return course.submission.dryRun()
         && course.script.steps().get(step).action() instanceof ScriptStep.Use use
         && Toolbox.WRITES.contains(use.tool())

@@ -17,6 +17,7 @@ import dev.forkline.sim.script.Script;
 import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.script.Toolbox;
 import dev.forkline.sim.world.Fault;
+import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
 import java.util.HashMap;
 import java.util.List;
@@ -91,7 +92,9 @@ final class LogRules {
         "rule 6: steps commit once and in order",
         course);
     require(
-        !course.hasFailedStep() && !course.endedEarly() && !course.isEnded(),
+        (!course.hasFailedStep() || course.isWithinGroup())
+            && !course.endedEarly()
+            && !course.isEnded(),
         "rule 4: nothing follows the end",
         course);
     if (course.parent != null && index < course.parent.bequest()) {
@@ -139,6 +142,8 @@ final class LogRules {
           checkApproval(course, record, timeout > 0 && waited >= timeout);
       case ScriptStep.Use use when Toolbox.READS.contains(use.tool()) ->
           new ReadRules(world, history).check(course, use, record, turnAt);
+      case ScriptStep.Use use when course.script.groups().atOnce(course.steps.size()) > 0 ->
+          new AtOnceRules(world, history).check(course, use, record);
       case ScriptStep.Use use -> new WriteStepRules(world, history).check(course, use, record);
     }
   }
@@ -161,6 +166,7 @@ final class LogRules {
     require(!course.isEnded(), "an ended workflow never changes", course);
     require(progress.committed() == course.steps.size(), "rule 6: progress counts commits", course);
     course.states.add(progress);
+    world.reachedIf(progress.doubts().size() > 1, Race.SEVERAL_DOUBTS);
     if (progress.phase() instanceof Phase.Ended end) {
       course.endedAt = world.now();
       new EndRules(world).check(course, end);

@@ -6,10 +6,12 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.sim.script.Groups;
 import dev.forkline.sim.script.ScriptStep;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -59,10 +61,42 @@ final class OpenWriteRules {
       Progress progress = course.states.getLast();
       require(
           (!course.isEnded() || course.admitsToHiding(write))
-              && ScriptStep.id(progress.committed()).equals(write.step())
-              && progress.items().size() == write.item(),
+              && course.isInTurn(write)
+              && isInBatch(course, progress, write),
           "a write that a step waits for is the current item of a live workflow",
           write);
+      checkLeftTogether(course, progress);
+    }
+  }
+
+  private static boolean isInBatch(Course course, Progress progress, WriteId write) {
+    Groups groups = course.script.groups();
+    if (!groups.has(progress.committed())) {
+      return progress.items().size() == write.item();
+    }
+    int first = write.item() - write.item() % Math.max(1, groups.atOnce(progress.committed()));
+    return progress.items().stream()
+            .filter(item -> requireNonNull(item.item()) < first && !item.endsWorkflow())
+            .count()
+        == first;
+  }
+
+  /** Only one with a shared key must ask first. */
+  private static void checkLeftTogether(Course course, Progress progress) {
+    if (course.submission.mode() == Mode.SERIAL
+        || !course.script.groups().isMember(progress.committed())) {
+      return;
+    }
+    for (int step = progress.committed();
+        step < course.script.groups().end(progress.committed());
+        step++) {
+      String id = ScriptStep.id(step);
+      require(
+          course.asks(step).stream().allMatch(ask -> ask.sharedKey() != null)
+              || progress.items().stream().anyMatch(item -> item.id().equals(id))
+              || course.dossier.writes.stream().anyMatch(deed -> deed.order.id().step().equals(id)),
+          "one commit carries the intents of all of a group's members",
+          course);
     }
   }
 

@@ -115,7 +115,10 @@ final class WriteRules {
   }
 
   private static Deed beginStep(Write.Order order, Course course, int step) {
-    require(course.steps.size() >= step, "rule 2: a write follows the earlier commits", course);
+    require(
+        course.steps.size() >= course.script.groups().first(step),
+        "rule 2: a write follows the earlier commits",
+        course);
     List<ScriptStep.Ask> asks = course.asks(step);
     var use = (ScriptStep.Use) course.script.steps().get(step).action();
     int item = order.id().item();
@@ -136,7 +139,7 @@ final class WriteRules {
     require(!course.dossier.cancelled, "no write is released once a cancel is answered", deed);
     if (!deed.isNotice()) {
       require(
-          course.steps.size() == ScriptStep.indexOf(deed.order.id().step()) && !course.isEnded(),
+          course.isInTurn(deed.order.id()) && !course.isEnded(),
           "rule 2: a write is released only in its step's turn",
           deed);
     }

@@ -1,5 +1,6 @@
 package dev.forkline.sim.oracle;
 
+import java.util.Objects;
 import static dev.forkline.sim.world.Violation.require;
 import static java.util.Objects.requireNonNull;
 
@@ -17,7 +18,7 @@ import java.util.List;
 
 /** Rules 1 and 5, for a write step that is committed. */
 record WriteStepRules(World world, History history) {
-  private static final String REFUSED =
+  static final String REFUSED =
       "rule 4: a write fails only when refused, or out of retries";
 
   void check(Course course, ScriptStep.Use use, StepRecord record) {
@@ -60,7 +61,7 @@ record WriteStepRules(World world, History history) {
     }
   }
 
-  private void checkItem(
+  void checkItem(
       Course course, ScriptStep.Use use, StepRecord record, int item, Json args, JsonNode output) {
     ScriptStep.Ask ask = course.asks(course.steps.size()).get(item);
     var purpose = new Deed.Purpose(course.root().submission.key(), record.id(), item);
@@ -85,7 +86,10 @@ record WriteStepRules(World world, History history) {
     } else {
       checkShared(course, record, item, deed);
     }
-    course.earliestTurn = Math.max(course.earliestTurn, source.answeredAt);
+    course.writtenAt = Math.max(course.writtenAt, source.answeredAt);
+ if (!course.script.groups().has(course.steps.size())) {
+course.earliestTurn = Math.max(course.earliestTurn, course.writtenAt);
+}
   }
 
   private boolean isAnyResolved() {
@@ -106,6 +110,9 @@ record WriteStepRules(World world, History history) {
 
   private static boolean inherits(Course course, int step, int item) {
     Course parent = course.parent;
+    if (parent != null && course.script.groups().has(step)) {
+      return parent.states.getLast().items().stream().anyMatch(it -> it.id().equals(ScriptStep.id(step)) && Objects.equals(it.item(), item) && !it.endsWorkflow());
+    }
     return parent != null
         && step == parent.bequest()
         && item < parent.states.getLast().items().size();
@@ -124,7 +131,7 @@ record WriteStepRules(World world, History history) {
     require(record.error() != null, "a write without an output says why", course);
   }
 
-  private boolean isRefused(Course course, int item, StepRecord record, String error) {
+  boolean isRefused(Course course, int item, StepRecord record, String error) {
     Submission submission = course.submission;
     Deed deed =
         history.deeds.get(new WriteId(submission.key(), submission.nonce(), record.id(), item));
@@ -147,7 +154,7 @@ record WriteStepRules(World world, History history) {
   }
 
   private void checkFailure(Course course, int item, StepRecord record) {
-    boolean stopped = item > 0 && new EndRules(world).mayStop(course);
+    boolean stopped = (item > 0 || course.script.groups().isMember(course.steps.size())) && new EndRules(world).mayStop(course);
     boolean refused = isRefused(course, item, record, String.valueOf(record.error()));
     require(stopped || refused, REFUSED, course);
     require(refused || !record.carriedOn(), "rule 4: a stop is never carried on from", course);
@@ -155,7 +162,8 @@ record WriteStepRules(World world, History history) {
   }
 
   private boolean explains(Exchange write, Deed deed, String error) {
-    long spent = world.now() - deed.course.earliestTurn + world.maxSkewMillis();
+    boolean grouped = deed.course.script.groups().has(ScriptStep.indexOf(deed.purpose.step()));
+    long spent = world.now() - (grouped ? deed.earliestTurn : deed.course.earliestTurn) + world.maxSkewMillis();
     return error.contains(write.name())
         && (write.outcome instanceof Outcome.Rejected
             || (write.outcome instanceof Outcome.NotApplied(_, long pause, _)

@@ -3,6 +3,7 @@ package dev.forkline.sim.script;
 import dev.forkline.sim.world.Dice;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Makes up scripts. Each has its own leanings, so some are all reads and some all shared keys. */
 public final class Playwright {
@@ -12,10 +13,13 @@ public final class Playwright {
   private final double writes;
   private final double sharing;
   private final double extras;
+  private final boolean grouping;
+  private final Groups groups = new Groups();
   private final List<ScriptStep> steps = new ArrayList<>();
 
   private Playwright(long seed) {
     dice = new Dice(seed);
+    grouping = seed % 3 == 0;
     writes = dice.oneOf(0.1, 0.3, 0.3, 0.7);
     sharing = dice.oneOf(0.0, 0.4, 0.9);
     extras = dice.oneOf(0.05, 0.2, 0.35);
@@ -23,7 +27,7 @@ public final class Playwright {
 
   /** The same number always gives the same script. */
   public static Script script(long number) {
-    return new Playwright(number).write("book" + number);
+    return new Playwright(number).compose("book" + number);
   }
 
   /** Two reads in a row, then many that all hang on the second. */
@@ -35,20 +39,51 @@ public final class Playwright {
       var read = new ScriptStep.Use(Toolbox.LOGS, List.of(arg), null, 0, null, 0, false, false, 0);
       steps.add(new ScriptStep(index, null, read, false));
     }
-    return new Script("fan", steps, new Expr.Part(2, "value", false), 0, false, false);
+    return new Script(
+        "fan", steps, new Expr.Part(2, "value", false), 0, false, false, new Groups());
   }
 
-  private Script write(String name) {
+  private Script compose(String name) {
     for (int count = dice.between(2, 8); steps.size() < count; ) {
       Expr unless = dice.chance(0.25) ? expr() : null;
       steps.add(
           unless != null && dice.chance(extras)
               ? new ScriptStep(steps.size(), unless, new ScriptStep.End(dice.chance(0.6)), false)
               : new ScriptStep(steps.size(), unless, action(), dice.chance(0.3)));
+      if (grouping
+          && steps.getLast().action() instanceof ScriptStep.Use use
+          && Toolbox.WRITES.contains(use.tool())
+          && dice.chance(use.eachOf() == null ? 0.5 : 0.9)) {
+        group(use);
+      }
     }
     long deadline = dice.chance(extras) ? dice.millis(1_000, 20_000) : 0;
     return new Script(
-        name, List.copyOf(steps), expr(), deadline, dice.chance(0.4), dice.chance(0.6));
+        name, List.copyOf(steps), expr(), deadline, dice.chance(0.4), dice.chance(0.6), groups);
+  }
+
+  /** Gives the write that is the last step an {@code at_once}, or others to go with. */
+  private void group(ScriptStep.Use write) {
+    int first = steps.size() - 1;
+    if (write.eachOf() != null) {
+      groups.widen(first, dice.oneOf(1, 2, 2, 5));
+      return;
+    }
+    // They stay out of the list until all are made, so that none reads another.
+    var members = new ArrayList<>(List.of(steps.removeLast()));
+    for (int count = dice.between(2, 4); members.size() < count; ) {
+      Expr unless = dice.chance(0.2) ? expr() : null;
+      ScriptStep.Use other = write(List.of(expr()), null, false, 0);
+      members.add(new ScriptStep(first + members.size(), unless, other, dice.chance(0.3)));
+      if (grouping
+          && steps.getLast().action() instanceof ScriptStep.Use use
+          && Toolbox.WRITES.contains(use.tool())
+          && dice.chance(use.eachOf() == null ? 0.5 : 0.9)) {
+        group(use);
+      }
+    }
+    members.forEach(member -> groups.join(member.index(), first));
+    steps.addAll(members);
   }
 
   private ScriptStep.Action action() {
@@ -65,24 +100,29 @@ public final class Playwright {
     boolean perItem = eachOf != null && args.getFirst().alwaysHasValue() && dice.chance(0.5);
     long timeout = dice.chance(extras / 2) ? dice.oneOf(300L, 1_000L) : 0;
     if (dice.chance(writes)) {
-      Expr key = dice.chance(sharing) ? dice.oneOf(new Expr.Service(), args.getLast()) : null;
-      key = key != null && eachOf != null ? new Expr.Item() : key; // No loop has one key for all.
-      String tool = dice.oneOf(Toolbox.PAGE, Toolbox.PAGE, Toolbox.TICKET, Toolbox.CHAT);
-      long window = dice.oneOf(1_500L, 6_000L, 3_600_000L);
-      return new ScriptStep.Use(
-          tool,
-          args,
-          eachOf,
-          0,
-          key,
-          window,
-          dice.chance(extras),
-          perItem,
-          key == null ? timeout : 0);
+      return write(args, eachOf, perItem, timeout);
     }
     long poll = eachOf == null && dice.chance(extras / 2) ? dice.oneOf(900, 3_000) : 0;
     String tool = dice.chance(0.12) ? Toolbox.HEALTH : dice.oneOf(Toolbox.LOGS, Toolbox.METRICS);
     return new ScriptStep.Use(tool, args, eachOf, poll, null, 0, false, perItem, timeout);
+  }
+
+  private ScriptStep.Use write(
+      List<Expr> args, @Nullable Integer eachOf, boolean perItem, long timeout) {
+    Expr key = dice.chance(sharing) ? dice.oneOf(new Expr.Service(), args.getLast()) : null;
+    key = key != null && eachOf != null ? new Expr.Item() : key; // No loop has one key for all.
+    String tool = dice.oneOf(Toolbox.PAGE, Toolbox.PAGE, Toolbox.TICKET, Toolbox.CHAT);
+    long window = dice.oneOf(1_500L, 6_000L, 3_600_000L);
+    return new ScriptStep.Use(
+        tool,
+        args,
+        eachOf,
+        0,
+        key,
+        window,
+        dice.chance(extras),
+        perItem,
+        key == null ? timeout : 0);
   }
 
   private int listedStep() {

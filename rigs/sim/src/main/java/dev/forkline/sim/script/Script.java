@@ -1,5 +1,6 @@
 package dev.forkline.sim.script;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.runbook.Json;
@@ -12,13 +13,18 @@ public record Script(
     Expr output,
     long deadlineMillis,
     boolean notices,
-    boolean prepares) {
+    boolean prepares,
+    Groups groups) {
 
   /** The runbook that the system is given. */
   public Json source() {
     ObjectNode runbook =
         JsonNodeFactory.instance.objectNode().put("kind", "runbook").put("name", name);
-    runbook.putArray("steps").addAll(steps.stream().map(ScriptStep::source).toList());
+    ArrayNode written = runbook.putArray("steps");
+    for (int step = 0; step < steps.size(); step = groups.end(step)) {
+      ArrayNode list = groups.isMember(step) ? written.addObject().putArray("together") : written;
+      steps.subList(step, groups.end(step)).forEach(each -> list.add(each.source()));
+    }
     runbook.put("output", ScriptStep.placeholder(output));
     if (prepares) {
       runbook.put("prepare", true);

@@ -35,6 +35,7 @@ public enum Race {
   READ_WAITS_AT_WORKER("a read or its result waits for room at its worker"),
   STEP_IS_PACED("a step's calls wait for the pace of bulk work"),
   JOB_CANCELLED("a job that nobody wants is cancelled while it runs"),
+  SEVERAL_DOUBTS("several writes of a group are in doubt at once"),
   KEY_SHARED("a workflow commits another's write"),
   READ_SHARED("a workflow commits the reply to another's read"),
   GUESS_SHARED("a workflow commits the reply to another's guessed read"),
