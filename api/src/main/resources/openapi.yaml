@@ -1421,6 +1421,10 @@ components:
           items: {$ref: "#/components/schemas/Step"}
         waiting: {$ref: "#/components/schemas/Waiting"}
         in_doubt: {$ref: "#/components/schemas/Doubt"}
+        doubts:
+          description: Every write in doubt, in written order. The first is in_doubt.
+          type: array
+          items: {$ref: "#/components/schemas/Doubt"}
         next_step:
           description: The tool step after the committed ones. It is left out while its leader is further on than its log.
           type: object
@@ -1497,13 +1501,17 @@ components:
       required: [step, attempt, sender_stopped, reason]
       properties:
         step: {type: string}
+        index: {type: integer, description: "Of an item of a step with `at_once`, its place in the list."}
         attempt: {type: integer}
         sender_stopped: {type: boolean}
         args: {description: The arguments that this workflow sent. Lists leave them out. With shared_from they are in that workflow.}
         reason: {type: string}
         restored: {const: true, description: "The cluster of a backup may have made this write. An ended workflow shows such a doubt about a notice."}
+        may_repeat: {const: true, description: "It is unsent, but may repeat a write whose shared key is from before an upgrade."}
         halted: {const: true, description: "This workflow sends it no more, so `not_applied` only records that, and frees its shared key. Lists leave it out."}
-        tool: {$ref: "#/components/schemas/Name", description: "As in next_step, for an ended workflow."}
+        tool: {$ref: "#/components/schemas/Name", description: "As in next_step, for a member of a group or an ended workflow."}
+        shared_key: {type: string, description: The same.}
+        needed_output: {type: array, items: {type: string}, description: The same.}
         idempotency_key: {type: string, description: The same.}
         sent_at: {$ref: "#/components/schemas/Time", description: The same.}
         needed_by_sharers:
@@ -1549,6 +1557,7 @@ components:
       additionalProperties: false
       properties:
         step: {type: string}
+        index: {type: integer, minimum: 0, description: "Which item. A step with `at_once` needs it."}
         attempt: {type: integer}
         outcome: {enum: [applied, not_applied]}
         output: {description: "With `applied`: what to commit as the tool's reply.", default: null}

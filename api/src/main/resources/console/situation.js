@@ -6,7 +6,14 @@ import { payload } from "./payload.js";
 import { sectionLink, workflowLink } from "./place.js";
 import { may } from "./session.js";
 import { callout, factList, link, note, when } from "./widgets.js";
-import { decisionButtons, resolveButtons, resumeButton, UNLESS_IT_CARRIES_ON } from "./workflow-actions.js";
+import {
+  decisionButtons,
+  nameOf,
+  resolveButtons,
+  resumeButton,
+  UNLESS_IT_CARRIES_ON,
+  writeOf,
+} from "./workflow-actions.js";
 
 /** @param {Visit} visit @param {Workflow} workflow @returns {Child} */
 export function situation(visit, workflow) {
@@ -27,8 +34,7 @@ function undelivered({ tool, status, error }) {
 /** @param {Visit} visit @param {Workflow} workflow @returns {Child} */
 function standing(visit, workflow) {
   const { status, waiting, in_doubt, retrying, cancelled, next_step: next } = workflow;
-  if (in_doubt?.restored) return restoredDoubt(visit, workflow, in_doubt);
-  if (in_doubt) return doubt(visit, workflow, in_doubt);
+  if (in_doubt) return (workflow.doubts ?? [in_doubt]).map((each) => doubt(visit, workflow, each));
   if (waiting) return wait(visit, workflow, waiting);
   if (status === "failed") return failure(visit, workflow);
   if (workflow.would_write)
@@ -134,23 +140,24 @@ function wait(visit, workflow, waiting) {
 
 /** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt */
 function doubt(visit, workflow, doubt) {
-  const next = workflow.next_step;
+  const write = writeOf(workflow, doubt);
   const { step, attempt, reason, shared_from, sender_stopped } = doubt;
-  if (reason.startsWith("an upgrade has left it unknown")) return possibleRepeat(visit, workflow, doubt);
+  if (doubt.restored) return restoredDoubt(visit, workflow, doubt);
+  if (doubt.may_repeat) return possibleRepeat(visit, workflow, doubt);
   return callout(
     "bad",
-    `Did the write of step “${step}” take effect?`,
+    `Did the write of step ${nameOf(doubt)} take effect?`,
     h("blockquote", { tabIndex: 0 }, reason),
-    whereToLook(next ?? doubt),
+    whereToLook(write),
     doubt.args &&
       h(
         "div",
         "sent",
-        p(next?.id === step ? `The tool “${next.tool}” was sent:` : "It was sent with:"),
+        p(write.tool && !workflow.ended_at ? `The tool “${write.tool}” was sent:` : "It was sent with:"),
         payload(doubt.args, `${step}-arguments`),
       ),
     p(
-      `The outcome of ${next?.items ? "this item's write" : `attempt ${attempt}`} is unknown, and Forkline will not risk a second effect. Look in the system that it writes to, then say what you found. `,
+      `The outcome of ${write.items ? "this item's write" : `attempt ${attempt}`} is unknown, and Forkline will not risk a second effect. Look in the system that it writes to, then say what you found. `,
       !sender_stopped && "Its worker might still send it. ",
       shared_from && [
         "It was sent by ",
@@ -170,9 +177,9 @@ function possibleRepeat(visit, workflow, doubt) {
   const { step, reason, args, shared_from } = doubt;
   return callout(
     "bad",
-    `Has the write of step “${step}” been made already?`,
+    `Has the write of step ${nameOf(doubt)} been made already?`,
     h("blockquote", { tabIndex: 0 }, reason),
-    whereToLook(workflow.next_step ?? doubt),
+    whereToLook(writeOf(workflow, doubt)),
     args && h("div", "sent", p("It would send:"), payload(args, `${step}-arguments`)),
     p(
       "This workflow has not sent it. Look in the system that it writes to for the same write, made within its key's window. ",
@@ -189,9 +196,9 @@ function restoredDoubt(visit, workflow, doubt) {
     "bad",
     step.startsWith("notice:")
       ? "Did the old cluster send its notice?"
-      : `Did the old cluster make the write of step “${step}”?`,
+      : `Did the old cluster make the write of step ${nameOf(doubt)}?`,
     workflow.error && h("blockquote", { tabIndex: 0 }, workflow.error),
-    whereToLook(workflow.next_step ?? doubt),
+    whereToLook(writeOf(workflow, doubt)),
     args && h("div", "sent", p("This cluster would send:"), payload(args, `${step}-arguments`)),
     p(
       "This cluster was restored from a backup. The old one may have made this write since, perhaps with other arguments. Look in the system that it writes to, then say what you found. ",
@@ -205,14 +212,13 @@ function restoredDoubt(visit, workflow, doubt) {
 
 /** @param {Visit} visit @param {Workflow} workflow */
 function failure(visit, workflow) {
-  const last = workflow.steps?.at(-1);
-  const callFailed = last?.status === "failed" && !last.carried_on && last.args;
+  const failed = workflow.steps?.find((step) => step.status === "failed" && !step.carried_on);
   return callout(
     "bad",
-    last?.status === "failed" && !last.carried_on ? `Step “${last.id}” failed` : "The workflow failed",
+    failed ? `Step “${failed.id}” failed` : "The workflow failed",
     h("blockquote", { tabIndex: 0 }, workflow.error),
     p(
-      callFailed
+      failed?.args
         ? "Once the cause is fixed, resume it. The steps before the failure are not run again, and it keeps this version of the runbook."
         : "A resume keeps this version of the runbook and the committed outputs. It helps if time ran out or an approval was refused. If the runbook ended it, or an expression failed, it would fail again: start a new workflow.",
     ),

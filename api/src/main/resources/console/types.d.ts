@@ -37,13 +37,17 @@ interface Waiting {
 }
 interface Doubt {
   step: string;
+  index?: number;
   attempt: number;
   sender_stopped: boolean;
   args?: Payload;
   reason: string;
   shared_from?: string;
   restored?: true;
+  may_repeat?: true;
   halted?: true;
+  shared_key?: string;
+  needed_output?: string[];
   needed_by_sharers?: string[];
   tool?: string;
   idempotency_key?: string;
@@ -85,6 +89,7 @@ interface WorkflowPage {
 interface Workflow extends Summary {
   namespace: string;
   next_step?: NextStep;
+  doubts?: Doubt[];
   retrying?: { step: string; attempts: number; reason: string };
   mode: string;
   started_by: string;

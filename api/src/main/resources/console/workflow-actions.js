@@ -40,27 +40,43 @@ export function decisionButtons(visit, workflow, { step, message }) {
   ];
 }
 
+/** @param {Doubt} doubt */
+export function nameOf({ step, index }) {
+  return index === undefined ? `“${step}”` : `“${step}” at index ${index}`;
+}
+
+/** The doubts of a group tell of their own writes. @param {Workflow} workflow @param {Doubt} doubt @returns {Partial<NextStep>} */
+export function writeOf(workflow, doubt) {
+  return doubt.tool ? doubt : (workflow.next_step ?? doubt);
+}
+
 /** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt */
-export function resolveButtons(visit, workflow, { step, attempt, sender_stopped, restored, halted, shared_from }) {
+export function resolveButtons(visit, workflow, doubt) {
+  const { step, index, attempt, sender_stopped, restored, halted, shared_from } = doubt;
+  const name = nameOf(doubt);
+
   function applied() {
-    const next = workflow.next_step;
-    const output = outputForm(next?.needed_output ?? [], (next ?? workflow.in_doubt)?.needed_by_sharers ?? []);
-    const whose = next?.items ? `the reply to this one item, not as the step's whole list` : "the step's output";
+    const write = writeOf(workflow, doubt);
+    const output = outputForm(write.needed_output ?? [], write.needed_by_sharers ?? []);
+    const whose =
+      write.items || index !== undefined
+        ? `the reply to this one item, not as the step's whole list`
+        : "the step's output";
     ask({
-      title: `Record the write of “${step}” as applied?`,
+      title: `Record the write of ${name} as applied?`,
       body: [
         h(
           "p",
           {},
           workflow.ended_at
             ? "It is not sent again. This workflow has ended, so only others that share its key read this output."
-            : `It is not sent again. Later steps read this as ${whose}${next?.shared_key || shared_from ? ", in every workflow that shares its key." : "."}`,
+            : `It is not sent again. Later steps read this as ${whose}${write.shared_key || shared_from ? ", in every workflow that shares its key." : "."}`,
         ),
         output.body,
       ],
       verb: "Record as applied",
       act: async () => {
-        const known = JSON.stringify({ step, attempt, outcome: "applied", force: output.isForced() });
+        const known = JSON.stringify({ step, index, attempt, outcome: "applied", force: output.isForced() });
         await post(visit, workflow, "resolve", `${known.slice(0, -1)},"output":${output.read()}}`);
       },
     });
@@ -72,7 +88,7 @@ export function resolveButtons(visit, workflow, { step, attempt, sender_stopped,
     const hasRest = restored && !shared_from && !workflow.ended_at && !workflow.cancelled;
     const verb = halted ? "Record as not applied" : "Send again";
     ask({
-      title: halted ? `Record the write of “${step}” as not applied?` : `Send the write of “${step}” again?`,
+      title: halted ? `Record the write of ${name} as not applied?` : `Send the write of ${name} again?`,
       body: [
         h(
           "p",
@@ -88,6 +104,7 @@ export function resolveButtons(visit, workflow, { step, attempt, sender_stopped,
       act: async () => {
         const after = await post(visit, workflow, "resolve", {
           step,
+          index,
           attempt,
           outcome: "not_applied",
           force: force.checked,

@@ -124,7 +124,7 @@ public final class WorkflowRoutes {
     RequestFields body =
         apiRequest
             .body("output", Limits.MAX_OUTPUT_BYTES)
-            .only("step", "attempt", "outcome", "output", "force", "send_rest");
+            .only("step", "index", "attempt", "outcome", "output", "force", "send_rest");
     Settlement settlement = Settlement.read(body);
     Request.Resolve word = settlement.of(key(apiRequest), body, apiRequest);
     OutputTrial trial = OutputTrial.of(settlement, apiRequest);

@@ -9,6 +9,7 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.Test;
 
@@ -231,5 +232,25 @@ class TogetherTest {
 
     assertThat(group.story.writtenArgs().getLast()).isEqualTo("{'n':4,'sum':3000003}");
     assertThat(group.step(0).bytes()).isGreaterThan(3_000_000);
+  }
+
+  @Test
+  void aMemberThatTheCancelsOwnLeaderCouldNotHaltIsHaltedByTheNext() {
+    var group = new GroupStory(THREE);
+    group.story.stage.heldTool = "chat";
+    group.submit();
+    Reply.Found state = group.story.get("w");
+    Progress was = state.progress();
+    var stop = new Progress.Stop("test", group.story.now());
+    group.story.log(
+        new Fact.Advanced(
+            GroupStory.W,
+            "story",
+            state.submission().startedAt(),
+            was.movedTo(0, was.phase(), was.items(), stop, was.turn())));
+    group.story.stage.heldTool = null;
+    group.story.failOver();
+
+    assertThat(group.sent()).containsExactly(1, 3);
   }
 }

@@ -43,7 +43,9 @@ final class NextSteps {
         : new NextStep(
             step.id(),
             tool,
-            committed.status() == Status.RUNNING ? obstacle(context.node.workers(), run, step) : null,
+            committed.status() == Status.RUNNING
+                ? obstacle(context.node.workers(), run, step)
+                : null,
             write != null && listed ? Integer.valueOf(write.rows()) : null,
             write == null || restored ? null : write.write().sending(),
             committed.status() == Status.IN_DOUBT && !committed.wasCancelled()

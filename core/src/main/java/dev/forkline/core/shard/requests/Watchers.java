@@ -1,7 +1,5 @@
 package dev.forkline.core.shard.requests;
 
-import dev.forkline.core.state.Phase;
-import dev.forkline.core.state.ShownDoubt;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Formats;
@@ -18,8 +16,10 @@ import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.shard.writes.Postscripts;
 import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.shard.writes.Writes;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
@@ -36,7 +36,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers clients from committed state, at once or when what they wait for has happened. */
 public final class Watchers implements ProgressListener {
-  private record Watcher(long id, Request.Get get, long until, Alarms.Alarm alarm, @Nullable List<ShownDoubt> groupDoubts) {}
+  private record Watcher(
+      long id,
+      Request.Get get,
+      long until,
+      Alarms.Alarm alarm,
+      @Nullable List<ShownDoubt> groupDoubts) {}
 
   private final Context context;
   private final Function<WorkflowKey, @Nullable Progress> latest;
@@ -62,7 +67,15 @@ public final class Watchers implements ProgressListener {
 
   void watch(long id, Request.Get get) {
     Alarms.Alarm alarm = context.alarms.make(() -> release(get.key(), each -> each.id() == id));
-    watch(new Watcher(id, get, context.now() + get.waitMillis(), alarm, get.whileStatus() == Status.IN_DOUBT ? groupDoubts(context.store.progress(get.key())) : null));
+    watch(
+        new Watcher(
+            id,
+            get,
+            context.now() + get.waitMillis(),
+            alarm,
+            get.whileStatus() == Status.IN_DOUBT
+                ? groupDoubts(context.store.progress(get.key()))
+                : null));
   }
 
   private void watch(Watcher watcher) {
@@ -107,7 +120,8 @@ public final class Watchers implements ProgressListener {
     Request.Get get = watcher.get();
     return progress.status().isEnded()
         || progress.status() != get.whileStatus()
-        || progress.committed() > get.afterSteps() || (watcher.groupDoubts() != null && !watcher.groupDoubts().equals(groupDoubts(progress)));
+        || progress.committed() > get.afterSteps()
+        || (watcher.groupDoubts() != null && !watcher.groupDoubts().equals(groupDoubts(progress)));
   }
 
   public void drop(long id, WorkflowKey key) {

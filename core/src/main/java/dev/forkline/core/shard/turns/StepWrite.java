@@ -96,6 +96,10 @@ public final class StepWrite {
       if (delivery == null && stopping) {
         return new Standing.Stopped();
       }
+      if (delivery != null && stopping && !delivery.state().halted()) {
+        // The leader that took the stop had parked this write, and another kept its workflow alive.
+        delivery.halt(host.progress().wasCancelled());
+      }
       if (delivery == null) {
         listen();
         if (claim != null && claim.awaitsVerdict()) {

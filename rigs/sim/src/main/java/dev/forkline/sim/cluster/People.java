@@ -89,7 +89,7 @@ final class People {
     for (Write write : cluster.logOf(id.workflow()).committed().writes()) {
       Doubt doubt = write.doubt(false);
       if (write.order().id().equals(id) && doubt != null) {
-        resolve(id.workflow(), id.step(), null, doubt.attemptOnceCarriedOn(), doubt);
+        resolve(id.workflow(), id.step(), oracle.indexOf(id), doubt.attemptOnceCarriedOn(), doubt);
         return true;
       }
     }

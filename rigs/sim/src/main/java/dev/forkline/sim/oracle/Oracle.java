@@ -18,6 +18,7 @@ import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.sim.script.Script;
+import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.script.Toolbox;
 import dev.forkline.sim.world.World;
 import java.util.List;
@@ -227,6 +228,12 @@ public final class Oracle {
       deed.cleared = Math.max(deed.cleared, attempts);
       deed.writtenOff = Math.max(deed.writtenOff, word.force() ? attempts : 0);
     }
+  }
+
+  /** Null unless its step has {@code at_once}. */
+  public @Nullable Integer indexOf(WriteId write) {
+    int width = deed(write).course.script.groups().atOnce(ScriptStep.indexOf(write.step()));
+    return width == 0 ? null : Integer.valueOf(write.item());
   }
 
   public void sendingRest(WorkflowKey sharer) {

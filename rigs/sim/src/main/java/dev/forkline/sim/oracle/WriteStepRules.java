@@ -1,6 +1,5 @@
 package dev.forkline.sim.oracle;
 
-import java.util.Objects;
 import static dev.forkline.sim.world.Violation.require;
 import static java.util.Objects.requireNonNull;
 
@@ -15,14 +14,18 @@ import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
 import java.util.List;
+import java.util.Objects;
 
 /** Rules 1 and 5, for a write step that is committed. */
 record WriteStepRules(World world, History history) {
-  static final String REFUSED =
-      "rule 4: a write fails only when refused, or out of retries";
+  static final String REFUSED = "rule 4: a write fails only when refused, or out of retries";
 
   void check(Course course, ScriptStep.Use use, StepRecord record) {
     int step = course.steps.size();
+    if (record.args() == null && course.dossier.reread && course.script.groups().isMember(step)) {
+      checkFailure(course, 0, record); // It was stopped, and its leader cannot evaluate it.
+      return;
+    }
     JsonNode args = requireNonNull(record.args()).tree();
     JsonNode output = record.output() == null ? NullNode.getInstance() : record.output().tree();
     boolean failed = record.result() == StepRecord.Result.FAILED;
@@ -87,9 +90,9 @@ record WriteStepRules(World world, History history) {
       checkShared(course, record, item, deed);
     }
     course.writtenAt = Math.max(course.writtenAt, source.answeredAt);
- if (!course.script.groups().has(course.steps.size())) {
-course.earliestTurn = Math.max(course.earliestTurn, course.writtenAt);
-}
+    if (!course.script.groups().has(course.steps.size())) {
+      course.earliestTurn = Math.max(course.earliestTurn, course.writtenAt);
+    }
   }
 
   private boolean isAnyResolved() {
@@ -111,7 +114,12 @@ course.earliestTurn = Math.max(course.earliestTurn, course.writtenAt);
   private static boolean inherits(Course course, int step, int item) {
     Course parent = course.parent;
     if (parent != null && course.script.groups().has(step)) {
-      return parent.states.getLast().items().stream().anyMatch(it -> it.id().equals(ScriptStep.id(step)) && Objects.equals(it.item(), item) && !it.endsWorkflow());
+      return parent.states.getLast().items().stream()
+          .anyMatch(
+              it ->
+                  it.id().equals(ScriptStep.id(step))
+                      && Objects.equals(it.item(), item)
+                      && !it.endsWorkflow());
     }
     return parent != null
         && step == parent.bequest()
@@ -154,7 +162,9 @@ course.earliestTurn = Math.max(course.earliestTurn, course.writtenAt);
   }
 
   private void checkFailure(Course course, int item, StepRecord record) {
-    boolean stopped = (item > 0 || course.script.groups().isMember(course.steps.size())) && new EndRules(world).mayStop(course);
+    boolean stopped =
+        (item > 0 || course.script.groups().isMember(course.steps.size()))
+            && new EndRules(world).mayStop(course);
     boolean refused = isRefused(course, item, record, String.valueOf(record.error()));
     require(stopped || refused, REFUSED, course);
     require(refused || !record.carriedOn(), "rule 4: a stop is never carried on from", course);
@@ -163,7 +173,10 @@ course.earliestTurn = Math.max(course.earliestTurn, course.writtenAt);
 
   private boolean explains(Exchange write, Deed deed, String error) {
     boolean grouped = deed.course.script.groups().has(ScriptStep.indexOf(deed.purpose.step()));
-    long spent = world.now() - (grouped ? deed.earliestTurn : deed.course.earliestTurn) + world.maxSkewMillis();
+    long spent =
+        world.now()
+            - (grouped ? deed.earliestTurn : deed.course.earliestTurn)
+            + world.maxSkewMillis();
     return error.contains(write.name())
         && (write.outcome instanceof Outcome.Rejected
             || (write.outcome instanceof Outcome.NotApplied(_, long pause, _)

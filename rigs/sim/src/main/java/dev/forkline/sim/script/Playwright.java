@@ -75,12 +75,6 @@ public final class Playwright {
       Expr unless = dice.chance(0.2) ? expr() : null;
       ScriptStep.Use other = write(List.of(expr()), null, false, 0);
       members.add(new ScriptStep(first + members.size(), unless, other, dice.chance(0.3)));
-      if (grouping
-          && steps.getLast().action() instanceof ScriptStep.Use use
-          && Toolbox.WRITES.contains(use.tool())
-          && dice.chance(use.eachOf() == null ? 0.5 : 0.9)) {
-        group(use);
-      }
     }
     members.forEach(member -> groups.join(member.index(), first));
     steps.addAll(members);

@@ -23,7 +23,12 @@ public record Script(
     ArrayNode written = runbook.putArray("steps");
     for (int step = 0; step < steps.size(); step = groups.end(step)) {
       ArrayNode list = groups.isMember(step) ? written.addObject().putArray("together") : written;
-      steps.subList(step, groups.end(step)).forEach(each -> list.add(each.source()));
+      for (ScriptStep each : steps.subList(step, groups.end(step))) {
+        list.add(
+            groups.atOnce(step) == 0
+                ? each.source()
+                : each.source().put("at_once", groups.atOnce(step)));
+      }
     }
     runbook.put("output", ScriptStep.placeholder(output));
     if (prepares) {

@@ -1,0 +1,69 @@
+package dev.forkline.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import org.junit.jupiter.api.Test;
+
+/** Several writes of one workflow are in doubt at once. */
+class GroupDoubtsTest {
+  private final Client team = Rig.shared().namespace();
+
+  private JsonNode run(String runbook) {
+    team.put("/runbooks/own", runbook).expect(201);
+    return team.run("w", "own");
+  }
+
+  private JsonNode doubts(int count) {
+    Rig.until(() -> team.settled("w").path("doubts").size() == count);
+    return team.settled("w").path("doubts");
+  }
+
+  private Client.Response resolve(String which) {
+    return team.post(
+        "/workflows/w/resolve", "{'attempt': 1, 'outcome': 'applied', %s}".formatted(which));
+  }
+
+  private JsonNode preview() {
+    return team.post("/bulk/resolve", "{'runbook': 'own'}").expect(200).path("workflows");
+  }
+
+  @Test
+  void eachMemberTellsOfItsOwnWriteAndABulkResolveTakesOnlyTheLast() {
+    run(
+        """
+        steps: [{together: [{id: a, tool: flaky, args: {n: 1}}, {id: b, tool: flaky, args: {n: 2}}]}]
+        output: ${{ steps.b.id }}
+        """);
+    JsonNode doubts = doubts(2);
+
+    assertThat(team.settled("w").path("in_doubt")).isEqualTo(doubts.path(0));
+    assertThat(doubts.findValuesAsText("n")).containsExactly("1", "2");
+    assertThat(doubts.findValuesAsText("idempotency_key")).hasSize(2).doesNotHaveDuplicates();
+    assertThat(doubts.at("/1/needed_output/0").asText()).isEqualTo("/id");
+    assertThat(preview()).isEmpty();
+    String list = "{'outcome': 'applied', 'workflows': [{'id': 'w', 'step': 'a', 'attempt': 1}]}";
+    assertThat(team.post("/bulk/resolve", list).expect(200).at("/workflows/0/error").asText())
+        .contains("several");
+
+    assertThat(resolve("'step': 'b'").detail(400)).contains("/id");
+    resolve("'step': 'b', 'output': {'id': 7}").expect(200);
+    Rig.until(() -> preview().size() == 1);
+    resolve("'step': 'a'").expect(200);
+    assertThat(team.settled("w").path("output").asInt()).isEqualTo(7);
+  }
+
+  @Test
+  void anItemIsResolvedOnlyByItsIndex() {
+    run("steps: [{id: s, tool: flaky, for_each: [1, 2], at_once: 2}]");
+    assertThat(doubts(2).findValuesAsText("index")).containsExactly("0", "1");
+
+    resolve("'step': 's', 'index': 1, 'output': 9").expect(200);
+    resolve("'step': 's', 'index': 1").expect(409);
+    assertThat(resolve("'step': 's'").detail(400)).contains("index");
+    assertThat(preview()).isEmpty();
+    resolve("'step': 's', 'index': 0, 'output': 8").expect(200);
+
+    assertThat(team.settled("w").at("/steps/0/output")).hasToString("[8,9]");
+  }
+}

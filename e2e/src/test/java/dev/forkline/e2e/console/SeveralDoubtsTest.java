@@ -1,0 +1,52 @@
+package dev.forkline.e2e.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.e2e.rig.Reply;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class SeveralDoubtsTest extends Stage {
+  @Test
+  void eachItemInDoubtIsResolvedByItselfInTheConsoleOrOnTheCommandLine() throws Exception {
+    var sent = new CopyOnWriteArrayList<String>();
+    tool(
+        "restart",
+        "write",
+        args -> {
+          boolean again = sent.contains(args);
+          sent.add(args);
+          return new Reply(again ? 200 : 502, "1");
+        });
+    runbook(
+        "all",
+        "{'id': 's', 'tool': 'restart', 'for_each': ['ant', 'bee', 'cat'], 'at_once': 3, 'args': {'pod': '${{ item }}'}}");
+    run("w", "all", "{}");
+    visit("workflows/w");
+    sees("“s” at index 0", "“s” at index 1", "“s” at index 2", "\"ant\"", "\"bee\"", "\"cat\"");
+
+    assertThat(cluster.forkline("get", "w", "-n", namespace).printed())
+        .contains("3 writes are in doubt", "--step s --index 2 --attempt 1", "\"cat\"");
+    assertThat(
+            cluster.forkline("resolve", "w", "-n", namespace, "--step", "s", "--applied").printed())
+        .contains("Say which write");
+    cluster
+        .forkline(
+            "resolve", "w", "-n", namespace, "--step=s", "--index=2", "--applied", "--output=3")
+        .exits(0);
+
+    browser.click("It did not…");
+    browser.confirm("Send again");
+    Browser.soon()
+        .untilAsserted(
+            () ->
+                assertThat(browser.find("body").getText())
+                    .doesNotContain("at index 0", "at index 2"));
+    browser.click("It took effect…");
+    browser.fill("textarea", "2");
+    browser.confirm("Record as applied");
+
+    assertThat(workflows.watch("w", _ -> true).at("/steps/0/output")).hasToString("[1,2,3]");
+    assertThat(sent).hasSize(4).last().asString().contains("ant");
+  }
+}
