@@ -156,9 +156,9 @@ record WriteStepRules(World world, History history) {
           deed);
     }
     var use = (ScriptStep.Use) course.script.steps().get(ScriptStep.indexOf(record.id())).action();
-    return deed != null
-        && (deed.sent.stream().anyMatch(sent -> explains(sent, deed, error))
-            || new PoolRules(world, history).explains(course, use, error));
+    // One that fails unsent can begin and be forgotten within one batch.
+    return (deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error)))
+        || new PoolRules(world, history).explains(course, use, error);
   }
 
   private void checkFailure(Course course, int item, StepRecord record) {
