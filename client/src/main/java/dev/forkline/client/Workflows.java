@@ -110,7 +110,7 @@ public final class Workflows {
     return act(id, "resolve", verdict(step, attempt, "applied").set("output", output));
   }
 
-  /** The same for one of a state's {@code doubts}, which may be an item of an {@code at_once}. */
+  /** The same for a doubt as a state lists it, which may be an item of an {@code at_once}. */
   public JsonNode resolveApplied(String id, JsonNode doubt, JsonNode output)
       throws InterruptedException {
     return act(id, "resolve", verdict(doubt, "applied").set("output", output));
@@ -122,7 +122,7 @@ public final class Workflows {
     return act(id, "resolve", verdict(step, attempt, "not_applied").put("force", force));
   }
 
-  /** The same for one of a state's {@code doubts}. */
+  /** The same for a doubt as a state lists it. */
   public JsonNode resolveNotApplied(String id, JsonNode doubt, boolean force)
       throws InterruptedException {
     return act(id, "resolve", verdict(doubt, "not_applied").put("force", force));

@@ -70,7 +70,7 @@ public final class Runbook extends ParsedDefinition {
   }
 
   private @Nullable WriteGroup[] groups(WrittenSteps written) {
-    var found = new @Nullable WriteGroup[steps.size()];
+    @Nullable WriteGroup[] found = new @Nullable WriteGroup[steps.size()];
     for (Step step : steps) {
       int width = StepReader.atOnce(written.fields().get(step.index()));
       found[step.index()] = width == 0 ? null : new WriteGroup(List.of(step), width);
