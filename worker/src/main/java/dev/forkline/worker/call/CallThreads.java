@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.RoundRobin;
-import dev.forkline.runbook.expression.WorkRation;
 import dev.forkline.worker.http.Codings;
 import dev.forkline.worker.http.RequestEnding;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -27,10 +26,8 @@ final class CallThreads {
   private static final ByteBudget.Line OF_NO_CALL = new ByteBudget.Line("", "");
   private static final int MAX_ASIDE_BYTES = 1 << 20;
 
-  /** Enough for an expression to go through a small reply a few times. */
-  private static final long RATION = 256 << 10;
-
-  private static final long RATION_NANOS = 2_000_000;
+  private static final ThreadLocal<QuickWork> QUICK =
+      ThreadLocal.withInitial(() -> new QuickWork(System::nanoTime));
 
   private final Executor threads;
   private final RoundRobin<ByteBudget.Line, Runnable> tasks = new RoundRobin<>();
@@ -49,10 +46,7 @@ final class CallThreads {
 
   /** Null if it was too much for the worker's own thread. So it must have no effect. */
   static <T> @Nullable T ifQuick(Supplier<T> work) {
-    long until = System.nanoTime() + RATION_NANOS;
-    var ration = new WorkRation(RATION, () -> System.nanoTime() - until > 0);
-    T result = ration.feed(work);
-    return ration.hasRunOut() ? null : result;
+    return QUICK.get().attempt(work);
   }
 
   Executor ofNoCall() {
