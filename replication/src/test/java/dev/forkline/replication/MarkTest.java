@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.replication.GroupStatus.Role;
 import dev.forkline.replication.wire.Message;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +103,39 @@ class MarkTest extends ClusterStory {
     cluster.assertStays("nobody leads without the step", () -> cluster.leaders().isEmpty());
     cluster.start("c");
     cluster.assertNothingLost("a", "b", "c");
+  }
+
+  /** A cold process is slow to send anything, and a stamp that comes late looks like an image's. */
+  @Test
+  void aStartThatDiesAfterItsFirstQuestionLeavesTheMarkValid() throws Exception {
+    cluster.electionMillis = 500;
+    cluster.found("a", "b", "c");
+    awaitKnown("b", "a");
+    cluster.kill("b", "c");
+    var cold = new AtomicBoolean(true);
+    var asked = new AtomicBoolean();
+    var dying =
+        cluster.wires.add(
+            (call, delivery) -> {
+              if (asked.get()) {
+                throw new IOException("dead");
+              }
+              if (call.request() instanceof Message.ShowMark
+                  && call.to().equals("a")
+                  && cold.getAndSet(false)) {
+                LockSupport.parkNanos(400_000_000);
+              }
+              Message.Reply reply = delivery.deliver();
+              asked.compareAndSet(false, call.isProbe() && call.from().equals("b"));
+              return reply;
+            });
+    cluster.start("b");
+    cluster.await("b to ask", asked::get);
+    cluster.kill("b");
+    cluster.wires.remove(dying);
+
+    cluster.start("b");
+    cluster.assertNothingLost("a", "b");
   }
 
   @Test

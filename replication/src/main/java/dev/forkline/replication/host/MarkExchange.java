@@ -34,6 +34,8 @@ final class MarkExchange {
 
   private final Map<String, Long> lastTried = new ConcurrentHashMap<>();
 
+  private int repeatsLeft = 5;
+
   MarkExchange(Mark mark, GroupCalls peers) {
     this.mark = mark;
     this.peers = peers;
@@ -42,12 +44,8 @@ final class MarkExchange {
   /** The mark's bound, if those who confirm it are a majority with this replica. */
   Optional<Trust.Bound> prove(Standing own, Collection<Member> others, Predicate<String> counts)
       throws InterruptedException {
-    Optional<MarkStamp> stamp = mark.lastStamp(System.nanoTime());
-    if (stamp.isEmpty()) {
-      return Optional.empty();
-    }
     List<Standing> confirming =
-        peers.callAll(others, new Message.ShowMark(own, stamp.get())).stream()
+        show(own, others).stream()
             .filter(Message.Report.class::isInstance)
             .map(reply -> ((Message.Report) reply).standing())
             .filter(peer -> counts.test(peer.id()))
@@ -62,6 +60,26 @@ final class MarkExchange {
     return proven
         ? Optional.of(new Trust.Bound(Math.max(left.term(), own.term()), left.owed()))
         : Optional.empty();
+  }
+
+  /**
+   * A start that asks a peer before that has seen its mark, and then dies, voids the mark. A cold
+   * process is slow to be heard, so at first it shows the mark again rather than go on to ask.
+   */
+  private List<Message.Reply> show(Standing own, Collection<Member> others)
+      throws InterruptedException {
+    while (true) {
+      Optional<MarkStamp> stamp = mark.lastStamp(System.nanoTime());
+      if (stamp.isEmpty()) {
+        return List.of();
+      }
+      List<Message.Reply> replies = peers.callAll(others, new Message.ShowMark(own, stamp.get()));
+      boolean heard = !replies.isEmpty() && !replies.contains(new Message.Busy());
+      if (heard || repeatsLeft == 0) {
+        return replies;
+      }
+      repeatsLeft--;
+    }
   }
 
   /** The peers that have not been told of the mark lately. */
@@ -113,8 +131,13 @@ final class MarkExchange {
     return new Message.Ticket(own, ticket);
   }
 
-  boolean confirms(Message.ShowMark shown) {
-    return known.confirm(shown.from(), shown.stamp(), System.nanoTime());
+  Message.Reply onShow(Message.ShowMark shown, Standing own) {
+    if (known.confirm(shown.from(), shown.stamp(), System.nanoTime())) {
+      return own.whole() ? new Message.Report(own) : new Message.Recovering();
+    }
+    return known.isOnlyLate(shown.from(), shown.stamp())
+        ? new Message.Busy()
+        : new Message.Recovering();
   }
 
   void askedBy(Standing asker) {

@@ -185,10 +185,7 @@ final class TrustFilter {
 
   /** The standing is read first, so that it names the members under which the mark was known. */
   Message.Reply onShowMark(Message.ShowMark shown) {
-    Standing own = standing();
-    return recovery.marks().confirms(shown) && own.whole()
-        ? new Message.Report(own)
-        : new Message.Recovering();
+    return recovery.marks().onShow(shown, standing());
   }
 
   /** Needs this lock, under which entries and snapshots arrive. */

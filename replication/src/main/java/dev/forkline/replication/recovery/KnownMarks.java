@@ -77,6 +77,12 @@ public final class KnownMarks {
     return true;
   }
 
+  /** Whether a stamp that was not confirmed may only have been slow on its way. */
+  public synchronized boolean isOnlyLate(Standing shower, MarkStamp stamp) {
+    Known known = marks.get(shower.id());
+    return known != null && stamp.continues(known.stamp, 0);
+  }
+
   /** The members may change, and a poll then need not ask this replica. */
   public synchronized void forgetAll() {
     tickets.clear();
