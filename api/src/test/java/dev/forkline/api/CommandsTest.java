@@ -1,5 +1,6 @@
 package dev.forkline.api;
 
+import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -75,8 +76,8 @@ class CommandsTest {
           echo 7                                | 7
           true                                  | null
           printf '[12:00] up'                   | "[12:00] up"
-          exec > >(sleep 0.2; cat); echo 8      | 8
-          echo 9; (while [ -e it ]; do sleep 0.1; done) & | 9
+          exec > >(sleep 2.5; cat); echo 8      | 8
+          echo [9]; while sleep 0.1 && [ -e it ]; do :; done & | [9]
           """)
   void itsOutputIsJsonOrElseText(String script, String output) throws IOException {
     start(script, "effect: read, run: [./it]");
@@ -91,6 +92,7 @@ class CommandsTest {
       textBlock =
           """
           echo '{"a": 1,}'        | effect: read, run: [./it]               | effect: read  | broken JSON
+          echo half; sleep 600 &  | effect: read, run: [./it]               | effect: read, timeout: 1s, retry_for: 0s | kept its output open
           yes                     | effect: read, run: [./it]               | effect: read  | larger than 4 MiB
           echo no way >&2; exit 5 | effect: write, run: [./it], failed: [5] | effect: write | exited with 5: no way
           touch ran               | effect: write, run: [./missing]         | effect: write | cannot be started
@@ -146,6 +148,33 @@ class CommandsTest {
         .expect(201);
 
     assertThat(team.run("w", "r").get("status").asText()).isEqualTo("completed");
+  }
+
+  /** Or a worker that died at that moment would leave a write running with none. */
+  @Test
+  void itsArgumentsAreWholeBeforeItStarts() throws IOException {
+    start("stat -Lc '%F, %s, %a' /dev/stdin", "effect: write, run: [./it]");
+
+    assertThat(run("effect: write").at("/steps/0/output").asText()).isEqualTo("regular file, 23, 600\n");
+  }
+
+  @Test
+  void aWriteThatWaitsForAPlaceIsStoppedByACancel() throws IOException {
+    start("echo $FORKLINE_WORKFLOW >>ran; until [ -e go ]; do sleep 0.05; done", "effect: write, run: [./it], at_once: 1");
+    team.put("/tools/t", "{pool: site, command: c, effect: write}").expect(201);
+    team.put("/runbooks/r", "steps: [{id: a, tool: t}]").expect(201);
+    team.put("/workflows/first", "{'runbook': 'r'}").expect(201);
+    Rig.until(() -> Files.exists(directory.resolve("ran")));
+    team.put("/workflows/second", "{'runbook': 'r'}").expect(201);
+    LockSupport.parkNanos(500_000_000); // For its order to reach the worker.
+
+    team.post("/workflows/second/cancel", "{}");
+    LockSupport.parkNanos(500_000_000); // For one that was released just before.
+    Files.createFile(directory.resolve("go"));
+
+    team.settled("first");
+    team.settled("second");
+    assertThat(directory.resolve("ran")).hasContent("first");
   }
 
   @Test

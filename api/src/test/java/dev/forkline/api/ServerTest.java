@@ -1,5 +1,8 @@
 package dev.forkline.api;
 
+import dev.forkline.worker.Worker;
+import dev.forkline.worker.secret.Secrets;
+import dev.forkline.transport.config.NodeConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -294,6 +297,21 @@ class ServerTest {
     try (Server _ = start(null)) {
       assertThatThrownBy(() -> start(null))
           .hasMessageContaining("cannot listen on 127.0.0.1:" + port);
+    }
+  }
+
+  @Test
+  void aPoolsWorkerLinksOverTls(@TempDir Path directory) throws IOException {
+    TlsFiles tls = CertificateAuthority.in(directory).issue("c0", List.of("127.0.0.1"));
+    Client team = Rig.shared().namespace();
+    String config =
+        "{role: worker, id: secure, connect: ['https://127.0.0.1:%d'], tls: {ca: '%s'}, token: %s}"
+            .formatted(port, tls.ca(), team.put("/pools/site", "{}").expect(201).get("token"));
+    Path file = Files.writeString(directory.resolve("w.yaml"), config);
+
+    try (Server _ = start(tls);
+        var _ = Worker.start("secure", NodeConfig.read(file), Secrets.ofPool(null))) {
+      Rig.until(() -> team.get("/pools/site").text().contains("secure"));
     }
   }
 

@@ -9,8 +9,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Stands in for a node's leaders, and keeps what workers report. */
-final class Leaders implements WorkerPool.Listener {
+public final class Leaders implements WorkerPool.Listener {
   final List<FromWorker> reports = new ArrayList<>();
+  public final List<String> comings = new ArrayList<>();
 
   @Override
   public void reported(WorkerId worker, FromWorker message) {
@@ -21,10 +22,10 @@ final class Leaders implements WorkerPool.Listener {
   public void digested(WorkerId worker, Uplink.Fingerprint fingerprint) {}
 
   @Override
-  public void joined(WorkerId worker) {}
+  public void joined(WorkerId worker) { comings.add("+" + worker.name()); }
 
   @Override
-  public void lost(WorkerId worker) {}
+  public void lost(WorkerId worker) { comings.add("-" + worker.name()); }
 
   @Override
   public CompletableFuture<Downlink.Clear> clear(WorkerId worker) {

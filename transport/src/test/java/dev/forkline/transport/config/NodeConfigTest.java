@@ -41,6 +41,32 @@ class NodeConfigTest {
   }
 
   @Test
+  void aPoolsWorkerIsToldOfEachMistake() {
+    assertThatThrownBy(
+            () ->
+                read(
+                    """
+                    role: worker
+                    id: w0
+                    connect: [http://forkline.example.com]
+                    token: the-clusters
+                    allow: ["http://prometheus"]
+                    commands:
+                      restart: {run: ./restart.sh, failed: [137], env: {FORKLINE_STEP: x}}
+                      files: {effect: read, mcp: [server]}
+                    """))
+        .hasMessageContainingAll(
+            "must use https",
+            "must be a pool's",
+            "\"allow\" has",
+            "commands.restart.effect",
+            "commands.restart.run",
+            "commands.restart.failed",
+            "cannot set FORKLINE_STEP",
+            "commands.files.tools");
+  }
+
+  @Test
   void everyMistakeIsNamedAtOnce() {
     assertThatThrownBy(
             () ->

@@ -35,13 +35,14 @@ final class ProcessSession {
   private final Process output;
   private final CompletableFuture<Void> errorsEnded;
   private volatile byte[] errors = {};
+  private boolean ended;
 
-  ProcessSession(CommandConfig command, Map<String, String> environment) throws IOException {
+  ProcessSession(CommandConfig command, Map<String, String> environment, ProcessBuilder.Redirect input) throws IOException {
     name = command.words().getFirst();
     var builder =
         new ProcessBuilder(
                 Stream.concat(Stream.of("setsid", "--"), command.words().stream()).toList())
-            .directory(command.directory().toFile());
+            .directory(command.directory().toFile()).redirectInput(input);
     builder.environment().clear();
     builder.environment().putAll(environment);
     // Java closes a pipe when its process exits, while a child such as tee may have more to say.
@@ -87,16 +88,24 @@ final class ProcessSession {
   }
 
   /** Returns once none of it runs. For a process that it may not kill, that can take long. */
-  void kill() throws InterruptedException {
+  synchronized void kill() throws InterruptedException {
+    if (ended) {
+      return; // Its number may be another session's by now.
+    }
     var doomed = new HashSet<>(Set.of(program.toHandle()));
     for (long pause = 1; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       List<ProcessEntry> running = ProcessEntry.allRunning();
+      // No process gets the number of a session until all of that has ended.
+      boolean reused =
+          running.stream()
+              .map(ProcessEntry::handle)
+              .anyMatch(it -> it.pid() == program.pid() && !it.equals(program.toHandle()));
       Set<Long> parents = new HashSet<>();
       // A child that has made a session of its own is found only through its parent.
       for (int found = -1; found < parents.size(); ) {
         found = parents.size();
         for (ProcessEntry each : running) {
-          if (each.session() == program.pid()
+          if ((each.session() == program.pid() && !reused)
               || doomed.contains(each.handle())
               || parents.contains(each.parent())) {
             doomed.add(each.handle());
@@ -105,6 +114,7 @@ final class ProcessSession {
         }
       }
       if (parents.isEmpty() && pause > 1) { // One look can miss a child that is just being made.
+        ended = true;
         letGo();
         return;
       }
@@ -112,6 +122,17 @@ final class ProcessSession {
       doomed.forEach(ProcessHandle::destroyForcibly);
       Thread.sleep(pause);
     }
+  }
+
+  void killSoon() {
+    PIPES.execute(
+        () -> {
+          try {
+            kill();
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        });
   }
 
   private void keepLastErrors() {

@@ -1,5 +1,9 @@
 package dev.forkline.worker.command;
 
+import com.google.common.primitives.Bytes;
+import java.io.File;
+import java.nio.file.Files;
+import dev.forkline.runbook.tool.MediaType;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.core.protocol.Outcome;
@@ -24,9 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a program, with its arguments on standard input and its reply on standard output. */
 final class ProgramCall {
-  /** For children to finish the output of a program that has exited. A daemon never does. */
-  private static final long LAST_OUTPUT_MILLIS = 2_000;
-
+  private static final String HELD_OPEN =
+      "the command has exited, but a process that it started kept its output open until the time-out";
+  private static final long LAST_OUTPUT_MILLIS = 1_000;
   private static final long LOOK_MILLIS = 100;
 
   private final CommandConfig command;
@@ -45,16 +49,34 @@ final class ProgramCall {
   }
 
   Outcome make(Map<String, String> environment) throws InterruptedException {
+    // From a pipe, the program would get too few of them, or none, if this worker died just now.
+    File args = null;
     ProcessSession session;
     try {
-      session = new ProcessSession(command, withHeaders(environment));
+      try {
+        args = Files.createTempFile("forkline-args", ".json").toFile();
+        Files.write(args.toPath(), Bytes.concat(order.call().args().bytes(), new byte[] {'\n'}));
+      } catch (IOException e) {
+        return new Outcome.NotApplied("its worker cannot write a temporary file: " + e, 0, false);
+      }
+      if (!time.mayBegin()) {
+        return new Outcome.NotSent();
+      }
+      session = new ProcessSession(command, withHeaders(environment), ProcessBuilder.Redirect.from(args));
     } catch (IOException e) {
       return Commands.unstarted(verdicts, e);
+    } finally {
+      if (args != null) {
+        args.delete();
+      }
     }
+    return follow(session);
+  }
+
+  private Outcome follow(ProcessSession session) throws InterruptedException {
     order.sending().leftForProgram();
     Integer code = null;
     try {
-      ProcessSession.PIPES.execute(() -> feed(session.input()));
       ProcessSession.PIPES.execute(() -> read(session.output()));
       while (code == null && time.leftMillis() > 0 && (verdicts.write() || unreadable == null)) {
         code = session.awaitExit(Math.min(time.leftMillis(), LOOK_MILLIS));
@@ -87,16 +109,14 @@ final class ProgramCall {
   }
 
   private Outcome success(ProcessSession session) throws InterruptedException {
-    // A wait for room holds the output back, so only quiet spells count.
-    for (long quiet = 0; quiet < LAST_OUTPUT_MILLIS; ) {
-      long waited = order.room().waitedMillis();
-      if (outputEnded.await(LOOK_MILLIS, MILLISECONDS)) {
-        break;
+    if (!awaitWholeOutput()) {
+      if (!verdicts.write()) {
+        session.kill();
+        return new Outcome.Unknown(HELD_OPEN, 0);
       }
-      quiet = order.room().waitedMillis() == waited ? quiet + LOOK_MILLIS : 0;
+      unreadable = HELD_OPEN;
     }
     session.letGo();
-    outputEnded.await();
     byte[] bytes = output.toByteArray();
     Payload body =
         unreadable != null
@@ -109,20 +129,24 @@ final class ProgramCall {
     return outcome;
   }
 
+  /** A child such as tee may have more to say. A daemon never ends it, but JSON shows its own end. */
+  private boolean awaitWholeOutput() throws InterruptedException {
+    while (!outputEnded.await(LAST_OUTPUT_MILLIS, MILLISECONDS)) {
+      if (!verdicts.tool().endpoint().textReplies() && Payload.isOneStructure(MediaType.of(null), output.toByteArray())) {
+        return true;
+      }
+      if (time.leftMillis() <= 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private Outcome failure(ProcessSession session, int code) {
     String why = Commands.describeExit(verdicts, session, code);
     return command.failed().contains(code) || session.neverStarted(code)
         ? new Outcome.Rejected(why, false)
         : new Outcome.Unknown(why, 0);
-  }
-
-  private void feed(OutputStream input) {
-    try (input) {
-      input.write(order.call().args().bytes());
-      input.write('\n');
-    } catch (IOException notRead) {
-      // A program need not read its arguments.
-    }
   }
 
   /** It reads on past the limit, so that a write is not stopped half-way by a full pipe. */

@@ -135,6 +135,7 @@ final class StdioServer {
     if (open != null) {
       open.ending.complete(ending);
     }
+    session.killSoon();
   }
 
   private void take(JSONRPCMessage message) {

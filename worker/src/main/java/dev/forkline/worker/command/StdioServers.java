@@ -46,7 +46,7 @@ final class StdioServers {
     }
     StdioServer server;
     try {
-      server = kept != null ? kept : new StdioServer(new ProcessSession(command, environment));
+      server = kept != null ? kept : new StdioServer(new ProcessSession(command, environment, ProcessBuilder.Redirect.PIPE));
     } catch (IOException e) {
       return Commands.unstarted(order.verdicts(), e);
     }
@@ -144,13 +144,7 @@ final class StdioServers {
 
   private synchronized void sweep() {
     for (int i = 0; i < unneeded; i++) {
-      ProcessSession session = idle.removeFirst().session;
-      ProcessSession.PIPES.execute(
-          new FutureTask<>(
-              () -> {
-                session.kill();
-                return true;
-              }));
+      idle.removeFirst().session.killSoon();
     }
     sweepLater();
   }
