@@ -1,6 +1,5 @@
 package dev.forkline.api;
 
-import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -155,12 +155,15 @@ class CommandsTest {
   void itsArgumentsAreWholeBeforeItStarts() throws IOException {
     start("stat -Lc '%F, %s, %a' /dev/stdin", "effect: write, run: [./it]");
 
-    assertThat(run("effect: write").at("/steps/0/output").asText()).isEqualTo("regular file, 23, 600\n");
+    assertThat(run("effect: write").at("/steps/0/output").asText())
+        .isEqualTo("regular file, 23, 600\n");
   }
 
   @Test
   void aWriteThatWaitsForAPlaceIsStoppedByACancel() throws IOException {
-    start("echo $FORKLINE_WORKFLOW >>ran; until [ -e go ]; do sleep 0.05; done", "effect: write, run: [./it], at_once: 1");
+    start(
+        "echo $FORKLINE_WORKFLOW >>ran; until [ -e go ]; do sleep 0.05; done",
+        "effect: write, run: [./it], at_once: 1");
     team.put("/tools/t", "{pool: site, command: c, effect: write}").expect(201);
     team.put("/runbooks/r", "steps: [{id: a, tool: t}]").expect(201);
     team.put("/workflows/first", "{'runbook': 'r'}").expect(201);
@@ -232,5 +235,6 @@ class CommandsTest {
             "w0",
             NodeConfig.read(Files.writeString(directory.resolve("w.yaml"), config)),
             Secrets.ofPool(null));
+    Rig.until(() -> team.get("/pools/site").text().contains("w0"));
   }
 }

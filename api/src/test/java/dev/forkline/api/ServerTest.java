@@ -1,8 +1,5 @@
 package dev.forkline.api;
 
-import dev.forkline.worker.Worker;
-import dev.forkline.worker.secret.Secrets;
-import dev.forkline.transport.config.NodeConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +18,9 @@ import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.TlsFiles;
 import dev.forkline.transport.certs.CertificateAuthority;
+import dev.forkline.transport.config.NodeConfig;
+import dev.forkline.worker.Worker;
+import dev.forkline.worker.secret.Secrets;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;

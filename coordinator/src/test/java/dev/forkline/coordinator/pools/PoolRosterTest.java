@@ -1,22 +1,23 @@
 package dev.forkline.coordinator.pools;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AutoClose;
-import dev.forkline.core.protocol.Outcome;
-import dev.forkline.coordinator.pools.GatewayMail.Member;
-import dev.forkline.coordinator.catalog.Command;
-import dev.forkline.coordinator.catalog.Role;
-import dev.forkline.coordinator.workers.Leaders;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.forkline.coordinator.catalog.Change;
-import dev.forkline.core.codec.Formats;
-import java.io.IOException;
+import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
-import dev.forkline.core.state.PoolId;
+import dev.forkline.coordinator.catalog.Role;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.peers.Trio;
+import dev.forkline.coordinator.pools.GatewayMail.Member;
+import dev.forkline.coordinator.workers.Leaders;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.WorkerGroup;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
 /** What coordinator a learns from the gateways b and c. */
 class PoolRosterTest {
   private static final PoolId POOL = new PoolId("default", "site");

@@ -22,10 +22,14 @@ public final class Leaders implements WorkerPool.Listener {
   public void digested(WorkerId worker, Uplink.Fingerprint fingerprint) {}
 
   @Override
-  public void joined(WorkerId worker) { comings.add("+" + worker.name()); }
+  public void joined(WorkerId worker) {
+    comings.add("+" + worker.name());
+  }
 
   @Override
-  public void lost(WorkerId worker) { comings.add("-" + worker.name()); }
+  public void lost(WorkerId worker) {
+    comings.add("-" + worker.name());
+  }
 
   @Override
   public CompletableFuture<Downlink.Clear> clear(WorkerId worker) {

@@ -92,17 +92,21 @@ public final class Commands {
     }
 
     /**
-     * Only a confirmed read waits here. A write does so at its leader, where a hold or a cancel stops
-     * it, and a guess leaves a quarter of the places free.
+     * Only a confirmed read waits here. A write does so at its leader, where a hold or a cancel
+     * stops it, and a guess leaves a quarter of the places free.
      */
     void submit(CommandOrder order) {
       boolean write = order.verdicts().write();
       int wanted = open.incrementAndGet();
-      if (write ? wanted > command.atOnce() : order.call().speculative() && wanted > command.atOnce() * 3 / 4) {
+      if (write
+          ? wanted > command.atOnce()
+          : order.call().speculative() && wanted > command.atOnce() * 3 / 4) {
         open.decrementAndGet();
         order
             .report()
-            .accept(new Outcome.NotApplied("the command has no free place under its at_once", 0, write));
+            .accept(
+                new Outcome.NotApplied(
+                    "the command has no free place under its at_once", 0, write));
       } else {
         order.room().beginWait();
         threads.execute(() -> order.report().accept(make(order)));

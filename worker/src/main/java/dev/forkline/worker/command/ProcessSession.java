@@ -37,12 +37,15 @@ final class ProcessSession {
   private volatile byte[] errors = {};
   private boolean ended;
 
-  ProcessSession(CommandConfig command, Map<String, String> environment, ProcessBuilder.Redirect input) throws IOException {
+  ProcessSession(
+      CommandConfig command, Map<String, String> environment, ProcessBuilder.Redirect input)
+      throws IOException {
     name = command.words().getFirst();
     var builder =
         new ProcessBuilder(
                 Stream.concat(Stream.of("setsid", "--"), command.words().stream()).toList())
-            .directory(command.directory().toFile()).redirectInput(input);
+            .directory(command.directory().toFile())
+            .redirectInput(input);
     builder.environment().clear();
     builder.environment().putAll(environment);
     // Java closes a pipe when its process exits, while a child such as tee may have more to say.

@@ -1,15 +1,13 @@
 package dev.forkline.worker.command;
 
-import com.google.common.primitives.Bytes;
-import java.io.File;
-import java.nio.file.Files;
-import dev.forkline.runbook.tool.MediaType;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.primitives.Bytes;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.tool.MediaType;
 import dev.forkline.runbook.tool.Payload;
 import dev.forkline.runbook.tool.ReplyReader;
 import dev.forkline.runbook.tool.ToolReply;
@@ -18,9 +16,10 @@ import dev.forkline.worker.call.CommandOrder;
 import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.http.RequestEnding;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -62,7 +61,8 @@ final class ProgramCall {
       if (!time.mayBegin()) {
         return new Outcome.NotSent();
       }
-      session = new ProcessSession(command, withHeaders(environment), ProcessBuilder.Redirect.from(args));
+      session =
+          new ProcessSession(command, withHeaders(environment), ProcessBuilder.Redirect.from(args));
     } catch (IOException e) {
       return Commands.unstarted(verdicts, e);
     } finally {
@@ -129,10 +129,13 @@ final class ProgramCall {
     return outcome;
   }
 
-  /** A child such as tee may have more to say. A daemon never ends it, but JSON shows its own end. */
+  /**
+   * A child such as tee may have more to say. A daemon never ends it, but JSON shows its own end.
+   */
   private boolean awaitWholeOutput() throws InterruptedException {
     while (!outputEnded.await(LAST_OUTPUT_MILLIS, MILLISECONDS)) {
-      if (!verdicts.tool().endpoint().textReplies() && Payload.isOneStructure(MediaType.of(null), output.toByteArray())) {
+      if (!verdicts.tool().endpoint().textReplies()
+          && Payload.isOneStructure(MediaType.of(null), output.toByteArray())) {
         return true;
       }
       if (time.leftMillis() <= 0) {

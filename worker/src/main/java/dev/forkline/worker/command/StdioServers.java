@@ -14,7 +14,6 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,11 @@ final class StdioServers {
     }
     StdioServer server;
     try {
-      server = kept != null ? kept : new StdioServer(new ProcessSession(command, environment, ProcessBuilder.Redirect.PIPE));
+      server =
+          kept != null
+              ? kept
+              : new StdioServer(
+                  new ProcessSession(command, environment, ProcessBuilder.Redirect.PIPE));
     } catch (IOException e) {
       return Commands.unstarted(order.verdicts(), e);
     }

@@ -22,7 +22,12 @@ record PoolRules(World world, History history) {
         definitions.stream()
             .mapToLong(Tool::retryForMillis)
             .reduce(use.pollMillis() > 0 ? use.pollMillis() : Long.MAX_VALUE, Math::min);
-    long overAt = course.earliestTurn + allowed - world.maxSkewMillis();
+    // The replies of this step's other items have moved the former.
+    long turnAt =
+        Math.min(
+            course.earliestTurn,
+            course.committedAt.isEmpty() ? course.startedAt : course.committedAt.getLast());
+    long overAt = turnAt + allowed - world.maxSkewMillis();
     boolean explained =
         definitions.stream()
             .flatMap(
