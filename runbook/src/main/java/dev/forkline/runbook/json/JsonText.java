@@ -183,6 +183,11 @@ public final class JsonText {
   }
 
   private static byte[] write(JsonNode tree, boolean sorts, int maxBytes, int maxDepth) {
+    byte[] plain = PlainText.of(tree, sorts, maxBytes, maxDepth);
+    return plain != null ? plain : generated(tree, sorts, maxBytes, maxDepth);
+  }
+
+  static byte[] generated(JsonNode tree, boolean sorts, int maxBytes, int maxDepth) {
     var out = new ByteArrayOutputStream(128);
     try (JsonGenerator to = generator(out)) {
       new Writer(to, out, sorts, maxBytes, maxDepth).write(tree, 0);

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Usage {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+  private static final int MAX_SKIMMED_BYTES = 256 << 10;
   private static final Usage WHOLE = new Usage(true, false, Map.of());
   private static final Usage KIND = new Usage(false, false, Map.of());
   private static final Usage SIZE = new Usage(false, true, Map.of());
@@ -91,7 +92,13 @@ public final class Usage {
 
   /** Reads the used parts of well-formed JSON, and skips the rest without decoding it. */
   public JsonNode read(byte[] text) {
-    return requireNonNull(readWithin(text, Long.MAX_VALUE));
+    JsonNode skimmed = Skimmer.read(this, text);
+    return skimmed != null ? skimmed : parse(text);
+  }
+
+  /** The same, by the parser alone. */
+  JsonNode parse(byte[] text) {
+    return requireNonNull(parseWithin(text, Long.MAX_VALUE));
   }
 
   /** The same for a tree with no masks. The result may share nodes with it. */
@@ -135,14 +142,23 @@ public final class Usage {
   }
 
   /** Most views have a field or two, and every live workflow holds several. */
-  private ObjectNode newObject() {
+  ObjectNode newObject() {
     return whole
         ? NODES.objectNode()
         : new ObjectNode(NODES, LinkedHashMap.newLinkedHashMap(parts.size()));
   }
 
   /** Null as soon as the tree passes a size, as {@link TreeSize} measures it. */
-  @Nullable JsonNode readWithin(byte[] text, long size) {
+  @Nullable JsonNode readWithin(byte[] text, int size) {
+    // Skimming does not stop early, so it is for texts that cannot hold much.
+    JsonNode skimmed = text.length > MAX_SKIMMED_BYTES ? null : Skimmer.read(this, text);
+    if (skimmed == null) {
+      return parseWithin(text, size);
+    }
+    return TreeSize.isWithin(skimmed, size) ? skimmed : null;
+  }
+
+  private @Nullable JsonNode parseWithin(byte[] text, long size) {
     try (JsonParser parser = JsonText.parser(text)) {
       parser.nextToken();
       var left = new SizeLeft(size);
