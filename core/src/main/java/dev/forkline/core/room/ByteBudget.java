@@ -147,7 +147,7 @@ public final class ByteBudget {
   public final class Reservation implements AutoCloseable {
     private final Line line;
     private @Nullable Queue queue;
-    private @Nullable Runnable onGrown;
+    private volatile @Nullable Runnable onGrown;
     private final long number = portions.incrementAndGet();
     private long bytes;
     private long wantedBytes;
@@ -235,7 +235,10 @@ public final class ByteBudget {
     }
 
     public void stopWaiting() {
-      change(this::leaveQueue);
+      // Most never wait, and need not take the lock that the whole node shares.
+      if (onGrown != null) {
+        change(this::leaveQueue);
+      }
     }
 
     /** Gives all back. It takes nothing afterwards, and never waits. */

@@ -3,6 +3,7 @@ package dev.forkline.core.speculation;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.json.TreeSize;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +25,17 @@ final class LatestReplies {
 
   private final AtomicReferenceArray<@Nullable Seen> places = new AtomicReferenceArray<>(PLACES);
 
-  private final boolean keepsAny;
+  private final BooleanSupplier keepsAny;
 
-  LatestReplies(boolean keepsAny) {
+  LatestReplies(BooleanSupplier keepsAny) {
     this.keepsAny = keepsAny;
   }
 
   void note(Lesson.Answered lesson, long now) {
     JsonNode example = lesson.answer().example();
-    if (keepsAny && lesson.call() != NO_CALL && TreeSize.isWithin(example, MAX_SIZE)) {
+    if (keepsAny.getAsBoolean()
+        && lesson.call() != NO_CALL
+        && TreeSize.isWithin(example, MAX_SIZE)) {
       String namespace = lesson.question().topic().namespace();
       places.set(placeOf(lesson.call()), new Seen(namespace, lesson.call(), example, now));
     }

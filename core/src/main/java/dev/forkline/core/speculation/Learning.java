@@ -53,7 +53,7 @@ final class Learning {
   Learning(Predictor predictor, LessonArchive archive) {
 
     this.predictor = predictor;
-    latest = new LatestReplies(predictor.admitsLatestReplies());
+    latest = new LatestReplies(predictor::admitsLatestReplies);
     records = new TrackRecords(predictor, archive);
   }
 

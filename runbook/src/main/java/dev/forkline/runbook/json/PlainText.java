@@ -1,8 +1,10 @@
 package dev.forkline.runbook.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.jspecify.annotations.Nullable;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Writes the small values that need no escape, as most arguments are. A generator takes longer to
  * set up than they take to write.

@@ -1,15 +1,16 @@
 package dev.forkline.runbook.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Arrays;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Picks the used parts out of checked JSON text. Most of a reply is passed over, and to find where
@@ -157,7 +158,7 @@ final class Skimmer {
 
   /** Its lowest bit that is set lies in the lowest byte that is zero. */
   private static long zeros(long bytes) {
-    return (bytes - EACH_BYTE) & ~bytes & (0x80 * EACH_BYTE);
+    return (bytes - EACH_BYTE) & ~bytes & (EACH_BYTE << 7);
   }
 
   /** The value that has just been skipped, if it is a string without escapes or a small count. */

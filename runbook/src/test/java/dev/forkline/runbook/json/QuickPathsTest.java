@@ -1,13 +1,15 @@
 package dev.forkline.runbook.json;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import java.util.Random;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 /** On random values, the quick ways to read and write JSON agree with Jackson, or give up. */
 class QuickPathsTest {
   private static final List<String> KEYS = List.of("a", "b", "0", "1", "é");
@@ -17,9 +19,24 @@ class QuickPathsTest {
 
   private static final List<String> ODD =
       List.of(
-          "1.5", "1e3", "-0", "18446744073709551616", "'a\\'b'", "'\\\\'", "'\\u0061'", "'é😀'", "'\\n'",
-          "'}],:{['", "'[secret]'", "'[secret]' ", " 1", "1 ", "'a line that is long\\\\\\' enough'",
-          "[ ]", "{ }", "{'a' :1}");
+          "1.5",
+          "1e3",
+          "-0",
+          "18446744073709551616",
+          "'a\\'b'",
+          "'\\\\'",
+          "'\\u0061'",
+          "'é😀'",
+          "'\\n'",
+          "'}],:{['",
+          "'[secret]'",
+          "'[secret]' ",
+          " 1",
+          "1 ",
+          "'a line that is long\\\\\\' enough'",
+          "[ ]",
+          "{ }",
+          "{'a' :1}");
 
   private static final List<String> ODD_KEYS = List.of("'\\u0061'", "'[secret]' ", "''", " 'a'");
 

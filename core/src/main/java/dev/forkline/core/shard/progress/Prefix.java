@@ -194,8 +194,9 @@ public final class Prefix {
   private boolean affects(Tool write, Tool read) {
     String namespace = submission.key().namespace();
     return write.affects(read.name())
-        || write.affectedTools().stream()
-            .anyMatch(name -> context.node.catalog().tool(namespace, name) == null);
+        || (!write.affectedTools().isEmpty()
+            && write.affectedTools().stream()
+                .anyMatch(name -> context.node.catalog().tool(namespace, name) == null));
   }
 
   /** Whether its calls of this tool may be another workflow's, and the other way round. */

@@ -378,12 +378,15 @@ public final class WorkflowReads {
     if (prefix.submission().mode() == Mode.SERIAL) {
       used.forEach(call -> serialTerm = Math.max(serialTerm, call.answeredInTerm()));
     }
-    retire(call -> call.version().step() <= step || call.hasAttemptBefore(serialTerm), used);
+    retire(
+        call ->
+            call.version().step() <= step || (serialTerm > 0 && call.hasAttemptBefore(serialTerm)),
+        used);
   }
 
   public void retire(Predicate<ReadCall> isOver, List<ReadCall> used) {
     var spent = new ArrayList<ReadAttempt>();
-    var needed = new HashSet<>(used);
+    Collection<ReadCall> needed = used.size() > 1 ? new HashSet<>(used) : used;
     for (Iterator<ReadCall> each = calls.values().iterator(); each.hasNext(); ) {
       ReadCall call = each.next();
       if (isOver.test(call)) {

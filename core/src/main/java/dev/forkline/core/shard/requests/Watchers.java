@@ -2,6 +2,7 @@ package dev.forkline.core.shard.requests;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.protocol.NextStep;
@@ -134,7 +135,7 @@ public final class Watchers implements ProgressListener {
 
   private List<Watcher> unpark(WorkflowKey key, Predicate<Watcher> which) {
     List<Watcher> watchers = parked.get(key);
-    if (watchers == null || watchers.stream().noneMatch(which)) {
+    if (watchers == null || !Iterables.any(watchers, which::test)) {
       return List.of();
     }
     List<Watcher> leaving = watchers.stream().filter(which).toList();
