@@ -1,8 +1,6 @@
-# U3. A comparison with `?.` was always false
+# U3: a pool's write with a step's time-out stalled for a minute or more
 
-Found by trying the product as a new user would.
+With no fault, such writes showed a fresh `sent_at` and did not reach their tool for 30 to 85 s. They also had a secret, so the go-ahead was the first suspect, wrongly.
 
-- **Showed.** A healthy service was paged for, and a refused write counted as applied.
-- **Cause.** An optional equalled only an optional.
-- **Fix.** In the [revised dialect](../dialects.md), `==`, `!=`, `in` and `distinct` take an optional for what it holds, or for `null`. That holds in a tool's expressions too.
-- **Test.** `DialectsTest` asserts the old value and the new one side by side. The original case holds.
+A step with its own `timeout` asks its worker about the attempt at once. The write was still waiting to hear that worker, so the inquiry came first, and the worker rightly promised never to send it.
+Each new attempt met the same end. An inquiry now waits behind its write. `HostilePoolTest.noInquiryOvertakesAWriteThatWaitsToHearItsWorker` checks it.

@@ -77,6 +77,17 @@ class HostilePoolTest {
     assertThat(liar.orders).noneMatch(ToWorker.Release.class::isInstance);
   }
 
+  /** A step with its own time-out asks at once, and an inquiry that comes first stops the write. */
+  @Test
+  void noInquiryOvertakesAWriteThatWaitsToHearItsWorker() {
+    liars.put("/runbooks/r", "steps: [{id: b, tool: act, timeout: 2s}]").expect(200);
+    liars.put("/workflows/w", "{'runbook': 'r'}").expect(201);
+
+    liar.awaitOrder(ToWorker.Inquire.class);
+
+    assertThat(liar.orders.getFirst()).isInstanceOf(ToWorker.Release.class);
+  }
+
   @Test
   void itLosesItsLinkForAFrameAnOfferOrAFloodPastItsBounds() {
     var line = new ByteBudget.Line("another", "");

@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.pools;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -26,7 +27,9 @@ import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.OrderPacker;
 import dev.forkline.core.worker.Uplink;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
@@ -42,6 +45,7 @@ final class GatewayRelay implements PoolReach {
   private final PoolTrust trust;
   private final PoolRoster roster;
   private final WorkerPool.Listener leaders;
+  private final Map<CallId, CompletableFuture<?>> waiting = new ConcurrentHashMap<>();
 
   GatewayRelay(Peers peers, PoolTrust trust, PoolRoster roster, WorkerPool.Listener leaders) {
     this.peers = peers;
@@ -66,6 +70,7 @@ final class GatewayRelay implements PoolReach {
   public void send(WorkerId worker, ToWorker order, BooleanSupplier mayLeave) {
     switch (order) {
       case ToWorker.Release release -> release(worker, release, mayLeave);
+      case ToWorker.Inquire inquiry -> inquire(worker, inquiry);
       case ToWorker.Read read when mayBeLarge(read.call()) -> readLarge(worker, read);
       default -> advise(worker, OrderPacker.packAlone(order));
     }
@@ -84,21 +89,40 @@ final class GatewayRelay implements PoolReach {
    * then would be in doubt. So each waits here until its worker is heard.
    */
   private void release(WorkerId worker, ToWorker.Release release, BooleanSupplier mayLeave) {
-    ask(worker, GatewayMail.PROBE, new Probe(worker), Uplink.POOL_SILENCE_MILLIS)
-        .whenComplete(
-            (_, failure) -> {
-              String gateway = roster.gatewayOf(worker);
-              long holds = trust.holdsMark();
-              if (failure == null && gateway != null && mayLeave.getAsBoolean()) {
-                var order = new Order(worker, OrderPacker.packAlone(release), holds);
-                peers.send(gateway, GatewayMail.ORDER, order);
-              } else {
-                CallId call = release.call().id();
-                reportSoon(
-                    worker,
-                    new FromWorker.WriteEnded(call, release.write(), new Outcome.NotSent(), 0));
-              }
-            });
+    CallId call = release.call().id();
+    CompletableFuture<?> gone =
+        ask(worker, GatewayMail.PROBE, new Probe(worker), Uplink.POOL_SILENCE_MILLIS)
+            .handle(
+                (_, failure) ->
+                    passOn(worker, release, () -> failure == null && mayLeave.getAsBoolean()))
+            .thenCompose(passed -> passed);
+    waiting.put(call, gone);
+    gone.whenComplete((_, _) -> waiting.remove(call));
+  }
+
+  /** Completes once no later order can overtake it. */
+  private CompletableFuture<Nothing> passOn(
+      WorkerId worker, ToWorker.Release release, BooleanSupplier mayLeave) {
+    String gateway = roster.gatewayOf(worker);
+    var order = new Order(worker, OrderPacker.packAlone(release), trust.holdsMark());
+    if (gateway == null || !mayLeave.getAsBoolean()) {
+      reportSoon(
+          worker,
+          new FromWorker.WriteEnded(
+              release.call().id(), release.write(), new Outcome.NotSent(), 0));
+    } else if (mayBeLarge(release.call())) {
+      return peers.ask(gateway, GatewayMail.LARGE_ORDER, order, Uplink.POOL_SILENCE_MILLIS);
+    } else {
+      peers.send(gateway, GatewayMail.ORDER, order);
+    }
+    return completedFuture(new Nothing());
+  }
+
+  /** One that overtook its write would stop that from ever being sent. */
+  private void inquire(WorkerId worker, ToWorker.Inquire inquiry) {
+    waiting
+        .getOrDefault(inquiry.call(), completedFuture(new Nothing()))
+        .whenComplete((_, _) -> advise(worker, OrderPacker.packAlone(inquiry)));
   }
 
   private static boolean mayBeLarge(ToolCall call) {
