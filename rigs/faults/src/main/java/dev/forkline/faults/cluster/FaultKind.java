@@ -46,7 +46,8 @@ public enum FaultKind {
   /** Doubles the shards, up to 48. */
   GROW_SHARDS,
   /** The same, and kills a coordinator at one of the growth's stages. */
-  KILL_WHILE_GROWING;
+  KILL_WHILE_GROWING,
+ PAUSE_WHILE_GROWING;
 
   /** What some faults need of the machine, each named as the option that grants it. */
   public enum Need {

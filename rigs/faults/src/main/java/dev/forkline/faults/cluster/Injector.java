@@ -61,11 +61,7 @@ final class Injector {
         struck.forEach(Node::start);
       }
       case STOP_COORDINATOR, STOP_WORKER -> restart(node, node::terminate, millis / 3);
-      case PAUSE_COORDINATOR, PAUSE_WORKER -> {
-        struck.forEach(Node::pause);
-        Clock.sleep(millis);
-        struck.forEach(Node::resume);
-      }
+      case PAUSE_COORDINATOR, PAUSE_WORKER -> pause(struck, millis);
       case WIPE_DISK -> struck.forEach(each -> withDisk(each, Disks::wipe));
       case ROLL_BACK_DISK -> {
         ensureCopy(node);
@@ -89,9 +85,10 @@ final class Injector {
       case GROW_SHARDS -> {
         return new Doubling(api).run();
       }
-      case KILL_WHILE_GROWING -> {
+      case KILL_WHILE_GROWING, PAUSE_WHILE_GROWING -> {
         String stage = anyOf(List.of("founding", "copying", "sealing", "sealing", "done"));
-        String outcome = new Doubling(api).run(stage, () -> restart(node, node::kill, millis));
+        Runnable fault = kind == FaultKind.KILL_WHILE_GROWING ? () -> restart(node, node::kill, millis) : () -> pause(struck, millis);
+ String outcome = new Doubling(api).run(stage, fault);
         return node.id() + " at " + stage + ", " + outcome;
       }
       case MOVE_SHARDS -> {
@@ -159,7 +156,13 @@ final class Injector {
     return kind == FaultKind.CORRUPT_DISK ? nodes.get(1) : anyOf(nodes);
   }
 
-  private static void restart(Node node, Runnable end, long downMillis) {
+  private static void pause(List<Node> nodes, long millis) {
+ nodes.forEach(Node::pause);
+ Clock.sleep(millis);
+ nodes.forEach(Node::resume);
+}
+
+private static void restart(Node node, Runnable end, long downMillis) {
     end.run();
     Clock.sleep(downMillis);
     node.start();

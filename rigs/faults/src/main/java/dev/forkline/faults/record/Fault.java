@@ -24,7 +24,7 @@ public record Fault(
 
   /** The same, or it can freeze a coordinator with an order or a reply in hand. */
   public boolean delaysMessages() {
-    return delaysCalls() || kind.equals("PAUSE_COORDINATOR") || kind.equals("STARVED_CPU");
+    return delaysCalls() || kind.startsWith("PAUSE") || kind.equals("STARVED_CPU");
   }
 
   /** Whether it may have lost the worker of this name. */
