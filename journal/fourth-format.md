@@ -44,7 +44,7 @@ A runbook's or a tool's new fields need no place, since their source is what is 
 | Pools, commands | `Allowance.Calls.pools`. A pool is a `Token` named `NAMESPACE/POOL`. | `Downlink.Echo`, `GatewayMail` |
 | `prepare: all`, `share_for: fresh` | Nothing | The asker's last barrier, in a shared read's query |
 | Scouts, hints | The kind of each `Phase.Discarded` | `ToolCall.noCache` |
-| Growth | The metadata's plan, with its epoch. Each shard's count, seal and filling, as facts. | The copy, as facts with the epoch |
+| Growth | `Topology.growth`. `Fact.RemitChanged`, and the five facts after it. | `Consignment`, `Headway`, three proposals, `Adopt.descent`, and `shards` in all that is addressed by the count |
 | Proof of a current disk | Nothing in the data directory | The latest start that a peer knows of a replica |
 | History files, the positional codec | Told apart from older rows and entries by their first bytes | The same |
 

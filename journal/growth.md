@@ -68,3 +68,37 @@ the simulator checks the first in earnest, and `RecoveryTest` the second.
 | A backup or a deletion | Goes on while copying. Across the seal it is tried again. A backup keeps the count that it has. |
 | An upgrade | The order gets 503 until format 4. |
 | The disk's budget | Waived meanwhile, or copies would push out history. A node that runs short of room calls the growth off. |
+
+## What went wrong
+
+| Fault | Found by |
+| --- | --- |
+| A key that was granted before the copy began, and did not change, was not copied. | The simulator's comparison at each switch, on its first run |
+| A node with the old count took a child keeper's term for its parent's. It then held the parent's leader for deposed, and a limited tool got no call again. Mail about limits now names its count. | The simulator, in 2 of 40,000 seeds. Our first rule, to forget the keepers' terms when the count changes, had missed a second map. |
+| A leader that hears late of its last commit, and whose store has its successor's entries, answered "not found" for a workflow that had left. A real node ends a leader before such an entry, so the simulator now does too, for a steward's entries. But a listing and a deletion read the store on another thread after their proof, and now look at the remit again. | The simulator, and then reading |
+| A pool's gateway sent each report to the leader of the shard in its call's id. Reports of an earlier term now go to that shard's heirs too. | Reading; `HoldersOfCallTest`. No pool has been run through a real growth. |
+
+Six patches in `rigs/planted` plant hazards in the real code, and the simulator catches each.
+
+## Measured
+
+`bench incident --modes speculative`, with three coordinators, three workers, the tools and the load on 10 cores, before histories moved to files. One run each.
+A probe asked for an unknown id every 20 ms: in the first run through one node, and so a third as often.
+
+| Growth | Load | Whole | Seal | The probe's worst | Checked |
+| --- | --- | --- | --- | --- | --- |
+| 24 to 96, moving 7,000 workflows | 200 a second | 11.9 s | 0.3 s | 1.4 s | 15,029, with no mismatch and no repeated request |
+| 6 to 24, with about 50,000 stored at the start | 500 a second | 51 s | 0.25 s | 1.0 s | 74,985. One took over the 60 s that the run allowed, in the cold start before the growth. |
+
+Every doubt in both was of a reply that the tool lost on purpose. The copy has no pace of its own. In the second run the probe's worst of each second rose from about 0.13 s to 0.2 to 0.9 s, some guessing was shed,
+and p50 went from 9.0 to 10.9 s. That run repeated 25,000 requests, and we did not separate those of the cold start. A pace would have to stay above the rate of arrivals, or the copy would never catch up.
+
+| `forkline faults`, beside other faults | Growths | Result |
+| --- | --- | --- |
+| Seed 37001, on four shared and overloaded cores | 3, one with a kill | **Failed**: two submissions took 5.4 and 5.7 s. No other rule. |
+| The same on 10 quiet cores, to tell the machine from the growth | 4, two with a kill | Passed. No submission took over 1.5 s. |
+| Seed 37003, from one shard | 3, with a pause and two kills | Passed |
+| Seed 37004, after an upgrade from 467f7b0b | 2, one with a pause | Passed |
+
+The failure is not explained. One shard stood still from the moment of the order, 4 s before the seal, and was led by a node that had been ready for 3.5 s after a wipe. Twice more in that run a shard stood still for 2.6 s,
+about 3 s after a restarted node was ready, beginning while nothing grew. So we suspect a cold JVM's first lead, which loads about 1,000 classes. A run that logged them showed only 0.5 to 0.9 s for that.

@@ -47,7 +47,7 @@ public enum FaultKind {
   GROW_SHARDS,
   /** The same, and kills a coordinator at one of the growth's stages. */
   KILL_WHILE_GROWING,
- PAUSE_WHILE_GROWING;
+  PAUSE_WHILE_GROWING;
 
   /** What some faults need of the machine, each named as the option that grants it. */
   public enum Need {

@@ -87,8 +87,11 @@ final class Injector {
       }
       case KILL_WHILE_GROWING, PAUSE_WHILE_GROWING -> {
         String stage = anyOf(List.of("founding", "copying", "sealing", "sealing", "done"));
-        Runnable fault = kind == FaultKind.KILL_WHILE_GROWING ? () -> restart(node, node::kill, millis) : () -> pause(struck, millis);
- String outcome = new Doubling(api).run(stage, fault);
+        Runnable fault =
+            kind == FaultKind.KILL_WHILE_GROWING
+                ? () -> restart(node, node::kill, millis)
+                : () -> pause(struck, millis);
+        String outcome = new Doubling(api).run(stage, fault);
         return node.id() + " at " + stage + ", " + outcome;
       }
       case MOVE_SHARDS -> {
@@ -157,12 +160,12 @@ final class Injector {
   }
 
   private static void pause(List<Node> nodes, long millis) {
- nodes.forEach(Node::pause);
- Clock.sleep(millis);
- nodes.forEach(Node::resume);
-}
+    nodes.forEach(Node::pause);
+    Clock.sleep(millis);
+    nodes.forEach(Node::resume);
+  }
 
-private static void restart(Node node, Runnable end, long downMillis) {
+  private static void restart(Node node, Runnable end, long downMillis) {
     end.run();
     Clock.sleep(downMillis);
     node.start();
