@@ -36,8 +36,12 @@ public record Capacity(double size, double firmSize, boolean bent, int brim, lon
         bent
             ? size * (easing ? 1 / STEP : SMALL_STEP)
             : Math.max(FIRST_WINDOW, Math.max(STEP * size, 2 * firmSize));
-    double belowBrim = brim == 0 ? window + 1 : brim - 1 - RESERVE * Math.sqrt(brim);
-    return (int) Math.min(Math.ceil(window), belowBrim);
+    return (int) Math.min(Math.ceil(window), belowBrim());
+  }
+
+  /** The window that failures alone allow. */
+  int belowBrim() {
+    return brim == 0 ? Integer.MAX_VALUE : (int) (brim - 1 - RESERVE * Math.sqrt(brim));
   }
 
   /** The same for a needed call that is sent again. The reserve is kept for needed calls. */

@@ -13,6 +13,9 @@ final class Congestion {
 
     /** The guessed calls that the tools got beside them. */
     long guessed;
+
+    /** How many of those were refused. */
+    long refusedGuesses;
   }
 
   /** The workflows that failed, and those that stopped at a write in doubt. */
@@ -32,6 +35,7 @@ final class Congestion {
       sum.queuedMillis += second.queuedMillis;
       sum.refused += second.refused;
       sum.guessed += second.guessed;
+      sum.refusedGuesses += second.refusedGuesses;
     }
     return sum;
   }

@@ -87,7 +87,7 @@ public final class LabCommand implements Runnable {
         .getOut()
         .println(
             "workload,from_s,workflows,p50,p99,ceiling_p50,calls,queued_s,refused,guessed,"
-                + "mean,tool_time,hedges,p50_s,p99_s,bursts_p50_s,bursts_p99_s,high_p50_s,high_p99_s");
+                + "mean,tool_time,hedges,p50_s,p99_s,bursts_p50_s,bursts_p99_s,high_p50_s,high_p99_s,refused_guesses");
     setups.forEach(this::report);
   }
 
@@ -141,7 +141,7 @@ public final class LabCommand implements Runnable {
     var out = spec.commandLine().getOut();
     out.printf(
         Locale.ROOT,
-        "%s,%d,%d,%.3f,%.3f,%.3f,%.3f,%d,%d,%d,%.3f,%.3f,%.4f,%s,%s,%s%n",
+        "%s,%d,%d,%.3f,%.3f,%.3f,%.3f,%d,%d,%d,%.3f,%.3f,%.4f,%s,%s,%s,%d%n",
         workload.name(),
         from,
         figures.workflows(),
@@ -157,7 +157,8 @@ public final class LabCommand implements Runnable {
         figures.hedges(),
         waits(samples, _ -> true),
         waits(samples, sample -> workload.nearBurst(sample.arrival())),
-        waits(samples, Sample::high));
+        waits(samples, Sample::high),
+        met.refusedGuesses);
     out.flush();
   }
 

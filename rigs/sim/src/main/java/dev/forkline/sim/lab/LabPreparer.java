@@ -26,7 +26,7 @@ final class LabPreparer {
   void start() {
     var prepares = setup.workload().prepares();
     if (prepares != null) {
-      announce(arrivals.schedule(setup.rate()).iterator(), prepares.ahead());
+      announce(arrivals.pending(setup.rate()).iterator(), prepares.ahead());
       announce(arrivals.falseAlarms(setup.rate()).iterator(), prepares.ahead());
     }
   }

@@ -77,6 +77,7 @@ final class LabTools {
     if (stay == null) {
       history.refusals++;
       second.refused += request.speculative() ? 0 : 1;
+      second.refusedGuesses += request.speculative() ? 1 : 0;
       refuse(requireNonNull(server).full(), tool, onEnd);
       return;
     }
