@@ -25,8 +25,13 @@ public final class WorkerMain {
           "-Xms8m",
           "-XX:MaxRAMPercentage=50", // Of its container, if it is in one.
           "-XX:ErgoHeapSizeLimit=4g",
-          "-XX:+UseSerialGC",
-          "-XX:SurvivorRatio=4", // Room for the open calls, so that they are not promoted.
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=40",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-G1UseConcRefinement", // Its thread would wake twenty times a second.
+          "-XX:G1PeriodicGCInterval=300000", // Gives back what a burst took.
+          "-XX:FreqInlineSize=100", // Less inlining, since every worker compiles for itself.
+          "-XX:InlineSmallCode=1000",
           "-XX:+UseCompactObjectHeaders",
           "-XX:ActiveProcessorCount=1",
           "-XX:-UsePerfData",
@@ -69,7 +74,6 @@ public final class WorkerMain {
       meetAt(duties.locks());
     }
     rehearse();
-    Thread.ofPlatform().name("heap").daemon().start(new HeapKeeper());
     Secrets secrets =
         duties.pool() == null
             ? new Secrets(duties.secrets(), System.getenv())

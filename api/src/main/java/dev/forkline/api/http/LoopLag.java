@@ -9,14 +9,20 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class LoopLag {
   private static final long PROBE_MILLIS = 50;
 
+  /** While a loop keeps time, probes would be most of its work. */
+  private static final long CALM_PROBE_MILLIS = 200;
+
+  private static final long ON_TIME_MILLIS = 2;
+
   private static final class Probe {
     volatile long dueAt = Long.MAX_VALUE;
     volatile long lateMillis;
 
     void send(Vertx vertx) {
-      dueAt = ClusterClock.monotonicMillis() + PROBE_MILLIS;
+      long pause = lateMillis <= ON_TIME_MILLIS ? CALM_PROBE_MILLIS : PROBE_MILLIS;
+      dueAt = ClusterClock.monotonicMillis() + pause;
       vertx.setTimer(
-          PROBE_MILLIS,
+          pause,
           _ -> {
             lateMillis = ClusterClock.monotonicMillis() - dueAt;
             send(vertx);
