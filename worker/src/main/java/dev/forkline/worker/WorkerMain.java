@@ -25,14 +25,11 @@ public final class WorkerMain {
           "-Xms8m",
           "-XX:MaxRAMPercentage=50", // Of its container, if it is in one.
           "-XX:ErgoHeapSizeLimit=4g",
-          "-XX:+UseG1GC",
-          "-XX:MaxGCPauseMillis=40",
-          "-XX:+UnlockDiagnosticVMOptions",
-          "-XX:-G1UseConcRefinement", // Its thread would wake twenty times a second.
-          "-XX:G1PeriodicGCInterval=300000", // Gives back what a burst took.
+          "-XX:+UseSerialGC",
+          "-XX:SurvivorRatio=4", // Room for the open calls, so that they are not promoted.
+          "-XX:+UseCompactObjectHeaders",
           "-XX:FreqInlineSize=100", // Less inlining, since every worker compiles for itself.
           "-XX:InlineSmallCode=1000",
-          "-XX:+UseCompactObjectHeaders",
           "-XX:ActiveProcessorCount=1",
           "-XX:-UsePerfData",
           "-XX:TrimNativeHeapInterval=10000",
@@ -74,6 +71,7 @@ public final class WorkerMain {
       meetAt(duties.locks());
     }
     rehearse();
+    Thread.ofPlatform().name("heap").daemon().start(new HeapKeeper());
     Secrets secrets =
         duties.pool() == null
             ? new Secrets(duties.secrets(), System.getenv())
