@@ -52,19 +52,23 @@ final class ReadBudget {
     return started;
   }
 
-  /** A call that has just ended took so long, and brought no result. */
-  void chargeCall(long millis, long now) {
-    retryMillis -= millis;
-    pollMillis -= millis;
-    chargedTo = Math.max(chargedTo, now);
+  /** A call took this span of time, and brought no result. */
+  void chargeCall(long from, long to) {
+    retryMillis -= chargePoll(from, to);
   }
 
   /** Before the retries have started, a wait uses up only a poll's time. */
   void chargeWait(long from, long to) {
-    long millis = Math.max(0, to - Math.max(from, chargedTo));
+    long millis = chargePoll(from, to);
     retryMillis -= started ? millis : 0;
+  }
+
+  /** Returns how much of the span is new. A read can wait for another's call during a pause. */
+  private long chargePoll(long from, long to) {
+    long millis = Math.max(0, to - Math.max(from, chargedTo));
     pollMillis -= millis;
     chargedTo = millis > 0 ? to : chargedTo;
+    return millis;
   }
 
   /** When it would run out, if it were started by {@code from}, and all later time were charged. */

@@ -482,7 +482,7 @@ public final class ReadCall implements Outlook.Call {
   /** The call that it joined at this time will bring it no reply. */
   void onLetDown(long joinedAt) {
     if (inTurn) {
-      retries.waitedInVain(context.now() - Math.max(joinedAt, reads.turnAt()), context.now());
+      retries.waitedInVain(Math.max(joinedAt, reads.turnAt()), context.now());
     }
   }
 

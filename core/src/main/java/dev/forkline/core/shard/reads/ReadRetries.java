@@ -87,9 +87,9 @@ final class ReadRetries {
     waitUntil(Backoff.retryAt(rejected, ++failures, 0, now, latest));
   }
 
-  /** Another workflow's call has taken so much of the step's turn, and brought nothing. */
-  void waitedInVain(long millis, long now) {
-    budget.chargeCall(millis, now);
+  /** Another workflow's call has taken the step's turn since then, and brought nothing. */
+  void waitedInVain(long since, long now) {
+    budget.chargeCall(since, now);
   }
 
   /** An attempt ahead of the step's turn has failed, which is never the last. */
@@ -115,7 +115,7 @@ final class ReadRetries {
     }
     budget.start();
     budget.chargeCall(
-        Math.min(failed.tookMillis, now - Math.max(failed.sentAt, reads.turnAt())), now);
+        Math.max(now - failed.tookMillis, Math.max(failed.sentAt, reads.turnAt())), now);
     long dueAt = backOff(failed, pause, now);
     if (dueAt != Alarms.NEVER) {
       pauseUntil(Math.max(dueAt, heldUntil.getAsLong()), now);
@@ -205,8 +205,7 @@ final class ReadRetries {
     if (!budget.hasStarted()) {
       // That attempt was not the serial run's, whose own would have taken as long.
       budget.startWithAtLeast(limits.timeoutMillis());
-      budget.chargeCall(
-          Math.clamp(overdue.repliedAt - reads.turnAt(), 0, limits.timeoutMillis()), queuedAt);
+      budget.chargeCall(overdue.repliedAt - limits.timeoutMillis(), overdue.repliedAt);
     }
     long endsAt = budget.endsAt(queuedAt);
     if (now >= endsAt && isBehindItself()) {

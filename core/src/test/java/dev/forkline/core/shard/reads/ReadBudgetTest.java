@@ -13,7 +13,7 @@ class ReadBudgetTest {
   @Test
   void timeThatNobodyChargesIsNotSpent() {
     budget.start();
-    budget.chargeCall(3_000, 50_000);
+    budget.chargeCall(47_000, 50_000);
     budget.chargeWait(50_000, 51_000);
 
     assertThat(budget.endsAt(50_500)).isEqualTo(57_000);
@@ -27,6 +27,15 @@ class ReadBudgetTest {
     budget.chargeWait(2_000, 4_000);
 
     assertThat(budget.endsAt(4_000)).isEqualTo(11_000);
+  }
+
+  @Test
+  void soIsAWaitForAnothersCallDuringAPause() {
+    budget.start();
+    budget.chargeWait(1_000, 3_000);
+    budget.chargeCall(1_500, 2_500);
+
+    assertThat(budget.endsAt(3_000)).isEqualTo(11_000);
   }
 
   @Test
