@@ -6,7 +6,7 @@ root=$PWD
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 # folder NAME: the path of a module, or of another folder near the root.
-folder() { find "$root" -maxdepth 2 -type d -name "$1" -not -path "$root/target/*" -not -path "$root/docs/*" | head -1; }
+folder() { find "$root" -mindepth 1 -maxdepth 2 -type d -name "$1" -not -path "$root/target/*" -not -path "$root/docs/*" | head -1; }
 
 # check NAME COMMAND...: runs the command, and prints how it ended and how long it took. `set -e` is off inside.
 check() {

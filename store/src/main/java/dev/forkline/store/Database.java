@@ -3,6 +3,7 @@ package dev.forkline.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,6 +32,9 @@ final class Database implements AutoCloseable {
   private final Map<Family, ColumnFamilyHandle> handles = new EnumMap<>(Family.class);
   private final RocksDB rocks;
 
+  /** Of what is put from now on. Only the writer uses it. */
+  int format = Formats.THIRD;
+
   Database(RocksOptions engine, Path directory) throws RocksDBException {
     this.engine = engine;
     var opened = new ArrayList<ColumnFamilyHandle>();
@@ -43,6 +47,15 @@ final class Database implements AutoCloseable {
   <T> @Nullable T get(Key key, Class<T> type) throws RocksDBException {
     byte[] value = bytes(key);
     return value == null ? null : Codec.decode(value, type);
+  }
+
+  /** For a key that is seldom there. A {@link #get} that misses throws and catches in C++. */
+  <T> @Nullable T getRare(Key key, Class<T> type) throws RocksDBException {
+    return rocks.keyMayExist(handle(key.family()), key.bytes(), null) ? get(key, type) : null;
+  }
+
+  boolean has(Key key) throws RocksDBException {
+    return rocks.keyMayExist(handle(key.family()), key.bytes(), null) && bytes(key) != null;
   }
 
   byte @Nullable [] bytes(Key key) throws RocksDBException {
@@ -220,7 +233,7 @@ final class Database implements AutoCloseable {
     private final WriteBatch batch = new WriteBatch();
 
     void put(Key key, Object record) throws RocksDBException {
-      putBytes(key, Codec.encode(record));
+      putBytes(key, Codec.encode(record, format));
     }
 
     void putBytes(Key key, byte[] value) throws RocksDBException {
@@ -239,7 +252,9 @@ final class Database implements AutoCloseable {
     }
 
     void commit() throws RocksDBException {
-      rocks.write(engine.unlogged, batch);
+      if (batch.count() > 0) {
+        rocks.write(engine.unlogged, batch);
+      }
     }
 
     @Override

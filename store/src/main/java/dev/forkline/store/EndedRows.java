@@ -110,7 +110,8 @@ final class EndedRows {
       }
       Key from = Keys.ending(Math.max(marks.history(), to - CHUNK));
       List<Summary> rows = database.range(from, Keys.ending(to), CHUNK, Summary.class);
-      page = span.merge(List.of(page, span.matching(rows.stream().filter(this::isOwn), listed)));
+      var own = rows.stream().filter(this::isOwn).map(row -> row.withContents(null));
+      page = span.merge(List.of(page, span.matching(own, listed)));
       if (!rows.isEmpty() && rows.getFirst().endedAt() + SKEW_MILLIS < since(page)) {
         break;
       }

@@ -10,6 +10,7 @@ import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.store.Database.Change;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -23,7 +24,7 @@ final class Expiry {
   /** How many records go under one hold of the writer's lock. */
   private static final int CHUNK = 128;
 
-  /** A round goes this far under the budget, so that the dear compaction is rare. */
+  /** A round goes this far under the budget, so that few records are copied. */
   private static final double TARGET_SHARE_OF_BUDGET = 0.9;
 
   /** However full the disk, whoever waits for a workflow gets this long to read its result. */
@@ -47,7 +48,12 @@ final class Expiry {
   private final Database database;
   private final long now;
   private final Ages ages;
+
+  /** Of the workflows that had rows in the history's family. */
   private long latestStartDropped = -1;
+
+  private boolean droppedAny;
+  private @Nullable FileFailedException damage;
   private long passedFrom;
   private long firstPassed = Long.MAX_VALUE;
   private Key keysFrom = Keys.ALL_KEY_EXPIRIES;
@@ -76,8 +82,15 @@ final class Expiry {
           (after.history() - before.history())
               / (double) Math.max(1, after.next() - before.history());
       database.compact(Keys.ALL_HISTORY, Keys.ALL_HISTORY.and(latestStartDropped + 1), share);
+    }
+    if (droppedAny) {
       database.compact(Family.OPEN); // The arguments of their writes were there.
+    }
+    if (latestStartDropped >= 0) {
       tables.dropped.set(true);
+    }
+    if (damage != null) {
+      throw damage;
     }
   }
 
@@ -87,15 +100,22 @@ final class Expiry {
     database.reclaim(Keys.ALL_APPLIED_KEYS, Keys.ALL_PROGRAMS.end(), worthBytes);
   }
 
-  static void dropHistory(Change change, Summary ended) throws RocksDBException {
-    Key history = Keys.history(ended.key(), ended.startedAt());
-    for (int slot = 0; slot < Keys.FIRST_STEP_SLOT + ended.committed(); slot++) {
-      change.delete(history.and(slot));
+  /** Its records in files are only released. A {@link Thinning} takes them off the disk. */
+  static void dropHistory(Tables tables, Change change, Summary ended) throws RocksDBException {
+    Key postscripts = Keys.postscripts(ended.key(), ended.startedAt());
+    if (tables.database.has(postscripts)) {
+      change.delete(postscripts);
     }
-    change.delete(history.and(Keys.POSTSCRIPTS_SLOT));
-    change.deleteAll(history.and(Keys.PIECES_SLOT));
     for (Key row : Keys.rows(ended)) {
       change.delete(row);
+    }
+    tables.histories.onDropped(ended.key());
+    StoredHistory history = tables.histories.of(ended);
+    if (history != null) {
+      history.drop(change, ended.committed());
+    }
+    if (ended.contents() != null) {
+      tables.files.release(ended.contents());
     }
   }
 
@@ -106,10 +126,11 @@ final class Expiry {
 
   /** Takes histories to be of equal size. If they are not, the next round drops more. */
   private long firstEndingWithin(long budgetBytes) throws RocksDBException {
-    long used = database.diskBytes();
-    if (used <= budgetBytes) {
+    long onDisk = tables.diskBytes();
+    if (onDisk <= budgetBytes) {
       return 0;
     }
+    long used = Math.max(1, onDisk - tables.files.releasedBytes());
     double excess = 1 - TARGET_SHARE_OF_BUDGET * budgetBytes / used;
     Marks marks = tables.marks;
     return marks.history() + (long) Math.ceil(excess * (marks.next() - marks.history()));
@@ -191,7 +212,7 @@ final class Expiry {
     if (hasWrite(ended)) {
       return false;
     }
-    if (database.hasAny(Keys.history(ended.key(), ended.startedAt()))) {
+    if (hasHistory(ended)) {
       expireHistory(change, ended);
     }
     dropId(change, ended.key(), number);
@@ -199,12 +220,29 @@ final class Expiry {
   }
 
   private void expireHistory(Change change, Summary ended) throws RocksDBException {
-    dropHistory(change, ended);
-    latestStartDropped = Math.max(latestStartDropped, ended.startedAt());
+    if (ended.contents() == null
+        || database.has(Keys.postscripts(ended.key(), ended.startedAt()))) {
+      latestStartDropped = Math.max(latestStartDropped, ended.startedAt());
+    }
+    droppedAny = true;
+    try {
+      dropHistory(tables, change, ended);
+    } catch (FileFailedException e) {
+      if (!(e.getCause() instanceof CorruptStoreException)) {
+        throw e;
+      }
+      damage = e; // Where there is no other copy, the later ones must still expire.
+    }
   }
 
-  private boolean hasWrite(Summary ended) throws RocksDBException {
-    return database.hasAny(Keys.ALL_WRITES.and(ended.key()));
+  private boolean hasHistory(Summary ended) throws RocksDBException {
+    return ended.contents() != null
+        ? tables.files.has(ended.contents())
+        : database.hasAny(Keys.history(ended.key(), ended.startedAt()));
+  }
+
+  private boolean hasWrite(Summary ended) {
+    return tables.writes.anyOf(ended.key());
   }
 
   private boolean dropKeys(Change change) throws RocksDBException {

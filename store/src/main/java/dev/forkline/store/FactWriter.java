@@ -3,6 +3,8 @@ package dev.forkline.store;
 import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Postscript;
@@ -12,13 +14,13 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.ValuePiece;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.core.state.Write;
 import dev.forkline.store.Database.Change;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /** Turns one batch of facts into one atomic change. */
@@ -28,6 +30,8 @@ final class FactWriter {
 
   /** The workflows that this batch starts. */
   private final Map<WorkflowKey, Submission> started = new HashMap<>();
+
+  private final Map<WorkflowKey, StoredHistory> begun = new HashMap<>();
 
   /** This batch's progress, which readers must not see before its steps. */
   private final Map<WorkflowKey, Fact.Advanced> advanced = new HashMap<>();
@@ -56,9 +60,10 @@ final class FactWriter {
     remit = tables.remit;
   }
 
-  static void apply(Tables tables, Batch batch) throws RocksDBException {
+  static void apply(Tables tables, Batch batch, int format) throws RocksDBException {
     tables.writer.lock();
     try (Change change = tables.database.change()) {
+      tables.database.format = Math.max(tables.database.format, format);
       var applier = new FactWriter(tables, change);
       for (Fact fact :
           batch.withItems(key -> requireNonNull(tables.live.get(key)).last().progress()).facts()) {
@@ -79,14 +84,12 @@ final class FactWriter {
       }
       case Fact.Started(var submission) -> start(submission);
       case Fact.StepCommitted(var key, int index, var step) ->
-          change.put(slot(key, Keys.FIRST_STEP_SLOT + index), step);
+          put(key, Keys.FIRST_STEP_SLOT + index, step);
       case Fact.StepEncoded(var key, int index, var step) ->
-          change.putBytes(slot(key, Keys.FIRST_STEP_SLOT + index), step);
+          history(key).put(change, Keys.FIRST_STEP_SLOT + index, step, true);
       case Fact.ValueLogged(var key, long id, var value) -> {
         for (int number = 0; number < ValuePiece.countOf(value); number++) {
-          change.putBytes(
-              Keys.piece(new ValuePiece(key, startedAt(key), id, number)),
-              ValuePiece.cut(value, number));
+          history(key).putPiece(change, id, number, ValuePiece.cut(value, number));
         }
       }
       case Fact.Advanced last -> advance(last);
@@ -99,30 +102,16 @@ final class FactWriter {
       case Fact.IdKept(var key, var runbook, long startedAt, var end) -> {
         dropEarlier(key);
         firstWithHistory += firstWithHistory == nextEnding ? 1 : 0;
-        takeId(new Fact.Advanced(key, runbook, startedAt, end));
+        takeId(new Fact.Advanced(key, runbook, startedAt, end), null);
       }
       case Fact.ProgramKept(var program, long at) -> {
         change.put(Keys.program(program.digest()), program);
         Programs.keep(change, program.digest(), at);
       }
-      case Fact.WriteChanged(var write) -> {
-        change.put(Keys.write(write.order().id()), write);
-        change.delete(Keys.move(write.order().id()));
-        tables.note(write);
-      }
-      case Fact.WriteMoved move -> {
-        change.put(Keys.move(move.id()), move);
-        if (move.state().detached() && move.state().stage() instanceof Write.Stage.InDoubt) {
-          Write first = requireNonNull(tables.database.get(Keys.write(move.id()), Write.class));
-          tables.note(new Write(first.order(), move.state()));
-        } else {
-          tables.leftInDoubt.remove(move.id());
-        }
-      }
+      case Fact.WriteChanged(var write) -> tables.writes.change(change, write);
+      case Fact.WriteMoved move -> tables.writes.move(change, move);
       case Fact.WriteForgotten(var id) -> {
-        change.delete(Keys.write(id));
-        change.delete(Keys.move(id));
-        tables.leftInDoubt.remove(id);
+        tables.writes.forget(change, id);
         if (!tables.live.containsKey(id.workflow())) {
           tables.settledLate.add(id.workflow());
         }
@@ -153,10 +142,10 @@ final class FactWriter {
   private void dropEarlier(WorkflowKey key) throws RocksDBException {
     // The leader has expired this id, but this replica may not have. If it kept the old ending in
     // its queue, that would expire later and take the new workflow's id with it.
-    Ending earlier = tables.database.get(Keys.id(key), Ending.class);
+    Ending earlier = tables.database.getRare(Keys.id(key), Ending.class);
     if (earlier != null) {
       Summary row = tables.database.get(Keys.ending(earlier.number()), Summary.class);
-      Expiry.dropHistory(change, requireNonNull(row));
+      Expiry.dropHistory(tables, change, requireNonNull(row));
       Expiry.dropId(change, key, earlier.number());
     }
   }
@@ -164,8 +153,9 @@ final class FactWriter {
   private void giveUp(WorkflowKey key) throws RocksDBException {
     Live live = tables.live.get(key);
     if (live != null) {
-      Expiry.dropHistory(change, Summary.of(live.last()));
-      change.delete(Keys.live(key));
+      live.history.drop(change, live.last().progress().committed());
+      change.delete(Keys.postscripts(key, live.history.startedAt()));
+      deleteLiveRows(key);
       left.add(key);
     }
   }
@@ -178,7 +168,12 @@ final class FactWriter {
       tables.programs.logged(change, submission.program(), programs, submission.startedAt());
     }
     started.put(key, submission);
-    change.put(slot(key, Keys.SUBMISSION_SLOT), submission);
+    begun.put(
+        key,
+        tables.database.format >= Formats.FOURTH
+            ? new HistoryInFiles(tables, new Contents(), submission.startedAt())
+            : new HistoryInRows(tables.database, key, submission.startedAt()));
+    put(key, Keys.SUBMISSION_SLOT, submission);
   }
 
   private void advance(Fact.Advanced fact) throws RocksDBException {
@@ -190,7 +185,7 @@ final class FactWriter {
     }
   }
 
-  private Summary takeId(Fact.Advanced fact) throws RocksDBException {
+  private Summary takeId(Fact.Advanced fact, @Nullable Extent contents) throws RocksDBException {
     WorkflowKey key = fact.key();
     Summary row = Summary.of(fact);
     long number = nextEnding++;
@@ -199,15 +194,19 @@ final class FactWriter {
     change.put(
         Keys.id(key),
         new Ending(number, request, row.status(), row.committed(), row.startedAt(), row.endedAt()));
-    change.put(Keys.ending(number), row);
+    change.put(Keys.ending(number), row.withContents(contents));
     return row;
   }
 
   private void end(Fact.Advanced fact) throws RocksDBException {
     WorkflowKey key = fact.key();
-    change.delete(Keys.live(key));
-    change.put(slot(key, Keys.END_SLOT), fact.progress());
-    Summary row = takeId(fact);
+    deleteLiveRows(key);
+    put(key, Keys.END_SLOT, fact.progress());
+    Extent contents =
+        history(key) instanceof HistoryInFiles inFiles
+            ? tables.files.append(inFiles.contents().encode())
+            : null;
+    Summary row = takeId(fact, contents);
     if (row.status() == Status.FAILED) {
       Submission submission = started.containsKey(key) ? started.get(key) : tables.submission(key);
       Programs.keep(change, requireNonNull(submission).program(), row.endedAt());
@@ -231,8 +230,7 @@ final class FactWriter {
             : Postscript.join(postscripts.getOrDefault(key, stored), more.added());
     postscripts.put(key, all);
     change.put(
-        Keys.history(key, its.startedAt()).and(Keys.POSTSCRIPTS_SLOT),
-        new Fact.PostscriptsAdded(key, more.nonce(), all));
+        Keys.postscripts(key, its.startedAt()), new Fact.PostscriptsAdded(key, more.nonce(), all));
   }
 
   private void store(SharedKey key) throws RocksDBException {
@@ -247,6 +245,7 @@ final class FactWriter {
   }
 
   private void commit() throws RocksDBException {
+    tables.files.flush();
     change.commit();
     tables.marks = new Marks(tables.marks.ids(), firstWithHistory, nextEnding);
     tables.remit = remit;
@@ -254,22 +253,32 @@ final class FactWriter {
     for (Fact.Advanced last : advanced.values()) {
       Live known = tables.live.get(last.key());
       if (last.progress().status().isEnded()) {
+        tables.histories.onEnded(last.key(), history(last.key()));
         tables.live.remove(last.key());
       } else if (known != null) {
         known.advance(last);
       } else {
-        tables.live.put(last.key(), new Live(last, false));
+        tables.live.put(last.key(), new Live(last, history(last.key()), false));
       }
     }
   }
 
-  private Key slot(WorkflowKey key, int slot) {
-    return Keys.history(key, startedAt(key)).and(slot);
+  private void deleteLiveRows(WorkflowKey key) throws RocksDBException {
+    Live live = tables.live.get(key);
+    if (live != null && live.hasRows) {
+      change.delete(Keys.live(key));
+      change.delete(Keys.contents(key));
+    }
   }
 
-  private long startedAt(WorkflowKey key) {
-    Live live = tables.live.get(key);
-    invariant(live != null || started.containsKey(key), "only a live workflow changes", key);
-    return live != null ? live.startedAt() : requireNonNull(started.get(key)).startedAt();
+  private void put(WorkflowKey key, int slot, Object record) throws RocksDBException {
+    history(key).put(change, slot, Codec.encode(record, tables.database.format), false);
+  }
+
+  private StoredHistory history(WorkflowKey key) {
+    StoredHistory fresh = begun.get(key);
+    Live live = fresh == null ? tables.live.get(key) : null;
+    invariant(fresh != null || live != null, "only a live workflow changes", key);
+    return fresh != null ? fresh : requireNonNull(live).history;
   }
 }

@@ -6,7 +6,7 @@ enum Family {
   OPEN("default"),
   /** Small records that are written once and found by name: ids, keys and listings. */
   INDEX("index"),
-  /** The bulk, in order of time, so that old files are left alone until they expire. */
+  /** Postscripts, and the histories from before the fourth format, in order of time. */
   HISTORY("history");
 
   final String storedName;

@@ -3,15 +3,16 @@ package dev.forkline.store;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Status;
-import dev.forkline.core.state.ValuePiece;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 
 /**
- * The stored layout. Values other than pieces are {@code Codec} records.
+ * The stored layout. Values other than pieces and contents are {@code Codec} records. A workflow
+ * that began in the fourth format has its slots and pieces in {@link HistoryFiles} instead.
  *
  * <pre>
  * OPEN     l workflow                           Fact.Advanced of a live workflow
+ *          j workflow                           its Contents, if its history is in files
  *          w write                              Write
  *          v write                              Fact.WriteMoved, if it has moved since
  *          k key                                SharedKey without a receipt
@@ -69,6 +70,10 @@ final class Keys {
     return ALL_LIVE.and(workflow);
   }
 
+  static Key contents(WorkflowKey workflow) {
+    return new Key(Family.OPEN, 'j').and(workflow);
+  }
+
   static Key write(WriteId id) {
     return of(ALL_WRITES, id);
   }
@@ -79,13 +84,6 @@ final class Keys {
 
   private static Key of(Key table, WriteId id) {
     return table.and(id.workflow()).and(id.nonce()).and(id.step()).and(id.item());
-  }
-
-  static Key piece(ValuePiece piece) {
-    return history(piece.key(), piece.startedAt())
-        .and(PIECES_SLOT)
-        .and(piece.value())
-        .and(piece.number());
   }
 
   static Key openKey(KeyId id) {
@@ -143,6 +141,10 @@ final class Keys {
 
   static Key firingExpiry(long expiresAt, WorkflowKey alert) {
     return ALL_FIRING_EXPIRIES.and(expiresAt).and(alert);
+  }
+
+  static Key postscripts(WorkflowKey workflow, long startedAt) {
+    return history(workflow, startedAt).and(POSTSCRIPTS_SLOT);
   }
 
   /** What a workflow's slots start with. The start time tells it from an earlier one of its id. */

@@ -9,13 +9,19 @@ import dev.forkline.core.state.Fact;
  * the next step would be copied by the collector, on every replica.
  */
 final class Live {
+  final StoredHistory history;
   private Fact.Advanced kept;
   private int committed;
 
   /** Whether the last snapshot has it as it is. Only the writer uses this. */
   boolean stored;
 
-  Live(Fact.Advanced first, boolean stored) {
+  /** Whether any snapshot has had it. */
+  boolean hasRows;
+
+  Live(Fact.Advanced first, StoredHistory history, boolean stored) {
+    this.history = history;
+    this.hasRows = stored;
     this.kept = first;
     this.committed = first.progress().committed();
     this.stored = stored;
@@ -32,9 +38,5 @@ final class Live {
   synchronized Fact.Advanced last() {
     return new Fact.Advanced(
         kept.key(), kept.runbook(), kept.startedAt(), kept.progress().withCommitted(committed));
-  }
-
-  synchronized long startedAt() {
-    return kept.startedAt();
   }
 }

@@ -18,12 +18,16 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
 /**
- * A snapshot's directory: a RocksDB checkpoint, and a label with the format and each file's size.
- * RocksDB checksums what it reads, but takes a manifest that was cut short for an older state.
+ * A snapshot's directory: a RocksDB checkpoint, the history files, and a label with the format and
+ * each file's size. RocksDB checksums what it reads, but takes a manifest that was cut short for an
+ * older state.
  */
 final class StoreSnapshots {
   /** Covers {@link Keys} and this label. Each value also carries {@link Codec#formatOf its own}. */
-  static final int FORMAT = 1;
+  private static final int ROWS_ONLY = 1;
+
+  /** Of a snapshot with an {@link Inventory}, which no cluster has before its fourth format. */
+  static final int WITH_FILES = 2;
 
   static final String LABEL = "FORKLINE";
 
@@ -35,7 +39,8 @@ final class StoreSnapshots {
       label.setProperty(file.getFileName().toString(), Long.toString(Files.size(file)));
     }
     label.setProperty("files", Integer.toString(label.size()));
-    label.setProperty("format", Integer.toString(FORMAT));
+    int format = label.containsKey(Inventory.NAME) ? WITH_FILES : ROWS_ONLY;
+    label.setProperty("format", Integer.toString(format));
     try (Writer out = Files.newBufferedWriter(snapshot.resolve(LABEL))) {
       label.store(out, null);
     }
@@ -63,7 +68,9 @@ final class StoreSnapshots {
 
   /** Reads all of a table or a blob file. Any other is small, and was written with the snapshot. */
   static void verify(Path file) throws IOException, RocksDBException {
-    if (file.toString().endsWith(".blob")) {
+    if (HistoryFile.isOne(file)) {
+      RecordScan.of(file, (_, _) -> {});
+    } else if (file.toString().endsWith(".blob")) {
       BlobFile.verify(file);
     } else if (file.toString().endsWith(".sst")) {
       try (var options = new Options();
@@ -85,10 +92,10 @@ final class StoreSnapshots {
     } catch (IllegalArgumentException e) {
       throw new CorruptStoreException(file + " is unreadable", e);
     }
-    if (format > FORMAT) {
+    if (format > WITH_FILES) {
       throw new IOException(
           "%s has store format %d, and this version of Forkline reads up to %d. Upgrade this node."
-              .formatted(snapshot, format, FORMAT));
+              .formatted(snapshot, format, WITH_FILES));
     }
     if (!String.valueOf(label.remove("files")).equals(Integer.toString(label.size()))) {
       throw new CorruptStoreException(file + " is incomplete", null);

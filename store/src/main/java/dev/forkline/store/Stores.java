@@ -20,11 +20,15 @@ public final class Stores implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Stores.class);
   private static final Duration BUDGET_CHECK = Duration.ofSeconds(5);
 
-  /** Each round ends with a compaction, so rounds that only age calls for are rare. */
+  /** A round by age copies every file that holds anything expired, so those are rare. */
   private static final Duration AGE_CHECK = Duration.ofMinutes(8);
 
   /** Less dead space than this part of a shard's share is not worth a compaction. */
   private static final int WORTH_ONE_PART_IN = 20;
+
+  private static final int FILES_IN_A_FULL_SHARD = 32;
+  private static final int MIN_FILE_BYTES = 256 << 10;
+  private static final int MAX_FILE_BYTES = 32 << 20;
 
   private final Path directory;
   private final Retention retention;
@@ -67,7 +71,12 @@ public final class Stores implements AutoCloseable {
   /** The store of a shard, always the same one. Call {@link ShardStore#restore} before using it. */
   public ShardStore shard(int shard) {
     return shards.computeIfAbsent(
-        shard, _ -> new ShardStore(engine, directory.resolve("shard-" + shard)));
+        shard, _ -> new ShardStore(engine, directory.resolve("shard-" + shard), this::fileBytes));
+  }
+
+  private int fileBytes() {
+    long share = retention.diskBudgetBytes() / shards.size();
+    return Math.clamp(share / FILES_IN_A_FULL_SHARD, MIN_FILE_BYTES, MAX_FILE_BYTES);
   }
 
   /** Runs a round of expiry now, and waits for it. */
@@ -101,6 +110,7 @@ public final class Stores implements AutoCloseable {
             attempt(
                 store,
                 () -> store.expire(clock.getAsLong(), ages, retention.history().toMillis(), most));
+            attempt(store, () -> store.thin(onlyOverBudget ? most / WORTH_ONE_PART_IN : 0));
           }
         });
   }

@@ -1,5 +1,7 @@
 package dev.forkline.store;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param endedAt 0 while the workflow is live
  * @param phase what it is doing; null once it has ended, unless it has left a write in doubt
+ * @param contents only in the queue of endings, if its history went to files
  */
 public record Summary(
     WorkflowKey key,
@@ -22,7 +25,23 @@ public record Summary(
     long startedAt,
     long endedAt,
     int committed,
-    @Nullable Phase phase) {
+    @Nullable Phase phase,
+    @Since(Formats.FOURTH) @Nullable Extent contents) {
+
+  public Summary(
+      WorkflowKey key,
+      String runbook,
+      Status status,
+      long startedAt,
+      long endedAt,
+      int committed,
+      @Nullable Phase phase) {
+    this(key, runbook, status, startedAt, endedAt, committed, phase, null);
+  }
+
+  Summary withContents(@Nullable Extent place) {
+    return new Summary(key, runbook, status, startedAt, endedAt, committed, phase, place);
+  }
 
   static Summary of(Fact.Advanced last) {
     WorkflowKey key = last.key();

@@ -1,5 +1,6 @@
 /**
- * A replica's committed state on disk: one RocksDB database for each shard.
+ * A replica's committed state on disk: for each shard, history files with the values, and a RocksDB
+ * database with the ids, keys and lists.
  *
  * <p>The shard's log is the write-ahead log, so the database has none. Only a snapshot is durable:
  * at each start the working database is thrown away, linked again from the last snapshot, and

@@ -37,7 +37,7 @@ class SnapshotTest extends StoreFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"MANIFEST*", "*.sst", "*.blob", "CURRENT", "FORKLINE"})
+  @ValueSource(strings = {"MANIFEST*", "*.sst", "*.blob", "CURRENT", "FORKLINE", "INVENTORY"})
   void shortOrMissingFileIsCalledCorruption(String pattern) throws Exception {
     first.run(store, large, 2);
     Path snapshot = snapshot("s");
@@ -77,11 +77,11 @@ class SnapshotTest extends StoreFixture {
   @Test
   void newerFormatIsRefusedAndNotTakenForDamage() throws Exception {
     Path label = snapshot("s").resolve(StoreSnapshots.LABEL);
-    Files.writeString(label, Files.readString(label).replace("format=1", "format=2"));
+    Files.writeString(label, Files.readString(label).replace("format=1", "format=3"));
 
     assertThatThrownBy(() -> store.restore(label.getParent()))
         .isExactlyInstanceOf(IOException.class)
-        .hasMessageContaining("format 2")
+        .hasMessageContaining("format 3")
         .hasMessageContaining("Upgrade this node");
   }
 

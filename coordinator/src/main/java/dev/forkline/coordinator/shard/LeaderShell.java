@@ -1,4 +1,5 @@
 package dev.forkline.coordinator.shard;
+import dev.forkline.store.Compressor;
 
 import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
@@ -59,6 +60,7 @@ final class LeaderShell {
   private final LargeDefinitions.Account definitions;
   private final Mailbox mailbox;
   private final BatchTimer batchTimer = new BatchTimer();
+  private final Compressor compressor = new Compressor();
   private final CommitTime commitTime = new CommitTime();
   private final AtomicLong requestIds = new AtomicLong();
   private final Map<Long, CompletableFuture<Reply>> requests = new ConcurrentHashMap<>();
@@ -286,8 +288,10 @@ final class LeaderShell {
   }
 
   private void append(Batch decided) {
-    Batch batch = BatchPacker.pack(decided, BatchPacker.INLINE_BYTES, node.format().get());
-    byte[] entry = batch.facts().isEmpty() ? new byte[0] : Codec.encode(batch, node.format().get());
+    int format = node.format().get();
+    Batch packed = BatchPacker.pack(decided, BatchPacker.INLINE_BYTES, format);
+    Batch batch = format >= Formats.FOURTH ? compressor.compressSteps(packed) : packed;
+    byte[] entry = batch.facts().isEmpty() ? new byte[0] : Codec.encode(batch, format);
     invariant(
         entry.length == 0 || Codec.formatOf(entry) <= node.format().get(),
         "every replica reads what is logged",

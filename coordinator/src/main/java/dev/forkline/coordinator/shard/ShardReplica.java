@@ -122,7 +122,7 @@ final class ShardReplica implements Machine {
       Batch batch = known ? requireNonNull(own).batch() : Codec.decode(entry, Batch.class);
       shards.applying(entry);
       synchronized (applying) {
-        store.apply(batch);
+        store.apply(batch, Codec.formatOf(entry));
       }
       StewardShell leading = steward;
       if (leading != null) {

@@ -1,0 +1,245 @@
+package dev.forkline.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's values, appended to files as they commit. A record keeps its address for good, and
+ * leaves the disk only after it has been released by that address.
+ *
+ * <p>Nothing here syncs. A snapshot ends the open file and links them all, and its maker syncs it
+ * before any log is dropped. Readers wait for no writer.
+ */
+final class HistoryFiles {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private record Head(HistoryFile file, FileOutputStream out, int fullBytes) {}
+
+  final Path directory;
+  final IntSupplier fileBytes;
+  private final OpenFiles open;
+
+  /** By first address. It is replaced, and never changed. */
+  private volatile NavigableMap<Long, HistoryFile> files = new TreeMap<>();
+
+  private ByteBuffer unwritten = ByteBuffer.allocate(0);
+  private @Nullable Head head;
+  private long nextAddress;
+  private long nextNumber;
+
+  /** After it, addresses no longer match the open file. */
+  private @Nullable FileFailedException failedWrite;
+
+  HistoryFiles(Path directory, IntSupplier fileBytes) throws IOException {
+    this.directory = directory;
+    this.fileBytes = fileBytes;
+    open = new OpenFiles(directory);
+    Inventory inventory = Inventory.in(directory);
+    nextAddress = inventory.nextAddress();
+    nextNumber = inventory.nextNumber();
+    swap(List.of(), inventory.files());
+  }
+
+  /** The record can be read after the next {@link #flush}. */
+  synchronized Extent append(byte[] record) {
+    var extent = new Extent(nextAddress, RecordHeader.BYTES + record.length);
+    if (head == null || head.file.size() >= head.fullBytes) {
+      beginFile();
+    }
+    if (extent.length() > unwritten.remaining()) {
+      flush();
+    }
+    if (extent.length() > unwritten.remaining()) {
+      unwritten = ByteBuffer.allocate(Math.max(extent.length(), BUFFER_BYTES));
+    }
+    RecordHeader.put(unwritten, nextAddress, record);
+    nextAddress += extent.length();
+    return extent;
+  }
+
+  private void beginFile() {
+    endFile();
+    var file = new HistoryFile(takeNumber(), new long[] {nextAddress}, new int[] {0}, 0);
+    try {
+      head = new Head(file, new FileOutputStream(path(file).toFile()), fileBytes.getAsInt());
+    } catch (IOException e) {
+      throw new FileFailedException(path(file), e);
+    }
+    swap(List.of(), List.of(file));
+  }
+
+  synchronized void flush() {
+    if (failedWrite != null) {
+      throw failedWrite;
+    }
+    if (unwritten.position() > 0) {
+      Head to = requireNonNull(head);
+      try {
+        to.out.write(unwritten.array(), 0, unwritten.position());
+      } catch (IOException e) {
+        failedWrite = new FileFailedException(path(to.file), e);
+        throw failedWrite;
+      }
+      to.file.grow(unwritten.position());
+      unwritten = unwritten.capacity() > BUFFER_BYTES ? ByteBuffer.allocate(0) : unwritten.clear();
+    }
+  }
+
+  /** No file that exists now changes any more. */
+  synchronized void endFile() {
+    flush();
+    Head ended = head;
+    head = null;
+    if (ended != null) {
+      try {
+        ended.out.close();
+      } catch (IOException e) {
+        failedWrite = new FileFailedException(path(ended.file), e);
+        throw failedWrite;
+      }
+    }
+  }
+
+  boolean has(Extent extent) {
+    Map.Entry<Long, HistoryFile> home = files.floorEntry(extent.address());
+    return home != null && home.getValue().offsetOf(extent) != HistoryFile.ABSENT;
+  }
+
+  /** With its header. Null once it has been released. */
+  byte @Nullable [] read(Extent extent) {
+    while (true) {
+      NavigableMap<Long, HistoryFile> all = files;
+      Map.Entry<Long, HistoryFile> home = all.floorEntry(extent.address());
+      int offset = home == null ? HistoryFile.ABSENT : home.getValue().offsetOf(extent);
+      if (home == null || offset == HistoryFile.ABSENT) {
+        return null;
+      }
+      HistoryFile file = home.getValue();
+      try {
+        return read(file, offset, extent);
+      } catch (NoSuchFileException e) {
+        if (files.containsValue(file)) { // Otherwise it has just been thinned.
+          throw new FileFailedException(
+              path(file), new CorruptStoreException(path(file) + " is missing", e));
+        }
+      } catch (IOException e) {
+        if (!(e instanceof ClosedChannelException) || e instanceof ClosedByInterruptException) {
+          throw new FileFailedException(path(file), e);
+        }
+      }
+    }
+  }
+
+  private byte[] read(HistoryFile file, long offset, Extent extent) throws IOException {
+    FileChannel channel = open.channel(file);
+    var record = ByteBuffer.allocate(extent.length());
+    int read;
+    do {
+      read = channel.read(record, offset + record.position());
+    } while (read > 0 && record.hasRemaining());
+    if (record.hasRemaining() || !RecordHeader.isOf(extent, record)) {
+      throw new CorruptStoreException(path(file) + " fails its checksum at " + offset, null);
+    }
+    return record.array();
+  }
+
+  /** Says that nothing needs the record any more. */
+  synchronized void release(Extent extent) {
+    flush();
+    Map.Entry<Long, HistoryFile> home = files.floorEntry(extent.address());
+    if (home != null) {
+      home.getValue().release(extent);
+    }
+  }
+
+  /** Those that no longer grow, in order. They hold every record that has been released. */
+  synchronized List<HistoryFile> ended() {
+    if (head != null && head.file.releasedBytes() > 0) {
+      endFile();
+    }
+    return List.copyOf((head == null ? files : files.headMap(head.file.firstAddress())).values());
+  }
+
+  synchronized long takeNumber() {
+    return nextNumber++;
+  }
+
+  /**
+   * Puts copies in the place of some files, unless one of their records has been released since
+   * they had {@code keptBytes}. Whichever are then not needed are deleted.
+   */
+  boolean replace(List<HistoryFile> old, long keptBytes, List<HistoryFile> copies)
+      throws IOException {
+    boolean current;
+    synchronized (this) {
+      current = old.stream().mapToLong(HistoryFile::keptBytes).sum() == keptBytes;
+      if (current) {
+        swap(old, copies);
+      }
+    }
+    for (HistoryFile file : current ? old : copies) {
+      open.delete(file);
+    }
+    return current;
+  }
+
+  private void swap(List<HistoryFile> out, List<HistoryFile> in) {
+    var next = new TreeMap<>(files);
+    out.forEach(file -> next.remove(file.firstAddress()));
+    in.forEach(file -> next.put(file.firstAddress(), file));
+    files = next;
+  }
+
+  synchronized void linkInto(Path snapshot) {
+    if (nextAddress == 0) {
+      return;
+    }
+    endFile();
+    try {
+      for (HistoryFile file : files.values()) {
+        if (Files.size(path(file)) != file.size()) {
+          throw new CorruptStoreException(path(file) + " has the wrong size", null);
+        }
+        Files.createLink(HistoryFile.in(snapshot, file.number), path(file));
+      }
+      new Inventory(nextAddress, nextNumber, List.copyOf(files.values())).writeTo(snapshot);
+    } catch (IOException e) {
+      throw new FileFailedException(snapshot.resolve(Inventory.NAME), e);
+    }
+  }
+
+  long bytes() {
+    return files.values().stream().mapToLong(HistoryFile::size).sum();
+  }
+
+  long releasedBytes() {
+    return files.values().stream().mapToLong(HistoryFile::releasedBytes).sum();
+  }
+
+  Path path(HistoryFile file) {
+    return HistoryFile.in(directory, file.number);
+  }
+
+  /** What no snapshot has is lost, and is in the log. */
+  synchronized void close() throws IOException {
+    open.closeAllBut(0);
+    if (head != null) {
+      head.out.close();
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.forkline.store;
+
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.store.Database.Change;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** The history of a workflow that began before the fourth format. */
+final class HistoryInRows implements StoredHistory {
+  private final Database database;
+  private final Key rows;
+  private final long startedAt;
+
+  HistoryInRows(Database database, WorkflowKey workflow, long startedAt) {
+    this.database = database;
+    this.startedAt = startedAt;
+    rows = Keys.history(workflow, startedAt);
+  }
+
+  @Override
+  public long startedAt() {
+    return startedAt;
+  }
+
+  @Override
+  public <T> @Nullable T get(int slot, Class<T> type) throws RocksDBException {
+    return database.get(rows.and(slot), type);
+  }
+
+  @Override
+  public void eachStep(int from, int to, Consumer<StepRecord> reader) throws RocksDBException {
+    long first = Keys.FIRST_STEP_SLOT;
+    database.scan(
+        rows.and(first + from), rows.and(first + to), to - from, StepRecord.class, reader);
+  }
+
+  @Override
+  public byte @Nullable [] piece(long value, int number) throws RocksDBException {
+    return database.bytes(pieces().and(value).and(number));
+  }
+
+  @Override
+  public void put(Change change, int slot, byte[] record, boolean asItIs) throws RocksDBException {
+    change.putBytes(rows.and(slot), Compressor.expand(record, 0));
+  }
+
+  @Override
+  public void putPiece(Change change, long value, int number, byte[] text) throws RocksDBException {
+    change.putBytes(pieces().and(value).and(number), text);
+  }
+
+  @Override
+  public void drop(Change change, int steps) throws RocksDBException {
+    for (int slot = 0; slot < Keys.FIRST_STEP_SLOT + steps; slot++) {
+      change.delete(rows.and(slot));
+    }
+    change.deleteAll(pieces());
+  }
+
+  private Key pieces() {
+    return rows.and(Keys.PIECES_SLOT);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.forkline.store;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * What precedes each record of a history file: a checksum of all that follows it, the length of the
+ * whole, and the low half of its address.
+ */
+final class RecordHeader {
+  static final int BYTES = 3 * Integer.BYTES;
+
+  private RecordHeader() {}
+
+  /** Adds the header and the record. */
+  static void put(ByteBuffer to, long address, byte[] record) {
+    int at = to.position();
+    to.putInt(0).putInt(BYTES + record.length).putInt((int) address).put(record);
+    to.putInt(at, checksum(to, at, BYTES + record.length));
+  }
+
+  static int lengthAt(ByteBuffer bytes, int at) {
+    return bytes.getInt(at + Integer.BYTES);
+  }
+
+  static boolean isSound(ByteBuffer bytes, int at, int length) {
+    return bytes.getInt(at) == checksum(bytes, at, length);
+  }
+
+  /** A sound record can still be another one, if the disk has put a block in the wrong place. */
+  static boolean isOf(Extent extent, ByteBuffer bytes) {
+    return isSound(bytes, 0, extent.length())
+        && bytes.getInt(2 * Integer.BYTES) == (int) extent.address();
+  }
+
+  private static int checksum(ByteBuffer bytes, int at, int length) {
+    var crc = new CRC32C();
+    crc.update(bytes.array(), bytes.arrayOffset() + at + Integer.BYTES, length - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+}
