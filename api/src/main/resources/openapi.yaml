@@ -1227,6 +1227,8 @@ paths:
       tags: [node]
       x-role: none
       security: []
+      parameters:
+        - {name: leads, in: query, description: Adds the shards that this coordinator leads., schema: {type: boolean}}
       responses:
         "200":
           description: It is.
@@ -1362,6 +1364,8 @@ components:
       required: [status]
       properties:
         status: {const: ok}
+        shards: {type: integer, description: How many the cluster has.}
+        leads: {type: array, items: {type: integer}}
     Problem:
       type: object
       required: [type, title, status, detail]

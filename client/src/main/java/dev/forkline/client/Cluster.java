@@ -81,6 +81,7 @@ public final class Cluster implements AutoCloseable {
   private final Duration patience;
   private final HttpClient http;
   private final Health health;
+  private final ShardLeads leads;
   private final AtomicInteger preferred = new AtomicInteger();
 
   /**
@@ -108,6 +109,9 @@ public final class Cluster implements AutoCloseable {
     }
     this.http = builder.build();
     health = new Health(http, nodes.stream().map(node -> address(node, "/healthz")).toList());
+    leads =
+        new ShardLeads(
+            http, nodes.stream().map(node -> address(node, "/healthz?leads=true")).toList());
   }
 
   /** The client would read all of the JDK's authorities even for plain HTTP, which is slow. */
@@ -220,7 +224,7 @@ public final class Cluster implements AutoCloseable {
     long deadline = 0;
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       Setback best = null;
-      int first = preferred.get();
+      int first = firstFor(request);
       for (int i = 0; i < nodes.size(); i++) {
         int node = (first + i) % nodes.size();
         try {
@@ -248,7 +252,13 @@ public final class Cluster implements AutoCloseable {
     Thread.sleep(millis);
   }
 
+  private int firstFor(Request request) {
+    String workflow = request.repeatable() ? request.workflow() : null;
+    return workflow == null ? preferred.get() : leads.leaderOf(workflow).orElseGet(preferred::get);
+  }
+
   private void leave(int node) {
+    leads.forget(node);
     preferred.compareAndSet(node, (node + 1) % nodes.size());
   }
 
@@ -356,7 +366,7 @@ public final class Cluster implements AutoCloseable {
     return new Setback(reason, 0, cause);
   }
 
-  private static JsonNode parse(byte[] body) {
+  static JsonNode parse(byte[] body) {
     try {
       return body.length < LargeAnswer.MIN_BYTES
           ? JSON.readTree(body)

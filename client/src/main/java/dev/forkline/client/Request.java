@@ -3,8 +3,11 @@ package dev.forkline.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Request(
     String method, String target, @Nullable JsonNode body, boolean repeatable, Duration held) {
+
+  private static final Pattern WORKFLOW =
+      Pattern.compile("/v1/namespaces/([^/?]+)/workflows(/[^/?]+)");
 
   /** A GET of {@code /v1/} and these parts. */
   public static Request to(String... path) {
@@ -62,6 +68,12 @@ public record Request(
 
   public Request heldFor(Duration time) {
     return new Request(method, target, body, repeatable, time);
+  }
+
+  /** The namespace, a slash and the id, if it is about one workflow. */
+  @Nullable String workflow() {
+    Matcher path = WORKFLOW.matcher(target);
+    return path.lookingAt() ? URLDecoder.decode(path.group(1) + path.group(2), UTF_8) : null;
   }
 
   private static String escape(String text) {

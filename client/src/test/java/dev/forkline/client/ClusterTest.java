@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -85,6 +87,26 @@ class ClusterTest {
       Request poll = Request.to("cluster").heldFor(Duration.ofHours(1));
 
       assertThat(cluster.send(poll).path("detail").asText()).isEqualTo("from b");
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aBusyClientGoesToAWorkflowsLeaderWhileThatAnswers() throws Exception {
+    try (var cluster = cluster(node("a", 200), node("b", 200))) {
+      HttpServer leader = servers.getLast();
+      leader.removeContext("/healthz");
+      leader.createContext(
+          "/healthz", HttpHandlers.of(200, new Headers(), "{\"shards\":24,\"leads\":[5]}"));
+      Workflows workflows = cluster.workflows("ops");
+      while (!workflows.get("inc:1").path("detail").asText().equals("from b")) {
+        assertThat(workflows.get("inc:2").path("detail").asText()).isEqualTo("from a");
+      }
+      assertThat(workflows.get("inc:2").path("detail").asText()).isEqualTo("from a");
+
+      leader.stop(0);
+
+      assertThat(workflows.get("inc:1").path("detail").asText()).isEqualTo("from a");
     }
   }
 

@@ -162,6 +162,12 @@ public interface Coordinator extends AutoCloseable {
   /** Why this node gives its shards away, and clients are better off elsewhere; null if well. */
   @Nullable Ailment ailment();
 
+  /** {@code shards} is how many the cluster has, or 0 until this node knows. */
+  record OwnShards(int shards, List<Integer> leads) {}
+
+  /** Those whose requests this node need not pass on. It never blocks. */
+  OwnShards ownShards();
+
   /** Counts the time that requests wait in front of this node as part of its load. */
   void watchQueue(LongSupplier waitMillis);
 

@@ -10,6 +10,7 @@ import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.metadata.Proposal;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.pools.Pools;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
@@ -28,7 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A running coordinator, as its users see it: each request goes to the part whose job it is. */
@@ -108,6 +111,14 @@ final class RunningCoordinator implements Coordinator {
   @Override
   public @Nullable Ailment ailment() {
     return parts.health.finding().ailment();
+  }
+
+  @Override
+  public OwnShards ownShards() {
+    Topology topology = parts.metadata.topology();
+    int shards = topology == null ? 0 : topology.shards();
+    IntPredicate own = shard -> parts.mesh.self().equals(parts.mesh.leader(shard));
+    return new OwnShards(shards, IntStream.range(0, shards).filter(own).boxed().toList());
   }
 
   @Override

@@ -4,11 +4,13 @@ import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
+import dev.forkline.coordinator.Coordinator;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -19,8 +21,15 @@ public final class ClusterRoutes {
 
   private ClusterRoutes() {}
 
+  private record LeadsView(String status, int shards, List<Integer> leads) {}
+
   public static CompletableFuture<ApiAnswer> health(ApiRequest apiRequest) {
-    return CompletableFuture.completedFuture(OK);
+    if (!apiRequest.query().flag("leads", false)) {
+      return CompletableFuture.completedFuture(OK);
+    }
+    Coordinator.OwnShards own = apiRequest.coordinator().ownShards();
+    return CompletableFuture.completedFuture(
+        ApiAnswer.ok(new LeadsView("ok", own.shards(), own.leads())));
   }
 
   public static ApiAnswer readiness(ApiRequest apiRequest) {

@@ -1,5 +1,4 @@
 package dev.forkline.coordinator.shard;
-import dev.forkline.store.Compressor;
 
 import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
@@ -23,6 +22,7 @@ import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.shard.leader.Leader;
 import dev.forkline.core.state.Batch;
 import dev.forkline.replication.Log;
+import dev.forkline.store.Compressor;
 import dev.forkline.store.ShardStore;
 import dev.forkline.store.StoreFailedException;
 import java.util.ArrayList;

@@ -70,6 +70,8 @@ class ParkedHistoryTest {
           .until(
               () -> Files.notExists(coordinator.data().resolve("stores/shard-0/history-1.blob")));
 
+      assertThat(api.ask("GET", "/healthz?leads=true", "").json())
+          .isEqualTo(json("{status: 'ok', shards: 1, leads: [0]}"));
       parked.forEach(
           (id, text) -> {
             api.post("/workflows/" + id + "/approve", json("{step: 'b'}")).is(200);
