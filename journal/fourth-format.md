@@ -46,7 +46,8 @@ A runbook's or a tool's new fields need no place, since their source is what is 
 | Scouts, hints | The kind of each `Phase.Discarded` | `ToolCall.noCache` |
 | Growth | `Topology.growth`. `Fact.RemitChanged`, and the five facts after it. | `Consignment`, `Headway`, three proposals, `Adopt.descent`, and `shards` in all that is addressed by the count |
 | Proof of a current disk | Nothing in the data directory | The latest start that a peer knows of a replica |
-| History files, the positional codec | Told apart from older rows and entries by their first bytes | The same |
+| History files | `Summary.contents`; a snapshot with an `INVENTORY` has label 2; a compressed step starts with a zero | The same |
+| The positional codec | Told apart from older rows and entries by their first bytes | The same |
 
 ## What failed
 
