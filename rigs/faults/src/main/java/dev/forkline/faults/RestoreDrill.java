@@ -95,6 +95,9 @@ final class RestoreDrill {
     decided.add(doubt.path("shared_from").asText(id));
     ObjectNode word = Json.object().put("outcome", "not_applied").put("send_rest", true);
     word.put("step", doubt.path("step").asText()).put("attempt", doubt.path("attempt").asInt());
+    if (doubt.has("index")) {
+      word.set("index", doubt.get("index"));
+    }
     int status = api.send(api.anyNode(), "POST", pathOf(row) + "/resolve", word).status();
     if (first && status == 409 && doubt.has("shared_from")) {
       decided.remove(id);

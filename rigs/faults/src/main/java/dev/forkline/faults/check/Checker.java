@@ -10,6 +10,7 @@ import dev.forkline.faults.record.Probe;
 import dev.forkline.faults.record.Recorder;
 import dev.forkline.faults.record.Retention;
 import dev.forkline.faults.record.Wait;
+import dev.forkline.faults.workload.Runbook;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,6 +95,12 @@ public final class Checker {
     for (History history : cohort.histories()) {
       new AnswerRules(history, retention).check();
       var run = new SerialRun(history, cohort);
+      if (history.runbook().equals(Runbook.DECLARE)) {
+        new GroupRules(history, cohort).check();
+        new RetryAfterRule(history, cohort, faults).check();
+        history.calls().forEach(new HoldRules(history, run, holds, faults)::checkWasOnItsWay);
+        continue;
+      }
       new StepRules(history, cohort, run).check();
       new TimeRules(history, run).check();
       new VersionRule(history, cohort, editions).check();

@@ -31,7 +31,7 @@ record HoldRules(History history, SerialRun run, List<Hold> holds, List<Fault> f
   }
 
   /** A stalled log is no excuse: an intent that commits during the hold must not leave. */
-  private void checkWasOnItsWay(Call attempt) {
+  void checkWasOnItsWay(Call attempt) {
     for (Hold hold : holds) {
       if (hold.covers(attempt.tool(), attempt.arrived())) {
         history.check(

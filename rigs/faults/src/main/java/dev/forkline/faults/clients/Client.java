@@ -28,6 +28,7 @@ public final class Client {
   private final String namespace;
   private final Recorder recorder;
   private volatile boolean stopped;
+  private volatile boolean hasGroups;
 
   public Client(Api api, String namespace, Recorder recorder) {
     this.api = api;
@@ -48,6 +49,16 @@ public final class Client {
     for (Runbook runbook : Runbook.ALL) {
       api.insist("PUT", namespace + "/runbooks/" + runbook.name(), runbook.document(0));
     }
+  }
+
+  /** Defines {@link Runbook#DECLARE}, unless the cluster has it or cannot take it yet. */
+  boolean offersGroups() {
+    if (!hasGroups) {
+      String path = namespace + "/runbooks/" + Runbook.DECLARE.name();
+      hasGroups =
+          api.send(api.anyNode(), "PUT", path, Runbook.DECLARE.document(0)).status() / 100 == 2;
+    }
+    return hasGroups;
   }
 
   /** Ends all retrying. */

@@ -1,5 +1,6 @@
 package dev.forkline.faults.clients;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.faults.record.Ask;
 import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Json;
@@ -7,6 +8,7 @@ import dev.forkline.faults.record.WorkflowIds;
 import dev.forkline.faults.tools.Canary;
 import dev.forkline.faults.tools.World;
 import dev.forkline.faults.workload.Draws;
+import dev.forkline.faults.workload.Runbook;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -23,6 +25,7 @@ public final class Load {
   /** Past this, arrivals are dropped and counted, so that a dead cluster cannot fill the heap. */
   private static final int MAX_OPEN_WORKFLOWS = 20_000;
 
+  private static final int GROUPS_ONE_IN = 13;
   private static final int READERS = 96;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -60,7 +63,11 @@ public final class Load {
     threads.execute(
         () -> {
           try {
-            started.addAll(operator.run(id, draws.submission(number)));
+            ObjectNode submission = draws.submission(number);
+            if (number % GROUPS_ONE_IN == 0 && client.offersGroups()) {
+              submission.put("runbook", Runbook.DECLARE.name());
+            }
+            started.addAll(operator.run(id, submission));
           } finally {
             open.decrementAndGet();
             ended.incrementAndGet();

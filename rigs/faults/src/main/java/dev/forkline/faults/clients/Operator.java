@@ -121,7 +121,10 @@ final class Operator {
   private void attend(String id, JsonNode state, int idle) {
     JsonNode waiting = state.path("waiting");
     if (state.has("in_doubt")) {
-      resolve(id, state.path("in_doubt"));
+      JsonNode doubts = state.path("doubts");
+      resolve(
+          id,
+          doubts.size() > 1 ? doubts.get(random.nextInt(doubts.size())) : state.path("in_doubt"));
       Client.backOff(idle + 1);
     } else if (waiting.path("for").asText().equals("approval")) {
       if (waiting.has("until") && chance(40)) {
@@ -141,6 +144,11 @@ final class Operator {
     String sender = doubt.path("shared_from").asText(id);
     int attempt = doubt.path("attempt").asInt();
     var request = Json.object().put("sender", sender).put("step", step).put("attempt", attempt);
+    Integer index = doubt.has("index") ? Integer.valueOf(doubt.path("index").asInt()) : null;
+    if (index != null) {
+      request.put("index", index);
+    }
+    String write = World.nameOf(step, index);
     if (chance(20)) {
       client.ask(
           id,
@@ -151,8 +159,9 @@ final class Operator {
     if (!canary.awaitCaughtUp()) {
       return;
     }
-    long since = doubtsSince.computeIfAbsent(sender + " " + step + " " + attempt, _ -> Clock.now());
-    Optional<JsonNode> effect = world.effect(sender, step);
+    long since =
+        doubtsSince.computeIfAbsent(sender + " " + write + " " + attempt, _ -> Clock.now());
+    Optional<JsonNode> effect = world.effect(sender, write);
     if (effect.isPresent()) {
       client.ask(id, Ask.RESOLVE, request.put("outcome", "applied").set("output", effect.get()));
     } else if (doubt.path("sender_stopped").asBoolean()) {

@@ -33,7 +33,8 @@ final class Behaviour {
       return new Reply(200, Json.object(), delay, false);
     }
     if (tool.writes()) {
-      return write(tool, workflow, step, key, roll, delay);
+      String name = World.nameOf(step, World.indexIn(args));
+      return write(tool, workflow, name, key, tool == Tool.ANNOUNCE ? roll / 6 : roll, delay);
     }
     var facts = draws.facts(workflow, step).put("serial", ++serial);
     if (serial % LARGE_ONE_IN == 0) {

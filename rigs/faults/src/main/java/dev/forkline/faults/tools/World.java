@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state behind the tools: which writes took effect. An operator looks here before resolving.
@@ -17,6 +18,17 @@ public final class World {
   private final Map<String, Map<String, JsonNode>> effects = new LinkedHashMap<>();
   private final Map<String, JsonNode> byKey = new LinkedHashMap<>();
   private final Map<String, Integer> attempts = new LinkedHashMap<>();
+
+  /** What stands for an item of a write in place of its step. {@code index} is null for no item. */
+  public static String nameOf(String step, @Nullable Integer index) {
+    return index == null ? step : step + "/" + index;
+  }
+
+  /** An item's text ends in its index. */
+  public static @Nullable Integer indexIn(JsonNode args) {
+    String item = args.path("item").asText();
+    return item.isEmpty() ? null : Integer.valueOf(item.substring(item.lastIndexOf('-') + 1));
+  }
 
   /** The reply of the write that a step made, if it took effect. */
   public synchronized Optional<JsonNode> effect(String workflow, String step) {

@@ -25,6 +25,7 @@ import static dev.forkline.faults.workload.ToolStep.Trait.OPTIONAL_SOURCE;
 import static dev.forkline.faults.workload.ToolStep.Trait.POLLS;
 import static dev.forkline.faults.workload.ToolStep.call;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.faults.record.Json;
 import java.time.Duration;
@@ -47,6 +48,9 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
   /** Is prepared, once the cluster has taken {@link #optedIn}. */
   public static final Runbook FORESEE = foresee();
 
+  /** Has writes that go side by side, which a cluster refuses until it is upgraded. */
+  public static final Runbook DECLARE = declare();
+
   /** Most workflows run one of these. */
   static final List<Runbook> COMMON =
       List.of(triage(), mitigate(), escalate(), rollout(), survey());
@@ -59,7 +63,10 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
   }
 
   public static Runbook named(String name) {
-    return ALL.stream().filter(runbook -> runbook.name.equals(name)).findFirst().orElseThrow();
+    return Stream.concat(ALL.stream(), Stream.of(DECLARE))
+        .filter(runbook -> runbook.name.equals(name))
+        .findFirst()
+        .orElseThrow();
   }
 
   public boolean isRevised() {
@@ -75,7 +82,12 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
       if (isRevised() && step instanceof ToolStep) {
         written.withObjectProperty("args").put("edition", edition);
       }
-      list.add(written);
+      if (step instanceof ToolStep call && call.has(ToolStep.Trait.TOGETHER)) {
+        JsonNode last = list.path(list.size() - 1);
+        (last.has("together") ? last : list.addObject()).withArrayProperty("together").add(written);
+      } else {
+        list.add(written);
+      }
     }
     document.putObject("output").put("last", "${{ steps." + steps.getLast().id() + " }}");
     document.set("on_failure", notice("step"));
@@ -124,6 +136,21 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
             call("close", RESTART, "look")),
         Duration.ofMillis(2500),
         true);
+  }
+
+  private static Runbook declare() {
+    return new Runbook(
+        "declare",
+        List.of(
+            call("errors", LOOKUP, ""),
+            call("room", Tool.ANNOUNCE, "errors", ToolStep.Trait.TOGETHER),
+            call("summon", PAGE, "errors", ToolStep.Trait.TOGETHER)
+                .sharedFor(Duration.ofMinutes(10)),
+            call("banner", Tool.ANNOUNCE, "errors", ToolStep.Trait.TOGETHER, CONDITIONAL),
+            call("report", TICKET, "errors", ToolStep.Trait.TOGETHER),
+            call("mail", Tool.ANNOUNCE, "errors", ToolStep.Trait.TOGETHER),
+            call("teams", Tool.ANNOUNCE, "errors", FOR_EACH),
+            call("after", LEDGER, "errors")));
   }
 
   private static Runbook foresee() {

@@ -43,6 +43,8 @@ public enum Tool {
   NOTE("write", 60),
   RESTART("write", 80),
   PAGE("write", 60),
+  /** Leaves many writes unknown, so that several of one group are in doubt at once. */
+  ANNOUNCE("write", 60),
   /** Hears of failures and doubts. It deduplicates, and always answers. */
   NOTICE("write", 60);
 

@@ -16,11 +16,16 @@ import java.util.Set;
  */
 public record ToolStep(String id, Tool tool, String source, Set<Trait> traits, Duration window)
     implements Step {
+  /** How many items of a write leave at once. */
+  public static final int AT_ONCE = 2;
+
   /** What a step does beyond one plain call. */
   public enum Trait {
     /** Runs only if its source counted over 100 hits. */
     CONDITIONAL,
     FOR_EACH,
+    /** Goes side by side with its neighbours that say the same. */
+    TOGETHER,
     POLLS,
     /** Goes on after a failure or a doubt. */
     CARRIES_ON,
@@ -54,8 +59,11 @@ public record ToolStep(String id, Tool tool, String source, Set<Trait> traits, D
         case FOR_EACH -> document.put("for_each", "steps." + source + ".items");
         case POLLS -> document.put("until", "output.ready").put("every", "50ms").put("for", "10m");
         case CARRIES_ON -> document.put(tool.writes() ? "on_doubt" : "on_error", "continue");
-        case OPTIONAL_SOURCE -> {}
+        case OPTIONAL_SOURCE, TOGETHER -> {}
       }
+    }
+    if (tool.writes() && has(Trait.FOR_EACH)) {
+      document.put("at_once", AT_ONCE);
     }
     if (shared()) {
       document.put("idempotency_key", id + "/${{ input.group }}");
