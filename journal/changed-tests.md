@@ -207,3 +207,9 @@ With only the new rules on 467f7b0b, the four seeds below pass, and the three th
 | Fault runs, `ENTRIES_NEVER_CHANGE`; the checker's `end` event | Ended states are compared without `undelivered_notices` and `resolved_later`. | Both come after the end by design (J6, J2). All other fields are compared as before. A second reader accepted it, and notes that no fault run judges those two. |
 | `MisreadNumbersTest`, two rows | `7 / 2 > 3` was false, and `validate` passed it. Now it must fail, and be listed. | Overturned by [the wider ruling](numbers-and-text.md#quotients-that-meet-integers). Stricter, says its author. |
 | `ValueStories`, one row; the checker's R11 | `7 == '7'` was false. The story now compares the two types, and the checker demands an error, and false for `7 == '8'`. | Overturned by Z3's ruling. Both still show that a number and a text stay apart. |
+
+## Writes side by side
+
+The simulator's rules that a write is its step's next item, that nothing follows a failed step, and that a resume inherits all but the last step now speak of a group's turn and batch. For other steps they are as before.
+A third of its scripts may have groups, so those seeds have changed. One such seed showed that a write which fails for want of its pool's worker can begin and be forgotten in one batch, so `WriteStepRules` no longer asks for its logged order.
+In the fault runs one workflow in 13 now runs `declare`, which `GroupRules` judges.
