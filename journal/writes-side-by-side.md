@@ -34,4 +34,9 @@ The members of a `together` are ordinary steps in the runbook's list, and take o
 ## What the simulator found
 
 Seed 8407: a cancel halts a workflow's writes, but not one that is parked after an exception. A lone write's workflow then ends at once. A group's lived on in another member's doubt,
-and the next leader released the parked write. A stopping turn now halts each write that it takes up. The other failed seeds were gaps in the oracle or its people.
+and the next leader released the parked write. A stopping turn now halts each write that it takes up.
+
+Seed 14199, of a later build: one leader had cut a list short, and the next read it shifted by one. The stopped item had no arguments to compare, and the open one had an equal neighbour,
+so that leader began an item that the serial run does not have. A list that has been cut short now stays so.
+
+The other failed seeds were gaps in the oracle or its people.

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.Test;
 
@@ -96,5 +98,27 @@ class AtOnceTest {
 
     assertThat(group.sent()).hasSize(4);
     assertThat(group.step(0).error()).startsWith("after 4 of 5 items").contains("too large");
+  }
+
+  @Test
+  void aListThatOneLeaderHasCutShortStaysSoUnderTheNext() {
+    var group =
+        new GroupStory(
+            "steps: [{id: s, tool: page, for_each: [1, 2], at_once: 2, args: {n: '${{ item }}'}}]");
+    group.submit(Mode.SERIAL, false);
+    Fact.Advanced unstopped =
+        group.story.batches.stream()
+            .flatMap(it -> it.facts().stream())
+            .filter(Fact.Advanced.class::isInstance)
+            .map(Fact.Advanced.class::cast)
+            .toList()
+            .getLast();
+    group.cancel();
+    group.story.log(unstopped); // What is left is a write that was halted with no stop.
+    group.story.failOver();
+    group.apply(1);
+
+    assertThat(group.sent()).containsExactly(1);
+    assertThat(group.step(0).error()).contains("no longer has the items");
   }
 }

@@ -19,11 +19,13 @@ final class BegunList {
   static final String DIVERGED = "its list no longer has the items that it has begun";
 
   private final Prefix prefix;
+  private final boolean stopped;
   private final List<StepRecord> items;
   private final List<WriteDriver> open = new ArrayList<>();
 
   BegunList(TurnParts parts) {
     prefix = parts.host().prefix();
+    stopped = parts.host().progress().stop() != null;
     items = parts.host().progress().items();
     for (GroupMember member : parts.host().progress().openMembers()) {
       WriteDriver write = parts.writes().get(prefix.writeId(member.step(), member.item()));
@@ -36,6 +38,12 @@ final class BegunList {
   /** Whether the step may go on with this demand, since that has all that is logged. */
   boolean fits(Demand demand) {
     if (!(demand instanceof Demand.Group group) || group.members().size() < length()) {
+      return false;
+    }
+    // With no stop, these are the work of a leader whose evaluation did not fit.
+    if (!stopped
+        && (items.stream().anyMatch(item -> item.args() == null)
+            || open.stream().anyMatch(write -> write.state().halted()))) {
       return false;
     }
     for (StepRecord item : items) {
