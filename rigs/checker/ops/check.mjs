@@ -4,7 +4,7 @@ import { canon, ended, finalOf, groupBy, same, seconds } from "../util.mjs";
 import { judgeEpilogues } from "./epilogues.mjs";
 import { SETTINGS } from "./scenes.mjs";
 import { REQUESTS, TABLES } from "./tables.mjs";
-import { randomRunbook } from "./workload.mjs";
+import { BATCHES, randomRunbook } from "./workload.mjs";
 
 const sure = ({ status }) => ![0, 429, 503].includes(status);
 const brief = ({ json, ...entry }) =>
@@ -340,6 +340,30 @@ function truth({ rule, history, record: { epoch } }, entry, step, opsOf, own, bo
 
 const JUDGES = {
   random: randomRun,
+
+  together(world, play) {
+    const [{ rule, byOp }, last] = [world, chainOf(world, play).at(-1)];
+    if (!last || !ended(last.status) || BATCHES.flat().some((op) => excused(world, `${play.id}/${op}`))) return;
+    const callsOf = (op) => byOp.get(`${play.id}/${op}`) ?? [];
+    const effectOf = (op) => callsOf(op).find(({ effect }) => effect);
+    for (const [nth, batch] of BATCHES.entries())
+      for (const op of batch) {
+        const [step, item] = op.split("/");
+        const output = last.steps.find(({ id }) => id === step)?.output;
+        const [shown, first] = [item ? output?.[item] : output, callsOf(op)[0]];
+        const where = () => `${last.id} ${op}: ${canon({ shown, calls: callsOf(op) })}`;
+        rule("a step shows what its tool did", shown?.n === effectOf(op)?.n, where);
+        if (last.status === "completed") rule("a completed workflow is whole", Boolean(shown), where);
+        if (first)
+          rule(
+            "writes keep their order through resumes",
+            BATCHES.slice(0, nth)
+              .flat()
+              .every((earlier) => effectOf(earlier)?.arrived <= first.arrived),
+            where,
+          );
+      }
+  },
 
   resumed(world, play) {
     const { rule, byOp } = world;

@@ -7,7 +7,17 @@ import { now, random, sleep } from "../util.mjs";
 import { Play } from "./play.mjs";
 import { REQUESTS, TABLES } from "./tables.mjs";
 import { PENDING_MS, pendingAlert } from "./tools.mjs";
-import { cel, definitions, RANDOM_RUNBOOKS, randomRunbook, urlOf, write, writeTool } from "./workload.mjs";
+import {
+  BATCHES,
+  cel,
+  definitions,
+  RANDOM_RUNBOOKS,
+  randomRunbook,
+  SIDE_BY_SIDE,
+  urlOf,
+  write,
+  writeTool,
+} from "./workload.mjs";
 
 const isHeld = (state) => state.waiting?.for === "hold";
 const iso = (ms) => new Date(Date.now() + ms).toISOString();
@@ -78,6 +88,35 @@ export const SCENES = {
           },
         });
         id = state.status === "failed" && left && (await p.post("resume", id)).json?.id;
+      }
+    },
+  },
+
+  /** Writes go side by side, and several are in doubt at once. People resolve them in any order, cancel and resume. */
+  together: {
+    every: 300,
+    lanes: 3,
+    async play(p) {
+      const { draw, stage } = p;
+      stage.hasGroups ||= [200, 201].includes(
+        (await p.once("groups", "PUT", "/runbooks/together", { body: SIDE_BY_SIDE })).status,
+      );
+      if (!stage.hasGroups) return;
+      const plans = Object.fromEntries(
+        BATCHES.flat().map((op) => [
+          op,
+          draw.pick(["", "", "", "slow", "no", "busy", "lost", "drop", "drop,drop", "broke"]),
+        ]),
+      );
+      await p.submit(p.id, "together", { plans }, { mode: draw.pick(["speculative", "parallel", "serial"]) });
+      const cancelAt = draw() < 0.2 ? now() + draw.between(0, 2000) : Infinity;
+      const meanwhile = (seen) =>
+        now() > cancelAt && !seen.cancelled
+          ? p.post("cancel", seen.id)
+          : seen.doubts && p.settle({ ...seen, in_doubt: draw.pick(seen.doubts) });
+      for (let id = p.id; id; ) {
+        const state = await p.until(id, undefined, { wait: "400ms", meanwhile });
+        id = state.status === "failed" && !id.endsWith(":r3") && (await p.post("resume", id)).json?.id;
       }
     },
   },
