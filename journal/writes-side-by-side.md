@@ -40,3 +40,16 @@ Seed 14199, of a later build: one leader had cut a list short, and the next read
 so that leader began an item that the serial run does not have. A list that has been cut short now stays so.
 
 The other failed seeds were gaps in the oracle or its people.
+
+## What it gains
+
+`forkline bench declare` against `declare-advised`, alternately, on 3 coordinators and 3 workers with 10 idle cores, at 20 workflows a second for 15 s after 3 s. One write comes first, and six follow it.
+Each workflow made 7 calls, and none differed from its serial run.
+
+| Seed | One by one, p50 / p99 | Together | Times shorter |
+| --- | --- | --- | --- |
+| 4101 | 9.67 / 13.15 s | 3.32 / 5.23 s | 2.91 / 2.51 |
+| 4102 | 9.91 / 12.93 s | 3.41 / 5.01 s | 2.91 / 2.58 |
+| 4103 | 9.91 / 13.07 s | 3.31 / 5.40 s | 2.99 / 2.42 |
+
+The goal was 2.5 at p50. What is left is the tools' own time: the first write, and the slowest of the six.
