@@ -162,6 +162,7 @@ final class FactWriter {
 
   private void start(Submission submission) throws RocksDBException {
     WorkflowKey key = submission.key();
+    giveUp(key);
     dropEarlier(key);
     programs.add(submission.program());
     if (undated.remove(submission.program())) {

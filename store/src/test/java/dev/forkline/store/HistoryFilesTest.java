@@ -145,6 +145,22 @@ class HistoryFilesTest extends StoreFixture {
     assertWhole(young);
   }
 
+  /**
+   * A child's copy of an ended workflow is live until it is whole, and its id can be used again.
+   */
+  @Test
+  void aStartReplacesALiveWorkflowOfTheSameId() throws Exception {
+    step(start("same", 0), 100);
+    Facts second = start("same", 2 * DAY);
+    step(second, 100);
+
+    assertThat(requireNonNull(store.submission(second.key())).startedAt()).isEqualTo(2 * DAY);
+    assertWhole(second);
+    end(second, 2 * DAY);
+    expireAt(10 * DAY);
+    assertThat(files()).isEmpty();
+  }
+
   @Test
   void theSmallFilesOfManySnapshotsAreJoined() throws Exception {
     Facts slow = start("slow", 0);
