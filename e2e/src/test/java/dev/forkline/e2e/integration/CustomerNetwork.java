@@ -29,7 +29,7 @@ final class CustomerNetwork implements AutoCloseable {
   private static final String START =
       """
       ip link set lo up && ip address add 10.2.0.9/32 dev lo || exit
-      prometheus --config.file=prometheus.yml --web.listen-address=10.2.0.9:9090 &
+      prometheus --config.file=prometheus.yml --storage.tsdb.path=data --web.listen-address=10.2.0.9:9090 &
       node services.cjs &
       until curl -s --noproxy '*' 'http://10.2.0.9:9090/api/v1/query?query=up' | grep -q job; do sleep 0.2; done
       exec "$0" node worker.yaml

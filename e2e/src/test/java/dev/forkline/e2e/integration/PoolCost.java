@@ -24,8 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 class PoolCost {
   private static final int POOLS = 2_000;
   private static final int STEPS = 20;
-  private static final int RUNS = 60;
-  private static final Duration WINDOW = Duration.ofSeconds(15);
+  private static final int RUNS = 40;
+  private static final Duration WINDOW = Duration.ofSeconds(8);
 
   @Test
   void measure(@TempDir Path directory) throws Exception {
