@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Measures what a pool adds to a call, and what idle pools cost the coordinators. It is no test:
- * run it with {@code bin/test PoolCost}, and read its log.
+ * run it with {@code bin/test -pl e2e -am -Dtest=PoolCost}.
  */
 class PoolCost {
   private static final int POOLS = 2_000;

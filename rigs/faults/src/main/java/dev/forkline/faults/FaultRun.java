@@ -17,6 +17,7 @@ import dev.forkline.faults.cluster.Setup;
 import dev.forkline.faults.record.Ask;
 import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Fault;
+import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.Recorder;
 import dev.forkline.faults.record.Retention;
 import dev.forkline.faults.record.Rule;
@@ -33,11 +34,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One run: load and faults, then calm, then a last look at everything. */
 final class FaultRun {
   private static final int RESTORED_SAMPLE = 10_000;
   private static final int RESTORED_PORT_OFFSET = 20;
+  private static final String POOL = "site";
 
   /** What a run does, wherever its cluster comes from. */
   record Plan(
@@ -51,6 +54,7 @@ final class FaultRun {
   private final String namespace = "faults-" + Clock.started().toEpochMilli();
   private final RestoreDrill drill;
   private int toolPort;
+  private @Nullable String poolToken;
 
   FaultRun(Plan plan, Recorder recorder, Consumer<String> log) {
     this.plan = plan;
@@ -73,6 +77,13 @@ final class FaultRun {
         recorder.add(new Retention(Clock.micros(setup.history())));
       }
       try (var api = cluster.connect()) {
+        if (setup.pool()) {
+          String home = "/v1/namespaces/" + namespace;
+          api.insist("PUT", home, Json.object());
+          poolToken =
+              api.insist("PUT", home + "/pools/" + POOL, Json.object()).path("token").asText();
+          cluster.addPool(poolToken, workers);
+        }
         var nemesis = new Nemesis(cluster, api, recorder, log);
         load =
             drive(
@@ -130,6 +141,9 @@ final class FaultRun {
                 drill::onRestoredWrite);
         var restored = new LocalCluster(launcher, home.resolve("cluster"), Setup.PLAIN)) {
       if (attempt(() -> restored.found(1, port, "--restore=" + live.file()))) {
+        if (poolToken != null) {
+          restored.addPool(poolToken, 1);
+        }
         try (var api = restored.connect()) {
           attempt(() -> live.checkShown(api));
           attempt(() -> drill.run(api));
@@ -169,6 +183,8 @@ final class FaultRun {
       var canary = new Canary(tools.url(), recorder);
       background.scheduleWithFixedDelay(canary::sing, 0, 100, TimeUnit.MILLISECONDS);
       client.define(tools.url());
+      var admin = new Admin(api, namespace, poolToken == null ? null : POOL, recorder);
+      admin.moveToolsToPool(tools.url());
       neighbour.define(tools.url());
       bulk.define(tools.url());
       log.accept(
@@ -178,7 +194,6 @@ final class FaultRun {
       background.scheduleWithFixedDelay(
           () -> log.accept(load.progress()), 30, 30, TimeUnit.SECONDS);
       var injecting = CompletableFuture.runAsync(faults, background);
-      var admin = new Admin(api, namespace, recorder);
       try (var beside = Executors.newVirtualThreadPerTaskExecutor()) {
         admin.start(tools.url(), plan.duration(), beside);
         neighbour.start(plan.rate(), plan.duration(), beside);

@@ -101,6 +101,9 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--tls", description = "Give every node a certificate. No shards are moved then.")
   boolean tls;
 
+  @Option(names = "--pool", description = "Have a pool's workers call the main namespace's tools.")
+  boolean pool;
+
   @Option(
       names = "--history",
       paramLabel = "N",
@@ -243,7 +246,7 @@ public final class FaultsCommand implements Callable<Integer> {
     if (disks) {
       needs.add(FaultKind.Need.DISKS);
     }
-    return new Setup(shards, replicas, tls, Duration.ofSeconds(history), needs);
+    return new Setup(shards, replicas, tls, pool, Duration.ofSeconds(history), needs);
   }
 
   private static String launcher() {

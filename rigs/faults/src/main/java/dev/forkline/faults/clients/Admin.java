@@ -2,6 +2,7 @@ package dev.forkline.faults.clients;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Edition;
 import dev.forkline.faults.record.Hold;
@@ -15,9 +16,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Beside the load and across every fault, holds writes, revises a runbook, and floods a tool. */
-public record Admin(Api api, String namespace, Recorder recorder) {
+public record Admin(Api api, String namespace, @Nullable String pool, Recorder recorder) {
   // They take turns, so that a release left in a paused node is long gone by its tool's next hold.
   private static final List<Tool> HELD = List.of(Tool.RESTART, Tool.TICKET, Tool.NOTE, Tool.PAGE);
   private static final long HOLD_MILLIS = 4000;
@@ -25,14 +27,20 @@ public record Admin(Api api, String namespace, Recorder recorder) {
   private static final long EDITION_MILLIS = 2000;
   private static final int FLOODERS = 8;
 
+  public Admin(Api api, String namespace, Recorder recorder) {
+    this(api, namespace, null, recorder);
+  }
+
   public void start(String toolServer, Duration duration, Executor threads) {
     long end = Clock.now() + Clock.micros(duration);
     threads.execute(() -> recorder.expectAnswers(() -> hold(end)));
     threads.execute(() -> recorder.expectAnswers(() -> revise(end)));
     threads.execute(
         () -> optIn("runbooks/" + Runbook.FORESEE.name(), Runbook.FORESEE.optedIn(), end));
-    threads.execute(() -> optIn("tools/" + Tool.SEARCH.id(), Tool.SEARCH.asJob(toolServer), end));
-    threads.execute(() -> optIn("tools/" + Tool.GAUGE.id(), Tool.GAUGE.optedIn(toolServer), end));
+    threads.execute(
+        () -> optIn("tools/" + Tool.SEARCH.id(), placed(Tool.SEARCH.asJob(toolServer)), end));
+    threads.execute(
+        () -> optIn("tools/" + Tool.GAUGE.id(), placed(Tool.GAUGE.optedIn(toolServer)), end));
     IntStream.range(0, FLOODERS)
         .forEach(
             flooder -> threads.execute(() -> recorder.expectAnswers(() -> flood(flooder, end))));
@@ -73,6 +81,22 @@ public record Admin(Api api, String namespace, Recorder recorder) {
   }
 
   /** Applies a definition as soon as the cluster's format allows it. */
+  /** Does nothing in a run that has no pool. */
+  public void moveToolsToPool(String toolServer) {
+    if (pool != null) {
+      for (Tool tool : Tool.values()) {
+        api.insist(
+            "PUT",
+            "/v1/namespaces/" + namespace + "/tools/" + tool.id(),
+            placed(tool.document(toolServer)));
+      }
+    }
+  }
+
+  private ObjectNode placed(ObjectNode tool) {
+    return pool == null ? tool : tool.put("pool", pool);
+  }
+
   private void optIn(String name, JsonNode document, long end) {
     String path = "/v1/namespaces/%s/%s".formatted(namespace, name);
     while (Clock.now() < end

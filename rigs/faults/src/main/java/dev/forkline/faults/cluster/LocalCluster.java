@@ -27,6 +27,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Setup setup;
   private final Map<Node, Volume> volumes = new HashMap<>();
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
+  private final List<Node> pooled = new CopyOnWriteArrayList<>();
   private final Set<String> retired = ConcurrentHashMap.newKeySet();
   private final Thread cleanup = new Thread(this::killAll);
   private volatile String launcher;
@@ -65,6 +66,23 @@ public final class LocalCluster implements AutoCloseable {
         nodes.forEach(this::certify);
       }
       startAll();
+    }
+  }
+
+  /** Starts a pool's workers, which faults strike like any other. */
+  public void addPool(String poolToken, int workers) throws IOException {
+    for (int i = 0; i < workers; i++) {
+      var description = Json.object().put("id", "p" + i).put("role", "worker");
+      Node node = add(description);
+      description.put("token", poolToken).putArray("allow").add("*");
+      apis().forEach(description.putArray("connect")::add);
+      if (setup.tls()) {
+        description.putObject("tls").put("ca", ca().toString());
+      }
+      Files.writeString(config(node), description.toString());
+      node.launchWith(List.of(launcher, "node", config(node).toString()));
+      pooled.add(node);
+      node.start();
     }
   }
 
@@ -169,6 +187,7 @@ public final class LocalCluster implements AutoCloseable {
     } finally {
       adoptNodes();
     }
+    pooled.stream().filter(node -> !node.isRunning()).forEach(Node::start);
   }
 
   private void adoptNodes() {
@@ -185,18 +204,17 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  private Node add(JsonNode description) {
+    var group =
+        setup.needs().contains(FaultKind.Need.PARTITIONS)
+            ? OptionalLong.of(FIRST_GROUP + nodes.size())
+            : OptionalLong.empty();
+    nodes.add(new Node(description, logs(), group));
+    return nodes.getLast();
+  }
+
   private void adopt(JsonNode description) {
-    Node node =
-        find(description.path("id").asText())
-            .orElseGet(
-                () -> {
-                  var group =
-                      setup.needs().contains(FaultKind.Need.PARTITIONS)
-                          ? OptionalLong.of(FIRST_GROUP + nodes.size())
-                          : OptionalLong.empty();
-                  nodes.add(new Node(description, logs(), group));
-                  return nodes.getLast();
-                });
+    Node node = find(description.path("id").asText()).orElseGet(() -> add(description));
     node.adopt(description.path("pid").asLong());
     if (retired.contains(node.id())) {
       node.kill(); // `up` starts a removed coordinator too.
