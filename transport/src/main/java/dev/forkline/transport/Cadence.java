@@ -36,6 +36,9 @@ public final class Cadence {
   private static final int TICKS_IN_A_CALL = 64;
   private static final double LEAST_CALLS_IN_A_TICK = 1.25;
 
+  /** A larger batch saves little more, and its work would overrun its slot. */
+  private static final int MOST_CALLS_IN_A_TICK = 18;
+
   /** Or a single call that failed at once would outweigh a thousand others. */
   private static final long QUICKEST_CALL_MILLIS = 50;
 
@@ -65,7 +68,9 @@ public final class Cadence {
     if (lasted >= WINDOW_NANOS) {
       // The harmonic mean, since a delay harms quick calls most.
       long affordable = (long) (calls / speeds / TICKS_IN_A_CALL);
-      long tick = Math.min(Long.highestOneBit(affordable), LONGEST_MILLIS) * MILLI;
+      long enough = Math.max(SHORTEST_MILLIS, MOST_CALLS_IN_A_TICK * lasted / calls / MILLI);
+      long tick =
+          Math.min(Long.highestOneBit(Math.min(enough, affordable)), LONGEST_MILLIS) * MILLI;
       boolean gathers = (double) calls * tick / lasted >= LEAST_CALLS_IN_A_TICK;
       tickNanos = gathers && tick >= SHORTEST_MILLIS * MILLI ? tick : 0;
       windowBegan += lasted;

@@ -16,7 +16,14 @@ class CadenceTest {
   private final Cadence cadence = new Cadence(() -> now);
 
   @ParameterizedTest
-  @CsvSource({"2000, 5000, 8", "2000, 300, 4", "2000, 100, 0", "50, 5000, 0"})
+  @CsvSource({
+    "2000, 5000, 8",
+    "5000, 5000, 2",
+    "20000, 5000, 2",
+    "2000, 300, 4",
+    "2000, 100, 0",
+    "50, 5000, 0"
+  })
   void onlyManySlowCallsGetATick(int perSecond, long tookMillis, long tickMillis) {
     endCalls(perSecond, tookMillis);
 
