@@ -10,7 +10,7 @@ At 400 workflows a second, a step of `incident` allocated 300 KB, and collectors
 
 A collection costs what survives it. Each coordinator promoted about 40 MB a second, or 30 KB for each step over the three, and kept 700 MB live.
 By its settings Ratis keeps each group's open segment and the one before on the heap, so every entry survives on every replica. We take that for the largest part, but made no heap dump.
-The largest single source of garbage was `Snapshot.scan`, at 30 KB a step.
+The largest single source of garbage was `Snapshot.scan`, at 30 KB a step. It no longer copies what it only sums, which was 22 of those. We did not profile that again.
 
 ## Coordinators
 

@@ -135,7 +135,7 @@ public final class ReplicaSnapshots {
   /** The check comes last, so that the sum is known to be of sound bytes. */
   private static SnapshotManifest.Item summed(String name, Path file, Check check)
       throws IOException {
-    var item = new SnapshotManifest.Item(name, Files.size(file), Snapshot.scan(file, (_, _) -> {}));
+    var item = new SnapshotManifest.Item(name, Files.size(file), Snapshot.scan(file, null));
     check.verify(file);
     return item;
   }
