@@ -57,7 +57,7 @@ final class JobRoutes {
   /** Returns whether the request was about a job. */
   boolean serves(HttpServerRequest request) {
     var path = PATH.matcher(String.valueOf(request.path()));
-    if (!path.matches()) {
+    if (!request.uri().contains("/jobs/") || !path.matches()) {
       return false;
     }
     var job = jobs.get(path.group(1));

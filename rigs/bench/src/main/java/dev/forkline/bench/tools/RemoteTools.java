@@ -1,5 +1,10 @@
 package dev.forkline.bench.tools;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.concurrent.CompletionException;
+import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.type.TypeReference;
 import dev.forkline.bench.http.Http;
 import dev.forkline.bench.workload.Documents;
@@ -14,12 +19,21 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteTools {
   private static final long ONCE = 0;
   private static final double PAUSE_SECONDS = 0.5;
+ private static final double GATHER_SECONDS = 0.1;
   private static final TypeReference<Map<String, List<CallRecord>>> RECORDS =
       new TypeReference<>() {};
+
+  private static final TypeReference<Map<String, WorkflowRecord>> WITH_RECEIPTS = new TypeReference<>() {};
+
+  private static final class Batch {
+    final List<String> workflows = new ArrayList<>();
+    final CompletableFuture<Map<String, WorkflowRecord>> records = new CompletableFuture<>();
+  }
 
   private final Http http;
   private final URI server;
   private final String base;
+ private Batch gathering = new Batch();
 
   public RemoteTools(Http http, String serverUrl, String name) {
     this.http = http;
@@ -48,12 +62,43 @@ public final class RemoteTools {
     return base + "/tools/" + tool;
   }
 
-  /** The workflow's calls. The server keeps them until they have arrived here. */
+  /**
+   * The workflow's calls. The server keeps them until they have arrived here. Those who ask within a
+   * moment share their requests, and the deadline of the first.
+   */
   public List<CallRecord> take(String workflow, long deadline) throws IOException {
-    var answer = ask(HttpMethod.GET, "/records/" + workflow, null, deadline);
-    var record = Documents.JSON.readValue(answer, WorkflowRecord.class);
-    ask(HttpMethod.POST, "/receipts/" + workflow, record.receipt(), deadline);
-    return record.calls();
+    Batch batch;
+    boolean first;
+    synchronized (this) {
+      batch = gathering;
+      first = batch.workflows.isEmpty();
+      batch.workflows.add(workflow);
+    }
+    if (first) {
+      Micros.sleep(GATHER_SECONDS);
+      synchronized (this) {
+        gathering = new Batch();
+      }
+      fetch(batch, deadline);
+    }
+    try {
+      return requireNonNull(batch.records.join().get(workflow)).calls();
+    } catch (CompletionException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private void fetch(Batch batch, long deadline) {
+    try {
+      var answer = ask(HttpMethod.POST, "/records", batch.workflows, deadline);
+      var records = Documents.JSON.readValue(answer, WITH_RECEIPTS);
+      var receipts = new HashMap<String, WorkflowRecord.Receipt>();
+      records.forEach((workflow, record) -> receipts.put(workflow, record.receipt()));
+      ask(HttpMethod.POST, "/receipts", receipts, deadline);
+      batch.records.complete(records);
+    } catch (IOException | RuntimeException e) {
+      batch.records.completeExceptionally(e);
+    }
   }
 
   /** Calls that came after their workflow's record was taken, or for no workflow of ours. */

@@ -100,8 +100,8 @@ final class Simulation {
   }
 
   byte[] reply(Call call, Work work) {
-    var stamp = world.stamp(call, work.record().arrived(), Micros.now(), work.moment());
-    return world.body(call, world.reply(call, work.answer(), work.record().requestId(), stamp));
+    var stamp = setup.workload().changes() == 0 ? null : world.stamp(call, work.record().arrived(), Micros.now(), work.moment());
+    return world.body(call, work.answer(), work.record().requestId(), stamp);
   }
 
   /** The same time in the workload's seconds, from no origin in particular. */

@@ -1,5 +1,6 @@
 package dev.forkline.bench.tools;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -20,13 +21,17 @@ import java.util.concurrent.ConcurrentHashMap;
  * <pre>
  * PUT, DELETE                 start the simulation of a {@link Setup}, or drop it
  * POST /tools/{tool}          a tool call; one more segment may follow, and is ignored
- * GET /records/{workflow}     one workflow's record
- * POST /receipts/{workflow}   forget the calls that a receipt is for
+ * POST /records               the records of some workflows
+ * POST /receipts              forget the calls that their receipts are for
  * GET /leftovers/{prefix}     the calls not forgotten, of every workflow whose id has this prefix
  * </pre>
  */
 final class ToolRoutes {
   private static final TypeReference<Map<String, Object>> ARGS = new TypeReference<>() {};
+
+  private static final TypeReference<Map<String, WorkflowRecord.Receipt>> RECEIPTS = new TypeReference<>() {};
+
+  
 
   private final Map<String, Simulation> simulations = new ConcurrentHashMap<>();
   private final Vertx vertx;
@@ -62,7 +67,7 @@ final class ToolRoutes {
     }
     var route =
         request.method()
-            + (path.length == 3 ? "" : path.length == 5 || path.length == 6 ? " " + path[3] : "?");
+            + (path.length == 3 ? "" : " " + path[3] + (path.length > 4 ? "/" : ""));
     if (route.equals("PUT")) {
       start(path[2], Documents.JSON.readValue(body, Setup.class), response);
       return;
@@ -73,13 +78,19 @@ final class ToolRoutes {
       return;
     }
     switch (route) {
-      case "POST tools" -> call(simulation, path[4], request, body);
-      case "GET records" -> send(response, 200, simulation.recordOf(path[4]));
+      case "POST tools/" -> call(simulation, path[4], request, body);
+      case "POST records" -> {
+        var records = new HashMap<String, WorkflowRecord>();
+        for (var workflow : Documents.JSON.readValue(body, String[].class)) {
+          records.put(workflow, simulation.recordOf(workflow));
+        }
+        send(response, 200, records);
+      }
       case "POST receipts" -> {
-        simulation.forget(path[4], Documents.JSON.readValue(body, WorkflowRecord.Receipt.class));
+        Documents.JSON.readValue(body, RECEIPTS).forEach(simulation::forget);
         send(response, 200, true);
       }
-      case "GET leftovers" -> send(response, 200, simulation.leftovers(path[4]));
+      case "GET leftovers/" -> send(response, 200, simulation.leftovers(path[4]));
       case "DELETE" -> send(response, 200, simulations.remove(path[2], simulation));
       default -> refuse(response, 404, "no such route");
     }

@@ -1,9 +1,13 @@
 package dev.forkline.bench.workload;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Random;
 
 /** The text that pads a reply. It is cut from made-up log lines, so it compresses as logs do. */
-final class LogText {
+record LogText(int start, int end) {
   static final int MAX_BYTES = 2 << 20;
 
   private static final String[] LEVELS = {"INFO", "INFO", "INFO", "WARN", "ERROR"};
@@ -13,12 +17,34 @@ final class LogText {
   };
   private static final String LINES = lines();
 
-  private LogText() {}
+  /** The same in JSON, where only a line's end needs an escape. */
+  private static final byte[] ESCAPED = LINES.replace("\n", "\\n").getBytes(UTF_8);
 
-  static String cut(Draw draw, int leastBytes, int mostBytes) {
+  private static final int[] LINE_ENDS = IntStream.range(0, LINES.length()).filter(i -> LINES.charAt(i) == '\n').toArray();
+  private static final byte[] BEFORE = ",\"text\":\"".getBytes(UTF_8);
+  private static final byte[] AFTER = "\"}".getBytes(UTF_8);
+
+  static LogText cut(Draw draw, int leastBytes, int mostBytes) {
     int size = draw.size(leastBytes, mostBytes);
     int start = draw.and("start").below(LINES.length() - size);
-    return LINES.substring(start, start + size);
+    return new LogText(start, start + size);
+  }
+
+  String value() {
+    return LINES.substring(start, end);
+  }
+
+  /** Adds it as {@code text} to a JSON object that is not empty. */
+  byte[] addTo(byte[] object) {
+    int from = escaped(start);
+    int length = escaped(end) - from;
+    return ByteBuffer.allocate(object.length - 1 + BEFORE.length + length + AFTER.length)
+        .put(object, 0, object.length - 1).put(BEFORE).put(ESCAPED, from, length).put(AFTER).array();
+  }
+
+  private static int escaped(int index) {
+    int found = Arrays.binarySearch(LINE_ENDS, index);
+    return index + (found < 0 ? -found - 1 : found);
   }
 
   private static String lines() {

@@ -126,24 +126,33 @@ public final class World {
   /** A whole reply: the answer, and fields that no step uses. */
   public Map<String, Object> reply(
       Call call, Map<String, Object> answer, String requestId, @Nullable Stamp stamp) {
-    var reply = new LinkedHashMap<>(answer);
-    var sizes = workload.textBytes();
-    reply.put("request_id", requestId);
+    var reply = withoutText(answer, requestId, stamp);
     if (pads) {
-      var draw = followsMoment(call) ? commonDraw(call) : draw(call);
-      reply.put("text", LogText.cut(draw.and("text"), sizes.getFirst(), sizes.getLast()));
+      reply.put("text", text(call).value());
     }
+    return reply;
+  }
+
+  /** The same reply, in the bytes that its tool sends. */
+  public byte[] body(Call call, Map<String, Object> answer, String requestId, @Nullable Stamp stamp) {
+    var envelope = workload.tool(call.tool()).envelope();
+    var bytes = text(call).addTo(Documents.write(withoutText(answer, requestId, stamp)));
+    return envelope == null ? bytes : envelope.around(bytes, draw(call).and("rows"));
+  }
+
+  private Map<String, Object> withoutText(Map<String, Object> answer, String requestId, @Nullable Stamp stamp) {
+    var reply = new LinkedHashMap<>(answer);
+    reply.put("request_id", requestId);
     if (workload.changes() > 0 && stamp != null) {
       reply.put(Stamp.FIELD, stamp.value());
     }
     return reply;
   }
 
-  /** The bytes in which a tool sends this reply. */
-  public byte[] body(Call call, Map<String, Object> reply) {
-    var envelope = workload.tool(call.tool()).envelope();
-    var bytes = Documents.write(reply);
-    return envelope == null ? bytes : envelope.around(bytes, draw(call).and("rows"));
+  private LogText text(Call call) {
+    var draw = followsMoment(call) ? commonDraw(call) : draw(call);
+    var sizes = workload.textBytes();
+    return LogText.cut(draw.and("text"), sizes.getFirst(), sizes.getLast());
   }
 
   /** How the reply to this call is drawn. */

@@ -1,5 +1,6 @@
 package dev.forkline.bench.tools;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -43,13 +44,13 @@ class RemoteToolsTest {
   @Test
   void aRecordIsAskedForUntilItArrivesAndOnlyThenForgotten() throws IOException {
     assertThat(tools.take("a", Long.MAX_VALUE)).isEqualTo(RECORD.calls());
-    assertThat(requests).containsExactly("records/a", "records/a", "receipts/a", "receipts/a");
+    assertThat(requests).containsExactly("records", "records", "receipts", "receipts");
   }
 
   @Test
   void theDeadlineEndsTheAsking() {
     assertThatIOException().isThrownBy(() -> tools.take("a", 0));
-    assertThat(requests).containsExactly("records/a");
+    assertThat(requests).containsExactly("records");
   }
 
   private void failEveryOther(HttpServerRequest request) {
@@ -57,7 +58,7 @@ class RemoteToolsTest {
     if (requests.size() % 2 == 1) {
       request.response().reset(2);
     } else {
-      request.response().end(Buffer.buffer(Documents.write(RECORD)));
+      request.response().end(Buffer.buffer(Documents.write(Map.of("a", RECORD))));
     }
   }
 }
