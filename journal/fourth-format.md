@@ -42,7 +42,7 @@ A runbook's or a tool's new fields need no place, since their source is what is 
 | Blocks | `Program.includes`, the sources as they were when it was applied | |
 | Labels, versions | `Submission.labels`, `Submission.version`; a list for each label in the store | The same in a submission, and `labels` in a list's query |
 | Pools, commands | `Allowance.Calls.pools`. A pool is a `Token` named `NAMESPACE/POOL`. | `Downlink.Echo`, `GatewayMail` |
-| `prepare: all`, `share_for: fresh` | Nothing | The asker's last barrier, in a shared read's query |
+| `prepare: all`, `share_for: fresh` | Nothing | Nothing |
 | Scouts, hints | The kind of each `Phase.Discarded` | `ToolCall.noCache` |
 | Growth | `Topology.growth`. `Fact.RemitChanged`, and the five facts after it. | `Consignment`, `Headway`, three proposals, `Adopt.descent`, and `shards` in all that is addressed by the count |
 | Proof of a current disk | Nothing in the data directory | The latest start that a peer knows of a replica |

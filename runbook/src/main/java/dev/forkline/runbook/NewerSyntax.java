@@ -43,6 +43,7 @@ public final class NewerSyntax {
         beyond("region service access_key_id secret_access_key session_token", tool.path("aws")),
         beyond("id poll every done failed fetch cancel", tool.path("job")),
         tool.path("job").valueStream().flatMap(request -> beyond(JOB_REQUEST, request)),
+        Stream.of("share_for").filter(key -> tool.path(key).asText().equals("fresh")),
         Stream.of("replies").filter(key -> !tool.path(key).asText("text").equals("text")));
   }
 

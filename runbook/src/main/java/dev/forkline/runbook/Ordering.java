@@ -23,10 +23,17 @@ public final class Ordering {
     return tool.effect() == ToolEffect.READ && tool.freshForMillis() > 0;
   }
 
-  /** The steps before the first write, wait, approval or poll, whether or not that is skipped. */
+  /**
+   * The steps before the first barrier, whether or not that is skipped. With {@code prepare: all} a
+   * write is none, though it still {@link #holdsBack} the reads that it affects.
+   */
   public static List<Step> preparableSteps(Function<Step, Tool> tools, Runbook runbook) {
     return runbook.steps().stream()
-        .takeWhile(step -> step.isEnd() || !isBarrier(tools, step))
+        .takeWhile(
+            step ->
+                step.isEnd()
+                    || !isBarrier(tools, step)
+                    || (runbook.preparesAll() && step.tool() != null && step.poll() == null))
         .toList();
   }
 

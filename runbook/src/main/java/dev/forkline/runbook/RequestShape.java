@@ -150,7 +150,9 @@ public final class RequestShape {
     if (older.freshForMillis() < current.freshForMillis()) {
       takeBack("fresh_for", older, joined);
     }
-    if (older.shareForMillis() < current.shareForMillis()) {
+    if (older.sharesOnlyFresh() != current.sharesOnlyFresh()) {
+      joined.remove("share_for"); // Each allows a call that the other forbids.
+    } else if (older.shareForMillis() < current.shareForMillis()) {
       takeBack("share_for", older, joined);
     }
     if (!source(older).path("affects").equals(joined.path("affects"))) {

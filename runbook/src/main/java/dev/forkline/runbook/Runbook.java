@@ -38,6 +38,8 @@ public final class Runbook extends ParsedDefinition {
    */
   private final boolean prepares;
 
+  private final boolean preparesAll;
+
   private final boolean readsWorkflow;
   private final Outline outline;
   private final List<Step> steps;
@@ -52,9 +54,12 @@ public final class Runbook extends ParsedDefinition {
     deadlineMillis = deadlineIn(runbook);
 
     Field prepare = runbook.get("prepare");
+    preparesAll = prepare.node().asText().equals("all");
     prepares =
-        prepare.expect(prepare.node().isBoolean(), "true or false", "Write it without quotes.")
-            && prepare.node().booleanValue();
+        preparesAll
+            || (prepare.expect(
+                    prepare.node().isBoolean(), "true, false or all", "Write it without quotes.")
+                && prepare.node().booleanValue());
     var written = new WrittenSteps(runbook.required("steps", "List what the runbook does."));
     outline = new Outline(written, inputs, catalog);
     var read = new ArrayList<Step>();
@@ -169,6 +174,14 @@ public final class Runbook extends ParsedDefinition {
   /** Whether its first reads may see the world as it was a minute before the submission. */
   public boolean mayBePrepared() {
     return prepares;
+  }
+
+  /**
+   * Whether a preparation may pass writes. It is off, since those reads are then older too. See
+   * journal/prepare-all.md.
+   */
+  boolean preparesAll() {
+    return preparesAll;
   }
 
   /**

@@ -47,7 +47,7 @@ record SharingGain(int workflows, int unshared, int now, int possible, List<Stri
     Optional<String> obstacle = obstacle(graph, read, expressions);
     boolean shared = optedIn && !exactTime && obstacle.isEmpty();
     Optional<Step> remedy = remedyDecidedBy(graph, read);
-    if (remedy.isPresent()) {
+    if (remedy.isPresent() && !graph.tool(read).sharesOnlyFresh()) {
       String warning =
           "%s decides %s, which can change its answer. A shared reply may be older than another workflow's %s, so read it from a tool without share_for."
               .formatted(read.id(), remedy.get().id(), remedy.get().tool());

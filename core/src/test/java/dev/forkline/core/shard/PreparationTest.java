@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PreparationTest {
@@ -162,6 +163,54 @@ class PreparationTest {
       assertThat(story.writes).isEmpty();
       assertThat(story.census()).isEqualTo(NOTHING);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "tool: chat | true",
+        "tool: page, if: 'false' | true",
+        "tool: page, if: steps.before.hits > 5 | true",
+        "tool: page, if: steps.before.hits < 5 | false",
+        "tool: page | false",
+        "wait: 1s, if: 'false' | false",
+        "approval: {message: Go?} | false",
+        "tool: logs, until: 'true', every: 1s, for: 5s | false"
+      })
+  void withAllItPassesOnlyAWriteThatCannotAffectTheRead(String barrier, boolean passes) {
+    Story story =
+        story(
+            """
+            prepare: all
+            steps:
+              - {id: before, tool: logs}
+              - {id: barrier, %s}
+              - {id: after, tool: logs}
+            """
+                .formatted(barrier));
+    story.ask(preparation("a"));
+    story.reply("before", "{'hits':1}");
+    story.pass(3_000);
+    assertThat(story.readsOf("after")).hasSize(passes ? 1 : 0);
+    assertThat(story.readsOf("barrier")).isEmpty();
+    assertThat(story.writes).isEmpty();
+  }
+
+  @Test
+  void itSharesNoCallThatMustBeFresh() {
+    Story story = story("prepare: true\nsteps: [{id: load, tool: metrics}]");
+    story.stage.redefine("metrics", "share_for", "fresh");
+    story.ask(preparation("a"));
+    story.ask(Story.submission("b", INPUT));
+    story.pass(30);
+    story.reply("load", "1");
+    submit(story);
+    story.pass(30);
+    assertThat(story.readsOf("load")).hasSize(2);
+    assertThat(story.get("b").steps()).hasSize(1);
+    assertThat(story.get("a").steps()).isEmpty();
   }
 
   @Test

@@ -85,6 +85,32 @@ class SharedReadsTest {
   }
 
   @Test
+  void aFreshCallIsOneThatWasSentAfterTheSubmission() {
+    var story =
+        new Story(
+            """
+        steps:
+          - {id: own, tool: metrics, args: {id: "${{ workflow.id }}"}}
+          - {id: load, tool: metrics, args: {n: "${{ steps.own }}"}}
+        """);
+    story.stage.redefine("metrics", "share_for", "fresh");
+    List.of("a", "b").forEach(id -> submit(story, id, "{}"));
+    story.end(callOf(story, "a", "own"), new Outcome.Succeeded(Story.json("1"), null));
+    story.pass(MOMENT);
+    submit(story, "late", "{}");
+    for (String id : List.of("b", "late")) {
+      story.end(callOf(story, id, "own"), new Outcome.Succeeded(Story.json("1"), null));
+      story.pass(MOMENT);
+    }
+    assertThat(callers(story)).containsExactly("a", "late");
+
+    story.end(callOf(story, "a", "load"), new Outcome.Succeeded(Story.json("7"), null));
+    story.pass(MOMENT);
+    assertThat(last(story, "b").timing().isShared()).isTrue();
+    assertThat(story.get("late").steps()).hasSize(1);
+  }
+
+  @Test
   void openCallServesAllWhoWantItAndOnlyItsOwnerHoldsAPlace() {
     Story story = submitted(READ, "a", "b", "c");
     assertThat(callers(story)).containsExactly("a");

@@ -131,7 +131,7 @@ final class Sharer {
 
   private Requirement requirement() {
     return new Requirement(
-        reads.precedent(call.version()),
+        reads.precedent(call.version(), tool),
         Math.max(Math.max(sentFrom, call.freshFrom()), wantedAt - tool.freshForMillis()),
         wantedAt - tool.shareForMillis(),
         mayJoin() ? joinFrom : Long.MAX_VALUE);

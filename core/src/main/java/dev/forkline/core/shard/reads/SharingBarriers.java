@@ -7,6 +7,7 @@ import dev.forkline.core.sharing.Milestone;
 import dev.forkline.core.sharing.SharedReads;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,13 +34,13 @@ final class SharingBarriers {
   }
 
   /** Only once the version's barrier is committed. Null if any call will do. */
-  @Nullable Milestone of(Version version, Prefix prefix) {
+  @Nullable Milestone of(Version version, Tool tool, Prefix prefix) {
     boolean polls = prefix.runbook().steps().get(version.step()).poll() != null;
     // A new leader may not know of a poll's last rounds, though they have been answered.
     boolean goesOn = polls || prefix.submission().resumedFrom() != null;
     return Stream.of(
             version.after() >= 0 ? ofBarrier(version.after()) : null,
-            goesOn ? start() : null,
+            goesOn || tool.sharesOnlyFresh() ? start() : null,
             polls && version.round() > 0 ? lastRound() : null)
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(Milestone::number))

@@ -107,6 +107,7 @@ public final class WorkflowReads {
   public WorkflowReads passTo(ReadsOwner heir, Prefix heirsPrefix) {
     owner = heir;
     prefix = heirsPrefix;
+    calls.values().forEach(ReadCall::onSubmitted);
     return this;
   }
 
@@ -141,7 +142,9 @@ public final class WorkflowReads {
 
   @Nullable Sharer sharer(ReadCall call, Tool tool) {
     SharedReads sharedReads = context.node.sharedReads();
-    return sharedReads != null && prefix.shares(tool)
+    return sharedReads != null
+            && prefix.shares(tool)
+            && (!tool.sharesOnlyFresh() || owner.isSubmitted())
         ? new Sharer(call, this, context, parts.sharers(), sharedReads, tool)
         : null;
   }
@@ -151,8 +154,8 @@ public final class WorkflowReads {
   }
 
   /** What another workflow's call must have come after, to stand for this version. */
-  @Nullable Milestone precedent(Version version) {
-    return requireNonNull(precedents).of(version, prefix);
+  @Nullable Milestone precedent(Version version, Tool tool) {
+    return requireNonNull(precedents).of(version, tool, prefix);
   }
 
   /** A step that was not skipped has just been confirmed. */

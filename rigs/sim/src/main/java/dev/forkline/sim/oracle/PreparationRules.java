@@ -38,6 +38,7 @@ record PreparationRules(World world, History history) {
         read);
   }
 
+  /** Rule 3 judges the writes that {@code prepare: all} passes. */
   private static boolean isBeforeBarriers(Script script, int step) {
     return step < script.steps().size()
         && script.steps().subList(0, step + 1).stream()
@@ -45,7 +46,7 @@ record PreparationRules(World world, History history) {
                 each ->
                     each.action() instanceof ScriptStep.End
                         || (each.action() instanceof ScriptStep.Use use
-                            && Toolbox.READS.contains(use.tool())
+                            && (script.preparesAll() || Toolbox.READS.contains(use.tool()))
                             && use.pollMillis() == 0));
   }
 

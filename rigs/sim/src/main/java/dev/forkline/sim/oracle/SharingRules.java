@@ -27,6 +27,10 @@ record SharingRules(World world, History history) {
         "a shared reply was answered at most share_for before it was wanted",
         source);
     require(
+        !source.tool.sharesOnlyFresh() || source.sentAt >= course.startedAt,
+        "a fresh shared call was sent after the submission",
+        source);
+    require(
         course.parent == null || source.sentAt >= course.startedAt,
         "a resumed workflow shares only calls from after its resume",
         source);

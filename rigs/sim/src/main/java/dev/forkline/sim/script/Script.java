@@ -16,6 +16,11 @@ public record Script(
     boolean prepares,
     Groups groups) {
 
+  /** About half of those that are prepared have {@code prepare: all}. */
+  public boolean preparesAll() {
+    return prepares && steps.size() % 2 == 0;
+  }
+
   /** The runbook that the system is given. */
   public Json source() {
     ObjectNode runbook =
@@ -31,7 +36,9 @@ public record Script(
       }
     }
     runbook.put("output", ScriptStep.placeholder(output));
-    if (prepares) {
+    if (preparesAll()) {
+      runbook.put("prepare", "all");
+    } else if (prepares) {
       runbook.put("prepare", true);
     }
     if (deadlineMillis > 0) {

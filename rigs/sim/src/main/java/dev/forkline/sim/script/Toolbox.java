@@ -63,7 +63,7 @@ public final class Toolbox {
       tool.put("effect", live ? "live-read" : "read");
       tool.put("fresh_for", dice.oneOf("300ms", "2s", "1m", "1m"));
       if (shared && !live && dice.chance(0.85)) {
-        tool.put("share_for", dice.oneOf("0s", "500ms", "10s"));
+        tool.put("share_for", dice.oneOf("0s", "500ms", "10s", "fresh"));
       }
       if (name.equals(LOGS) && dice.chance(0.4)) {
         describeJob(tool, dice);
