@@ -26,7 +26,7 @@ record SharingRules(History history, Cohort cohort, SerialRun run, List<Fault> f
                 followsWrite(turn)
                     ? "reads shared after a write"
                     : "reads shared before any write");
-        boolean allowed = turn.step() instanceof ToolStep step && step.tool() == Tool.GAUGE;
+        boolean allowed = turn.step() instanceof ToolStep step && step.tool().isShared();
         history.check(Rule.SHARED_READ_IS_ALLOWED, allowed && !isSerial(history), turn.entry());
         turn.used().forEach(this::check);
       }
@@ -35,7 +35,8 @@ record SharingRules(History history, Cohort cohort, SerialRun run, List<Fault> f
 
   private void check(Call call) {
     long wanted = history.firstAsked();
-    long slack =
+    boolean mayBeOlder = Tool.named(call.tool()) != Tool.PULSE && !WorkflowIds.isResumed(history.id());
+ long slack =
         faults.stream()
                 .anyMatch(fault -> fault.delaysMessages() && fault.overlaps(call.arrived(), wanted))
             ? Clock.micros(Tool.TIMEOUT)
@@ -44,7 +45,7 @@ record SharingRules(History history, Cohort cohort, SerialRun run, List<Fault> f
         Rule.SHARED_READ_IS_ALLOWED,
         cohort.history(call.workflow()).stream().noneMatch(SharingRules::isSerial)
             && call.replied() + slack >= wanted - Clock.micros(Tool.SHARE_FOR)
-            && (!WorkflowIds.isResumed(history.id()) || call.arrived() >= wanted),
+            && (mayBeOlder || call.arrived() >= wanted),
         "asked at",
         wanted,
         "and shares",

@@ -36,7 +36,13 @@ public record Admin(Api api, String namespace, @Nullable String pool, Recorder r
     threads.execute(() -> recorder.expectAnswers(() -> hold(end)));
     threads.execute(() -> recorder.expectAnswers(() -> revise(end)));
     threads.execute(
-        () -> optIn("runbooks/" + Runbook.FORESEE.name(), Runbook.FORESEE.optedIn(), end));
+        () -> {
+          // The first needs no upgrade, so preparations meet one.
+          String name = "runbooks/" + Runbook.FORESEE.name();
+          optIn(name, Runbook.FORESEE.optedIn().put("prepare", true), end);
+          optIn(name, Runbook.FORESEE.optedIn(), end);
+        });
+    threads.execute(() -> optIn("tools/" + Tool.PULSE.id(), Tool.PULSE.optedIn(toolServer), end));
     threads.execute(
         () -> optIn("tools/" + Tool.SEARCH.id(), placed(Tool.SEARCH.asJob(toolServer)), end));
     threads.execute(

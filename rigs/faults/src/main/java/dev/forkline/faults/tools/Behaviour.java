@@ -47,7 +47,7 @@ final class Behaviour {
               ? fine
               : new Reply(400, Json.object().set("unknown", args.get("of")), delay, false);
       case BROKEN -> isDoomed(workflow, step, 8) ? Reply.error(404, delay) : fine;
-      case GAUGE -> {
+      case GAUGE, PULSE -> {
         facts.put("value", Tool.GUESSABLE + "gauge").put("hits", 0).remove("items");
         yield flaky(fine, roll);
       }

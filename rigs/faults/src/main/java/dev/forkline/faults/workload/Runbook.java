@@ -56,7 +56,7 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
       List.of(triage(), mitigate(), escalate(), rollout(), survey());
 
   public static final List<Runbook> ALL =
-      Stream.concat(COMMON.stream(), Stream.of(HURRY, CONFIDE, FORESEE, investigate())).toList();
+      Stream.concat(COMMON.stream(), Stream.of(HURRY, CONFIDE, FORESEE, canvass(), investigate())).toList();
 
   private Runbook(String name, List<Step> steps) {
     this(name, steps, Duration.ZERO, false);
@@ -100,17 +100,17 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
     return document;
   }
 
-  /** Its document with {@code prepare: true}, which a cluster refuses until it is upgraded. */
+  /** Its document with {@code prepare: all}, which a cluster refuses until it is upgraded. */
   public ObjectNode optedIn() {
-    return document(0).put("prepare", true);
+    return document(0).put("prepare", "all");
   }
 
   /** The ids of the steps that a preparation may call. */
   public List<String> preparable() {
     return steps.stream()
         .takeWhile(
-            step -> step instanceof ToolStep call && !call.tool().writes() && !call.has(POLLS))
-        .filter(step -> ((ToolStep) step).tool() != HEALTH)
+            step -> step instanceof ToolStep call && !call.tool().affects(LOOKUP) && !call.has(POLLS))
+        .filter(step -> !List.of(HEALTH, NOTE).contains(((ToolStep) step).tool()))
         .map(Step::id)
         .toList();
   }
@@ -262,6 +262,11 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
             new Step.Wait("rest", Duration.ofMillis(200)),
             call("rested", GAUGE, ""),
             call("outlook", GAUGE, "rested")));
+  }
+
+  /** Asks a query that only a call from after its submission may answer, first and later. */
+  private static Runbook canvass() {
+    return new Runbook("canvass", List.of(call("pulse", Tool.PULSE, ""), call("rhythm", Tool.PULSE, "pulse"), call("fix", RESTART, "rhythm")));
   }
 
   private static Runbook rollout() {

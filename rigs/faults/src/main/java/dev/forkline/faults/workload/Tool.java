@@ -36,6 +36,8 @@ public enum Tool {
   SEARCH("read", 150),
   /** Is shared, once the cluster has taken {@link #optedIn}. */
   GAUGE("read", 300),
+ /** The same, with {@code share_for: fresh}. */
+ PULSE("read", 300),
   HEALTH("live-read", 30),
   /** Deduplicates. */
   TICKET("write", 60),
@@ -80,7 +82,9 @@ public enum Tool {
     return effect.equals("write");
   }
 
-  public boolean deduplicates() {
+  public boolean isShared() { return this == GAUGE || this == PULSE; }
+
+ public boolean deduplicates() {
     return this == TICKET || this == NOTICE;
   }
 
@@ -108,7 +112,7 @@ public enum Tool {
 
   /** Its document with {@code share_for}, which a cluster refuses until it is upgraded. */
   public ObjectNode optedIn(String server) {
-    return document(server).put("share_for", SHARE_FOR.toMillis() + "ms");
+    return document(server).put("share_for", this == PULSE ? "fresh" : SHARE_FOR.toMillis() + "ms");
   }
 
   public ObjectNode document(String server) {

@@ -74,7 +74,7 @@ public record ToolStep(String id, Tool tool, String source, Set<Trait> traits, D
 
   /** Only workflows of one group may share a call, since no group spans two cohorts. */
   private String subject() {
-    return tool == Tool.GAUGE ? "group" : "service";
+    return tool.isShared() ? "group" : "service";
   }
 
   private ObjectNode argumentTemplates() {
