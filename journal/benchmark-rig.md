@@ -77,3 +77,17 @@ Doubts were audited last, and the first 410 ended all the last checks ([scale.md
 
 Both rigs ran for 140 s against one cluster with a `disk_budget` of 1 MiB, and one worker was paused for 6 s. The old one stopped at a 410, with 4,210 of 4,216 checked.
 The new one checked all 4,216, of which 8 had been in doubt.
+
+## What the rig costs
+
+At 4,000 steps a second of `incident`, the generator and two tool servers took 336 µs a step, of which 135 were in the kernel. A profile of that run, in µs a step:
+
+| Where | Cost | Done |
+| --- | --- | --- |
+| Tools: writing replies to sockets, and waiting for events | 66 | Nothing. It falls as a loop gets busier. |
+| Tools: escaping each reply's padding, and a stamp that only some workloads use | 26 | The padding is copied already escaped, and the stamp is made only if it is used. |
+| Both: two requests for each workflow's record | About half of the generator's requests, and 15 at the tools | Those who ask within 0.1 s share two requests. |
+| Generator: the oracle and the audit | 24 | Nothing |
+| Generator: parsing the final state | 11 | Nothing |
+
+What these changes save has not been measured.

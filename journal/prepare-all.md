@@ -36,7 +36,11 @@ The milestone is taken at the workflow's first such read, so other runbooks pay 
 | `storm-prepared` | 11.39 / 28.48 | 1.63 / 1.34 | 1.03 | No longer a tail than the row above |
 
 Five of the workloads also ran at once on one real cluster, with 16,170 workflows checked and no mismatch. The machine's load average was 120, so their waits are void.
+`triage-prepared` alone then took 1.3 to 1.4 s at p50 in its last minute, and 7.0 s in the half minute before, still on a starved machine.
 
 ## What went wrong
 
 The barrier first asked the catalog whether the tool was `fresh`, between a call's permit and its order. Simulator seed 5099 threw there, and the permit was never given back. It now goes by the call's own definition.
+
+Two short fault runs on that machine broke no rule of sharing or preparing, but both failed. In one, a restored cluster gave no answer about one workflow, whose runbook uses neither feature. That is not traced.
+In the other, three clusters shared five cores, and seven optional reads timed out three times although their tool had answered.

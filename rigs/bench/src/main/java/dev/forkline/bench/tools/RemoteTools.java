@@ -1,29 +1,31 @@
 package dev.forkline.bench.tools;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.util.concurrent.CompletionException;
 import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.type.TypeReference;
 import dev.forkline.bench.http.Http;
 import dev.forkline.bench.workload.Documents;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** One simulation on a tool server, as the load generator controls it. */
 public final class RemoteTools {
   private static final long ONCE = 0;
   private static final double PAUSE_SECONDS = 0.5;
- private static final double GATHER_SECONDS = 0.1;
+  private static final double GATHER_SECONDS = 0.1;
   private static final TypeReference<Map<String, List<CallRecord>>> RECORDS =
       new TypeReference<>() {};
 
-  private static final TypeReference<Map<String, WorkflowRecord>> WITH_RECEIPTS = new TypeReference<>() {};
+  private static final TypeReference<Map<String, WorkflowRecord>> WITH_RECEIPTS =
+      new TypeReference<>() {};
 
   private static final class Batch {
     final List<String> workflows = new ArrayList<>();
@@ -33,7 +35,7 @@ public final class RemoteTools {
   private final Http http;
   private final URI server;
   private final String base;
- private Batch gathering = new Batch();
+  private Batch gathering = new Batch();
 
   public RemoteTools(Http http, String serverUrl, String name) {
     this.http = http;
@@ -63,8 +65,8 @@ public final class RemoteTools {
   }
 
   /**
-   * The workflow's calls. The server keeps them until they have arrived here. Those who ask within a
-   * moment share their requests, and the deadline of the first.
+   * The workflow's calls. The server keeps them until they have arrived here. Those who ask within
+   * a moment share their requests, and the deadline of the first.
    */
   public List<CallRecord> take(String workflow, long deadline) throws IOException {
     Batch batch;

@@ -100,7 +100,10 @@ final class Simulation {
   }
 
   byte[] reply(Call call, Work work) {
-    var stamp = setup.workload().changes() == 0 ? null : world.stamp(call, work.record().arrived(), Micros.now(), work.moment());
+    var stamp =
+        setup.workload().changes() == 0
+            ? null
+            : world.stamp(call, work.record().arrived(), Micros.now(), work.moment());
     return world.body(call, work.answer(), work.record().requestId(), stamp);
   }
 

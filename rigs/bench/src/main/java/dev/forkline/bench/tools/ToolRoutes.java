@@ -1,6 +1,5 @@
 package dev.forkline.bench.tools;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -12,6 +11,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -29,9 +29,8 @@ import java.util.concurrent.ConcurrentHashMap;
 final class ToolRoutes {
   private static final TypeReference<Map<String, Object>> ARGS = new TypeReference<>() {};
 
-  private static final TypeReference<Map<String, WorkflowRecord.Receipt>> RECEIPTS = new TypeReference<>() {};
-
-  
+  private static final TypeReference<Map<String, WorkflowRecord.Receipt>> RECEIPTS =
+      new TypeReference<>() {};
 
   private final Map<String, Simulation> simulations = new ConcurrentHashMap<>();
   private final Vertx vertx;
@@ -66,8 +65,7 @@ final class ToolRoutes {
       return;
     }
     var route =
-        request.method()
-            + (path.length == 3 ? "" : " " + path[3] + (path.length > 4 ? "/" : ""));
+        request.method() + (path.length == 3 ? "" : " " + path[3] + (path.length > 4 ? "/" : ""));
     if (route.equals("PUT")) {
       start(path[2], Documents.JSON.readValue(body, Setup.class), response);
       return;

@@ -1,10 +1,11 @@
 package dev.forkline.bench.workload;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.IntStream;
 
 /** The text that pads a reply. It is cut from made-up log lines, so it compresses as logs do. */
 record LogText(int start, int end) {
@@ -20,7 +21,8 @@ record LogText(int start, int end) {
   /** The same in JSON, where only a line's end needs an escape. */
   private static final byte[] ESCAPED = LINES.replace("\n", "\\n").getBytes(UTF_8);
 
-  private static final int[] LINE_ENDS = IntStream.range(0, LINES.length()).filter(i -> LINES.charAt(i) == '\n').toArray();
+  private static final int[] LINE_ENDS =
+      IntStream.range(0, LINES.length()).filter(i -> LINES.charAt(i) == '\n').toArray();
   private static final byte[] BEFORE = ",\"text\":\"".getBytes(UTF_8);
   private static final byte[] AFTER = "\"}".getBytes(UTF_8);
 
@@ -39,7 +41,11 @@ record LogText(int start, int end) {
     int from = escaped(start);
     int length = escaped(end) - from;
     return ByteBuffer.allocate(object.length - 1 + BEFORE.length + length + AFTER.length)
-        .put(object, 0, object.length - 1).put(BEFORE).put(ESCAPED, from, length).put(AFTER).array();
+        .put(object, 0, object.length - 1)
+        .put(BEFORE)
+        .put(ESCAPED, from, length)
+        .put(AFTER)
+        .array();
   }
 
   private static int escaped(int index) {

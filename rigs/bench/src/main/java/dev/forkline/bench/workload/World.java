@@ -134,13 +134,15 @@ public final class World {
   }
 
   /** The same reply, in the bytes that its tool sends. */
-  public byte[] body(Call call, Map<String, Object> answer, String requestId, @Nullable Stamp stamp) {
+  public byte[] body(
+      Call call, Map<String, Object> answer, String requestId, @Nullable Stamp stamp) {
     var envelope = workload.tool(call.tool()).envelope();
     var bytes = text(call).addTo(Documents.write(withoutText(answer, requestId, stamp)));
     return envelope == null ? bytes : envelope.around(bytes, draw(call).and("rows"));
   }
 
-  private Map<String, Object> withoutText(Map<String, Object> answer, String requestId, @Nullable Stamp stamp) {
+  private Map<String, Object> withoutText(
+      Map<String, Object> answer, String requestId, @Nullable Stamp stamp) {
     var reply = new LinkedHashMap<>(answer);
     reply.put("request_id", requestId);
     if (workload.changes() > 0 && stamp != null) {

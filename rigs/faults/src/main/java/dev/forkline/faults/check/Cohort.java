@@ -37,7 +37,9 @@ final class Cohort {
             .sorted(Comparator.comparingLong(Call::arrived))
             .collect(Collectors.groupingBy(Call::workflow));
     callsOfSharedTool =
-        only(Call.class, entries).filter(call -> List.of(Tool.GAUGE.id(), Tool.PULSE.id()).contains(call.tool())).toList();
+        only(Call.class, entries)
+            .filter(call -> List.of(Tool.GAUGE.id(), Tool.PULSE.id()).contains(call.tool()))
+            .toList();
     var exchanges =
         only(Exchange.class, entries)
             .filter(exchange -> !isForewarning(exchange))

@@ -35,8 +35,9 @@ record SharingRules(History history, Cohort cohort, SerialRun run, List<Fault> f
 
   private void check(Call call) {
     long wanted = history.firstAsked();
-    boolean mayBeOlder = Tool.named(call.tool()) != Tool.PULSE && !WorkflowIds.isResumed(history.id());
- long slack =
+    boolean mayBeOlder =
+        Tool.named(call.tool()) != Tool.PULSE && !WorkflowIds.isResumed(history.id());
+    long slack =
         faults.stream()
                 .anyMatch(fault -> fault.delaysMessages() && fault.overlaps(call.arrived(), wanted))
             ? Clock.micros(Tool.TIMEOUT)

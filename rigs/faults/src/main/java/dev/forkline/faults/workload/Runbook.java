@@ -56,7 +56,8 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
       List.of(triage(), mitigate(), escalate(), rollout(), survey());
 
   public static final List<Runbook> ALL =
-      Stream.concat(COMMON.stream(), Stream.of(HURRY, CONFIDE, FORESEE, canvass(), investigate())).toList();
+      Stream.concat(COMMON.stream(), Stream.of(HURRY, CONFIDE, FORESEE, canvass(), investigate()))
+          .toList();
 
   private Runbook(String name, List<Step> steps) {
     this(name, steps, Duration.ZERO, false);
@@ -109,7 +110,8 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
   public List<String> preparable() {
     return steps.stream()
         .takeWhile(
-            step -> step instanceof ToolStep call && !call.tool().affects(LOOKUP) && !call.has(POLLS))
+            step ->
+                step instanceof ToolStep call && !call.tool().affects(LOOKUP) && !call.has(POLLS))
         .filter(step -> !List.of(HEALTH, NOTE).contains(((ToolStep) step).tool()))
         .map(Step::id)
         .toList();
@@ -266,7 +268,12 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
 
   /** Asks a query that only a call from after its submission may answer, first and later. */
   private static Runbook canvass() {
-    return new Runbook("canvass", List.of(call("pulse", Tool.PULSE, ""), call("rhythm", Tool.PULSE, "pulse"), call("fix", RESTART, "rhythm")));
+    return new Runbook(
+        "canvass",
+        List.of(
+            call("pulse", Tool.PULSE, ""),
+            call("rhythm", Tool.PULSE, "pulse"),
+            call("fix", RESTART, "rhythm")));
   }
 
   private static Runbook rollout() {

@@ -36,8 +36,8 @@ public enum Tool {
   SEARCH("read", 150),
   /** Is shared, once the cluster has taken {@link #optedIn}. */
   GAUGE("read", 300),
- /** The same, with {@code share_for: fresh}. */
- PULSE("read", 300),
+  /** The same, with {@code share_for: fresh}. */
+  PULSE("read", 300),
   HEALTH("live-read", 30),
   /** Deduplicates. */
   TICKET("write", 60),
@@ -82,9 +82,11 @@ public enum Tool {
     return effect.equals("write");
   }
 
-  public boolean isShared() { return this == GAUGE || this == PULSE; }
+  public boolean isShared() {
+    return this == GAUGE || this == PULSE;
+  }
 
- public boolean deduplicates() {
+  public boolean deduplicates() {
     return this == TICKET || this == NOTICE;
   }
 
