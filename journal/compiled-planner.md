@@ -20,6 +20,8 @@ The machine was shared: the rig's own cost, which shows its speed, is in the las
 | Leaders' threads in all, unprofiled | 441 | 365 | 343 | 224 |
 | The rig | 322 | 312 | 347 | 307 |
 
+With the quick JSON paths too (`5735a7fe`), the first three took 47, 20 and 8, JSON 17, and the leaders' threads 218, beside a rig at 310. Visiting only the clues that matter came later, and was not measured.
+
 The aims were 70 for the first three together, and 110 for the leaders' threads. Both are missed. Most of the last column's gain is not the planner's: a thread that takes a batch finds its code and tables warm.
 The first run's window held the predictor's save, which is 8 KB of its garbage.
 

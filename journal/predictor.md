@@ -70,3 +70,5 @@ A service that is seldom seen kept its old answer, which also dragged down the o
 | An empty one, started 10 s after the end | 0.691 | 0.517 |
 
 The last row is about the most that forgetting can give: the rest is the time that it takes to see each service again. A horizon that needed less proof (6 instead of 9 to 10) recovered no faster to speak of, and its false alarms cost calm `chain` 0.012 of accuracy. In that window the wait went from 1.35 to 1.40 times shorter than serial, against 1.5 before the outage.
+
+Later work is in [compiled-planner.md](compiled-planner.md) and [pieces-of-names.md](pieces-of-names.md).
