@@ -212,4 +212,5 @@ With only the new rules on 467f7b0b, the four seeds below pass, and the three th
 
 The simulator's rules that a write is its step's next item, that nothing follows a failed step, and that a resume inherits all but the last step now speak of a group's turn and batch. For other steps they are as before.
 A third of its scripts may have groups, so those seeds have changed. One such seed showed that a write which fails for want of its pool's worker can begin and be forgotten in one batch, so `WriteStepRules` no longer asks for its logged order.
+Three more showed that it judged a resume's inherited member again, by later times. One that the parent committed with the same error now counts as judged.
 In the fault runs one workflow in 13 now runs `declare`, which `GroupRules` judges.

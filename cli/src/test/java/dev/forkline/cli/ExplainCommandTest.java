@@ -49,6 +49,19 @@ class ExplainCommandTest {
   }
 
   @Test
+  void aGroupTakesAsLongAsOneWriteExceptInSerialMode() throws IOException {
+    JsonNode said =
+        explain(
+            """
+            - {id: a, tool: logs}
+            - together: [{id: b, tool: chat}, {id: c, tool: chat}, {id: d, tool: chat}]
+            """);
+
+    assertThat(said.at("/serial/time").asInt()).isEqualTo(4);
+    assertThat(said.at("/parallel/time").asInt()).isEqualTo(2);
+  }
+
+  @Test
   void aGuessPassesAGuardThatParallelReadsWaitFor() throws IOException {
     JsonNode said =
         explain(

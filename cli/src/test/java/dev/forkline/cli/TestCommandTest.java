@@ -36,7 +36,7 @@ class TestCommandTest {
   void theExamplesPassTheirOwnTests() {
     JsonNode tests = forkline("test", "../examples", "--json").exits(0).json().path("tests");
 
-    assertThat(tests.valueStream().map(test -> test.path("file")).distinct()).hasSize(7);
+    assertThat(tests.valueStream().map(test -> test.path("file")).distinct()).hasSize(8);
   }
 
   @Test

@@ -20,11 +20,13 @@ class SeveralDoubtsTest extends Stage {
         });
     runbook(
         "all",
-        "{'id': 's', 'tool': 'restart', 'for_each': ['ant', 'bee', 'cat'], 'at_once': 3, 'args': {'pod': '${{ item }}'}}");
+        "{'id': 's', 'tool': 'restart', 'for_each': ['ant', 'bee', 'cat', 'dog'], 'at_once': 4, 'args': {'pod': '${{ item }}'}}");
     run("w", "all", "{}");
     visit("workflows/w");
     sees("“s” at index 0", "“s” at index 1", "“s” at index 2", "\"ant\"", "\"bee\"", "\"cat\"");
 
+    sees("at index 3");
+    workflows.resolveApplied("w", workflows.get("w").at("/doubts/3"), json("4"));
     assertThat(cluster.forkline("get", "w", "-n", namespace).printed())
         .contains("3 writes are in doubt", "--step s --index 2 --attempt 1", "\"cat\"");
     assertThat(
@@ -46,7 +48,7 @@ class SeveralDoubtsTest extends Stage {
     browser.fill("textarea", "2");
     browser.confirm("Record as applied");
 
-    assertThat(workflows.watch("w", _ -> true).at("/steps/0/output")).hasToString("[1,2,3]");
-    assertThat(sent).hasSize(4).last().asString().contains("ant");
+    assertThat(workflows.watch("w", _ -> true).at("/steps/0/output")).hasToString("[1,2,3,4]");
+    assertThat(sent).hasSize(5).last().asString().contains("ant");
   }
 }

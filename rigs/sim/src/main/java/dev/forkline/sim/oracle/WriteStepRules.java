@@ -145,7 +145,13 @@ record WriteStepRules(World world, History history) {
         history.deeds.get(new WriteId(submission.key(), submission.nonce(), record.id(), item));
     if (deed == null && inherits(course, ScriptStep.indexOf(record.id()), item)) {
       // A resumed step keeps the rows of its failed items too.
-      if (isRefused(requireNonNull(course.parent), item, record, error)) {
+      Course parent = requireNonNull(course.parent);
+      // A member was judged when the parent committed it, by the times of that moment.
+      boolean judged =
+          parent.steps.stream()
+              .anyMatch(
+                  it -> it.id().equals(record.id()) && it.carriedOn() && error.equals(it.error()));
+      if (judged || isRefused(parent, item, record, error)) {
         return true;
       }
     }
