@@ -214,3 +214,5 @@ The simulator's rules that a write is its step's next item, that nothing follows
 A third of its scripts may have groups, so those seeds have changed. One such seed showed that a write which fails for want of its pool's worker can begin and be forgotten in one batch, so `WriteStepRules` no longer asks for its logged order.
 Three more showed that it judged a resume's inherited member again, by later times. One that the parent committed with the same error now counts as judged.
 In the fault runs one workflow in 13 now runs `declare`, which `GroupRules` judges.
+
+The simulator's `PoolRules` finds "has no worker" anywhere in an error, since a list's error has a prefix. It counts from the step's turn, which the replies of other items had moved. Both had failed correct runs.

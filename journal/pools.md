@@ -70,3 +70,10 @@ All were on one machine, with three coordinators.
 | A worker behind a CONNECT proxy and nginx with TLS, at 25 workflows a second with `retry_for: 1s`. Its gateway is paused for 12 s, then killed, then stopped; then the worker drains. One run, on shared cores. | 1,178 of 1,178 completed, with no doubt and no repeat. The slowest took 7.9, 4.5, 1.5 and 0.9 s, for 0.8 s of calls. |
 | `database-locks` on PostgreSQL 15, Redis and the reference file server, to its approval. 20 of each mode in turn, always on the same lock. | p50 182 ms in `parallel` mode and 138 ms with guesses. With 0.5 s added to each call, 1,700 and 635 ms. |
 | The worker is killed in mid-script | It ran once, and was in doubt after 6.3 s, without `sender_stopped`. |
+| `TwoCustomersTest`: two network namespaces, 1,000 workflows each, one cut for 11 s in mid-write | No repeat, no doubt for a workflow that began after the cut, and no trace of the other's name. The other's p99 was 237 ms before the cut and 227 ms during it; on shared cores, 317 and 279 ms. |
+| `PoolCost`: 2,000 pools of two idle workers, with no TLS, in three windows of 8 s | The coordinators used 0.62 to 0.70 cores in all, against 0.38 to 0.55 with one pool. On shared cores, 0.50 to 0.58 against 0.35 to 0.44. |
+| `PoolCost`: p50 of a step to an instant tool, by the cluster's own worker and by a pool's, 40 workflows each in turn | Reads 4.5 and 4.4 ms, writes 13.6 and 11.6 ms. On shared cores 5.9 and 6.2 ms, and 13.9 and 13.9 ms. What a pool adds is lost in the noise. |
+| `forkline faults --pool`, 60 s, at a load average near 190 | **Failed**: 2 of 83 jobs were abandoned with no worker lost. The cause was not found, and no control ran without a pool. |
+| The same for 80 s, with kills, pauses and a growth | **Failed**: the restored cluster, which has no pool's worker, never answered for one workflow with an output of 68 KB. The other rules held in both runs. |
+
+The gain of commands was not compared with that of the same tools over HTTP. `rigs/checker` has no pool.
