@@ -90,7 +90,10 @@ A probe asked for an unknown id every 20 ms: in the first run through one node, 
 | 24 to 96, moving 7,000 workflows | 200 a second | 11.9 s | 0.3 s | 1.4 s | 15,029, with no mismatch and no repeated request |
 | 6 to 24, with about 50,000 stored at the start | 500 a second | 51 s | 0.25 s | 1.0 s | 74,985. One took over the 60 s that the run allowed, in the cold start before the growth. |
 
-Every doubt in both was of a reply that the tool lost on purpose. The copy has no pace of its own. In the second run the probe's worst of each second rose from about 0.13 s to 0.2 to 0.9 s, some guessing was shed,
+With history files, 3 shards grew to 12 at 250 a second while a coordinator was paused for 6 s in the seal. The seal was lifted after 2.5 s, and the next attempt ended 22 s after the order. All 22,514 workflows were right.
+That run's probe asked the paused node too, so it says nothing of the stall.
+
+Every doubt in all three was of a reply that the tool lost on purpose. The copy has no pace of its own. In the second run the probe's worst of each second rose from about 0.13 s to 0.2 to 0.9 s, some guessing was shed,
 and p50 went from 9.0 to 10.9 s. That run repeated 25,000 requests, and we did not separate those of the cold start. A pace would have to stay above the rate of arrivals, or the copy would never catch up.
 
 | `forkline faults`, beside other faults | Growths | Result |
@@ -99,6 +102,8 @@ and p50 went from 9.0 to 10.9 s. That run repeated 25,000 requests, and we did n
 | The same on 10 quiet cores, to tell the machine from the growth | 4, two with a kill | Passed. No submission took over 1.5 s. |
 | Seed 37003, from one shard | 3, with a pause and two kills | Passed |
 | Seed 37004, after an upgrade from 467f7b0b | 2, one with a pause | Passed |
+| Seed 37005, with history files, on overloaded cores where a node took 35 s to start | 2, with a pause and a kill | **Failed**: three submissions took 5.1 to 5.9 s. No other rule. |
 
-The failure is not explained. One shard stood still from the moment of the order, 4 s before the seal, and was led by a node that had been ready for 3.5 s after a wipe. Twice more in that run a shard stood still for 2.6 s,
+Neither failure is explained. In the first, one shard stood still from the moment of the order, 4 s before the seal, and was led by a node that had been ready for 3.5 s after a wipe. Twice more in that run a shard stood still for 2.6 s,
 about 3 s after a restarted node was ready, beginning while nothing grew. So we suspect a cold JVM's first lead, which loads about 1,000 classes. A run that logged them showed only 0.5 to 0.9 s for that.
+The second fits that guess: the stall followed a switch from one shard to two, and a node whose work then waited fell sick. A rehearsal of a leader at each start, as workers have, is the next thing to try.
