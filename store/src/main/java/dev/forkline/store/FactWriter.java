@@ -20,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /** Turns one batch of facts into one atomic change. */
@@ -47,6 +46,9 @@ final class FactWriter {
 
   /** The live workflows that this batch gives up. */
   private final Set<WorkflowKey> left = new HashSet<>();
+
+  /** This batch's endings, by their numbers. */
+  private final Map<Long, Summary> endings = new HashMap<>();
 
   private Remit remit;
   private long firstWithHistory;
@@ -102,7 +104,7 @@ final class FactWriter {
       case Fact.IdKept(var key, var runbook, long startedAt, var end) -> {
         dropEarlier(key);
         firstWithHistory += firstWithHistory == nextEnding ? 1 : 0;
-        takeId(new Fact.Advanced(key, runbook, startedAt, end), null);
+        takeId(new Fact.Advanced(key, runbook, startedAt, end));
       }
       case Fact.ProgramKept(var program, long at) -> {
         change.put(Keys.program(program.digest()), program);
@@ -186,7 +188,7 @@ final class FactWriter {
     }
   }
 
-  private Summary takeId(Fact.Advanced fact, @Nullable Extent contents) throws RocksDBException {
+  private Summary takeId(Fact.Advanced fact) throws RocksDBException {
     WorkflowKey key = fact.key();
     Summary row = Summary.of(fact);
     long number = nextEnding++;
@@ -195,7 +197,7 @@ final class FactWriter {
     change.put(
         Keys.id(key),
         new Ending(number, request, row.status(), row.committed(), row.startedAt(), row.endedAt()));
-    change.put(Keys.ending(number), row.withContents(contents));
+    endings.put(number, row);
     return row;
   }
 
@@ -203,11 +205,7 @@ final class FactWriter {
     WorkflowKey key = fact.key();
     deleteLiveRows(key);
     put(key, Keys.END_SLOT, fact.progress());
-    Extent contents =
-        history(key) instanceof HistoryInFiles inFiles
-            ? tables.files.append(inFiles.contents().encode())
-            : null;
-    Summary row = takeId(fact, contents);
+    Summary row = takeId(fact);
     if (row.status() == Status.FAILED) {
       Submission submission = started.containsKey(key) ? started.get(key) : tables.submission(key);
       Programs.keep(change, requireNonNull(submission).program(), row.endedAt());
@@ -245,7 +243,20 @@ final class FactWriter {
     }
   }
 
+  /** It comes last, since a large result is logged after its workflow's ending. */
+  private void queueEndings() throws RocksDBException {
+    for (Map.Entry<Long, Summary> each : endings.entrySet()) {
+      Summary row = each.getValue();
+      Extent contents =
+          advanced.containsKey(row.key()) && history(row.key()) instanceof HistoryInFiles inFiles
+              ? tables.files.append(inFiles.contents().encode())
+              : null;
+      change.put(Keys.ending(each.getKey()), row.withContents(contents));
+    }
+  }
+
   private void commit() throws RocksDBException {
+    queueEndings();
     tables.files.flush();
     change.commit();
     tables.marks = new Marks(tables.marks.ids(), firstWithHistory, nextEnding);

@@ -8,6 +8,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Json;
@@ -158,6 +159,23 @@ class HistoryFilesTest extends StoreFixture {
     assertWhole(second);
     end(second, 2 * DAY);
     expireAt(10 * DAY);
+    assertThat(files()).isEmpty();
+  }
+
+  /** It is logged after the ending that holds its stand-in. */
+  @Test
+  void aLargeResultOutlastsARestartAndThenExpires() throws Exception {
+    Facts large = start("large", 0);
+    Json result = Facts.noise(random, 200_000);
+    apply(
+        large.enter(
+            0, new Phase.Ended(Status.COMPLETED, result, null, 1, List.of(), List.of(), null)));
+    restart();
+
+    var end = (Phase.Ended) requireNonNull(store.progress(large.key())).phase();
+    assertThat(new StoredValues(store, large.key(), 0).load(requireNonNull(end.output())))
+        .isEqualTo(result);
+    expireAt(8 * DAY);
     assertThat(files()).isEmpty();
   }
 
