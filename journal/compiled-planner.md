@@ -26,7 +26,7 @@ The aims were 70 for the first three together, and 110 for the leaders' threads.
 The first run's window held the predictor's save, which is 8 KB of its garbage.
 
 With one shard, whose thread never cools, the leader took 104 µs a step and carried 727 workflows a second, against 320. Offered 1,000, it fell behind and shed its guesses, with its thread busy 70% of the time.
-The collector took 146 µs a step there, so its pauses are the suspect. That was not traced.
+The collector took 146 µs a step there, so its pauses are the suspect. That was not traced. A later run, also before history files, fell behind at 850 in the same way.
 
 ## What was done
 
