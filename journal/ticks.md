@@ -41,7 +41,8 @@ A third window with no tick, as the load was ending, took 755.
 | `overhead` at 15,000 steps a second, 8 ms | **A gap of 19.3 ms, and 120 at p99**, for 0.330 ms a step. Release 0.2 had about 7 and 45 to 66, for 0.355, on a quiet machine. |
 
 So the longest tick stays 8 ms. The last row led to a further rule: a tick is no longer than it takes to gather 18 calls, down to 2 ms. We chose that number from these two loads.
-It has not been measured with that rule.
+With it, and with history files, one run had **a gap of 11.5 ms, and 140 at p99**, for 0.360 ms a step. That is still worse than the release's figures, and over the goal of 100.
+The machine's other cores were overloaded, and we ran no control, so we do not know how much of it is the ticks'.
 
 Three runs of `overhead` with `--patience 20` failed their check, one of them with no tick. We kept the messages of one: workflows of the memory probe, which are held for 15 s, were still running. That seed passed with the usual patience.
 
