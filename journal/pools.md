@@ -75,5 +75,6 @@ All were on one machine, with three coordinators.
 | `PoolCost`: p50 of a step to an instant tool, by the cluster's own worker and by a pool's, 40 workflows each in turn | Reads 4.5 and 4.4 ms, writes 13.6 and 11.6 ms. On shared cores 5.9 and 6.2 ms, and 13.9 and 13.9 ms. What a pool adds is lost in the noise. |
 | `forkline faults --pool`, 60 s, at a load average near 190 | **Failed**: 2 of 83 jobs were abandoned with no worker lost. The cause was not found, and no control ran without a pool. |
 | The same for 80 s, with kills, pauses and a growth | **Failed**: the restored cluster, which has no pool's worker, never answered for one workflow with an output of 68 KB. The other rules held in both runs. |
+| That run again at `3b2ca77e`, which mends the store's loss of large workflow outputs | Passed, with 12 faults. |
 
 The gain of commands was not compared with that of the same tools over HTTP. `rigs/checker` has no pool.
