@@ -28,6 +28,23 @@ Snapshots are still taken for each 64 MiB of log, which now holds more steps. Th
 Two thirds of the answers crossed a second coordinator. The contract allows no redirect, and a node does not know by which address a client reaches it.
 So a client asks each of its own addresses which shards that node leads. The Java client does so only from four requests a second for each node on, so a command pays nothing.
 
+## What it gained
+
+One profile each, of `incident` at 400 a second on 10 cores, in µs a step over three replicas. They were not run alternately, and the host stole 0.6 cores in the second.
+
+| | Rows, `0da25ac4` | Files |
+| --- | --- | --- |
+| Applying | 112 | 57: RocksDB's write 13, the file's write 11, looking for an earlier id 5 |
+| Flushing and compacting | 74 | None fell into the window. The index will still need some. |
+| Compressing at the leader | | 10 |
+| Reading | 44 | 22 |
+| **In all** | **about 230** | **92** |
+
+So the aim of 25 is missed. The positional codec came in between, and about 17 of the gain is its own. The stores grew by 6.0 and 6.1 KB a step, against 5.8 and 7.3, where rows count only once flushed.
+With the load sent to the leaders, the coordinators' links wrote 0.55 KB a step, against 4.1. A full budget was not measured.
+
+The first version [lost large results](bugs/large-result.md).
+
 ## What is left
 
 - An answer still decodes each step, and writes its values into the JSON as they are. Stored steps are not JSON.
