@@ -103,6 +103,7 @@ and p50 went from 9.0 to 10.9 s. That run repeated 25,000 requests, and we did n
 | Seed 37003, from one shard | 3, with a pause and two kills | Passed |
 | Seed 37004, after an upgrade from 467f7b0b | 2, one with a pause | Passed |
 | Seed 37005, with history files, on overloaded cores where a node took 35 s to start | 2, with a pause and a kill | **Failed**: three submissions took 5.1 to 5.9 s. No other rule. |
+| Seed 37006, with history files, on 10 quiet cores | 4, with a kill and two pauses | Passed |
 
 Neither failure is explained. In the first, one shard stood still from the moment of the order, 4 s before the seal, and was led by a node that had been ready for 3.5 s after a wipe. Twice more in that run a shard stood still for 2.6 s,
 about 3 s after a restarted node was ready, beginning while nothing grew. So we suspect a cold JVM's first lead, which loads about 1,000 classes. A run that logged them showed only 0.5 to 0.9 s for that.
