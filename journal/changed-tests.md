@@ -216,3 +216,5 @@ Three more showed that it judged a resume's inherited member again, by later tim
 In the fault runs one workflow in 13 now runs `declare`, which `GroupRules` judges.
 
 The simulator's `PoolRules` finds "has no worker" anywhere in an error, since a list's error has a prefix. It counts from the step's turn, which the replies of other items had moved. Both had failed correct runs.
+
+The simulator's `Exchange.isRequestOf` compares `pool` as it does `url`, since [one address in two pools names two servers](bugs/pause-across-pools.md). A `Retry-After` binds the calls of its own pool as before.

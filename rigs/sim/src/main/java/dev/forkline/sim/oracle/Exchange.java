@@ -87,7 +87,8 @@ public final class Exchange {
   boolean isRequestOf(Tool other) {
     JsonNode ours = tool.source().tree();
     JsonNode theirs = other.source().tree();
-    return Stream.of("name", "url", "query", "job")
+    // One address in two pools names two servers.
+    return Stream.of("name", "pool", "url", "query", "job")
         .allMatch(field -> ours.path(field).equals(theirs.path(field)));
   }
 
