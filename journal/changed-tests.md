@@ -218,3 +218,5 @@ In the fault runs one workflow in 13 now runs `declare`, which `GroupRules` judg
 The simulator's `PoolRules` finds "has no worker" anywhere in an error, since a list's error has a prefix. It counts from the step's turn, which the replies of other items had moved. Both had failed correct runs.
 
 The simulator's `Exchange.isRequestOf` compares `pool` as it does `url`, since [one address in two pools names two servers](bugs/pause-across-pools.md). A `Retry-After` binds the calls of its own pool as before.
+
+`AtOnceRules` judges an item that a failed step names as in doubt as a doubt, even if it has not left yet. It had failed a correct run: see bugs/doubted-item-sent-late.md.

@@ -9,9 +9,13 @@ import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.world.World;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /** Rules 1, 4 and 5, for a step with {@code at_once} that is committed. */
 record AtOnceRules(World world, History history) {
+  private static final Pattern DOUBTED = Pattern.compile("; items? \\[?([\\d, ]+)]? in doubt[:,]");
+
   void check(Course course, ScriptStep.Use use, StepRecord record) {
     var each = new WriteStepRules(world, history);
     int step = course.steps.size();
@@ -44,7 +48,10 @@ record AtOnceRules(World world, History history) {
             WriteStepRules.REFUSED,
             course);
       } else if (row.isMissingNode()
-          || (failed && row.isNull() && isHarmless(course, record, item))) {
+          || (failed
+              && row.isNull()
+              && !saysInDoubt(error, item)
+              && isHarmless(course, record, item))) {
         refused |= each.isRefused(course, item, record, error);
       } else {
         each.checkItem(course, use, record, item, Json.of(args.path(item)), reply);
@@ -52,6 +59,14 @@ record AtOnceRules(World world, History history) {
     }
     require(!failed || cutShort || refused, WriteStepRules.REFUSED, course);
     course.cutShort = cutShort;
+  }
+
+  /** Such an item may look harmless only because its paused worker has yet to send it. */
+  private static boolean saysInDoubt(String error, int item) {
+    return DOUBTED
+        .matcher(error)
+        .results()
+        .anyMatch(found -> List.of(found.group(1).split(", ")).contains(Integer.toString(item)));
   }
 
   private boolean isHarmless(Course course, StepRecord record, int item) {
