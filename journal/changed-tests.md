@@ -220,3 +220,8 @@ The simulator's `PoolRules` finds "has no worker" anywhere in an error, since a 
 The simulator's `Exchange.isRequestOf` compares `pool` as it does `url`, since [one address in two pools names two servers](bugs/pause-across-pools.md). A `Retry-After` binds the calls of its own pool as before.
 
 `AtOnceRules` judges an item that a failed step names as in doubt as a doubt, even if it has not left yet. It had failed a correct run: see bugs/doubted-item-sent-late.md.
+
+## A leader elected in mid-change
+
+`MembershipTest.aLeaderElectedInMidChangeCannotSplitTheGroup` failed once in CI with c leading, before its story had begun. No vote for c passes once its rules are set, so c was elected while d started.
+It now gives the lead back to a before it drops any entry. Its checks are the same.

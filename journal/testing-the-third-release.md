@@ -42,3 +42,20 @@ Guessing was 1.33 times shorter than `parallel` at p50, and **longer at p99** (0
 | A restore of a cluster whose time has a lead; the livelock at 380 workflows a second | Not run on real processes |
 | Readiness took about 60 s once, after all coordinators were killed | Not traced |
 | The cost of calls' seals, and of signatures with hundreds of workers | Not measured |
+
+## After history files, pools, groups and growth
+
+| Open | State |
+| --- | --- |
+| The tester's U4: after an upgrade and a growth, 18 workflows were unlisted or answered 410 | Probably the loss of large results that 3b2ca77e mended. One rerun was clean, but did not reach its restore. |
+| Growth's copy takes a missing piece of an ended workflow for expiry, and keeps only its id | Not mended. It hides a store's bug, and should fail aloud. No test copies a large result. |
+| Stalls of 5.1 to 5.9 s in 2 of 6 fault runs with growth, and of 7 s in one upgrade run | All on overloaded cores, and not traced. The default stays at 24 shards. |
+| A fault run with a pool abandoned 2 of 83 jobs. Another run had seven `REAL_FAILURE` time-outs. | The same |
+| One call during a `Retry-After`; a `Retry-After` that outlasts its tool's move to another pool | Each seen once by the tester |
+| `resolve` takes a misfit inside a text, list or object that is built with a later value | It fails aloud later. |
+| History files: restore, expiry, a full budget and damage | Only their author has tried them, and the budget only on the store alone. |
+| `prepare: all`, `share_for: fresh`, BoringSSL, stdio MCP, ticks, direct routing, late API connections, `never_guess` in the new planner | The tester has not tried them. |
+| `RetryRules.patienceMillis` | Looser than the promise in seeds that are short of room |
+| Two edits of `WriteStepRules`, one of the pools' oracle, and the simulator's ending of a deposed leader before a growth | No second reader |
+| Many new tests of the planner, the codec, the ticks, growth and preparing | Never seen to fail |
+| A second crash serves within 5 s | One run took 4.5 s. On overloaded cores it took 9 to 28 s to be ready. |

@@ -162,8 +162,9 @@ class MembershipTest extends ClusterStory {
   void aLeaderElectedInMidChangeCannotSplitTheGroup() throws Exception {
     cluster.found("a", "b", "c");
     cluster.start("d");
-    cluster.wires.drop(call -> call.carriesEntries() && !call.between("a", "d"));
     cluster.wires.drop(call -> call.request() instanceof Message.Vote && !call.from().equals("a"));
+    cluster.awaitNoLag("a"); // A busy machine may have held an election while d started.
+    cluster.wires.drop(call -> call.carriesEntries() && !call.between("a", "d"));
     Ledger a = cluster.ledger("a");
     cluster.await(
         "the joint entry to reach d",

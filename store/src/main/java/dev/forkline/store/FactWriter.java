@@ -171,12 +171,16 @@ final class FactWriter {
       tables.programs.logged(change, submission.program(), programs, submission.startedAt());
     }
     started.put(key, submission);
+    begin(key, submission.startedAt());
+    put(key, Keys.SUBMISSION_SLOT, submission);
+  }
+
+  private void begin(WorkflowKey key, long startedAt) {
     begun.put(
         key,
         tables.database.format >= Formats.FOURTH
-            ? new HistoryInFiles(tables, new Contents(), submission.startedAt())
-            : new HistoryInRows(tables.database, key, submission.startedAt()));
-    put(key, Keys.SUBMISSION_SLOT, submission);
+            ? new HistoryInFiles(tables, new Contents(), startedAt)
+            : new HistoryInRows(tables.database, key, startedAt));
   }
 
   private void advance(Fact.Advanced fact) throws RocksDBException {
@@ -185,6 +189,8 @@ final class FactWriter {
     invariant(before == null || !before.progress().status().isEnded(), "a workflow ends once", key);
     if (fact.progress().status().isEnded()) {
       end(fact);
+    } else if (!begun.containsKey(key) && !tables.live.containsKey(key)) {
+      begin(key, fact.startedAt()); // Only a bug logs this. To refuse it would stop every replica.
     }
   }
 

@@ -67,6 +67,11 @@ final class YamlSyntax {
           (int) text.substring(0, at + 1).lines().count(),
           "the file holds the control character U+%04X.".formatted(e.getCodePoint()),
           "Remove it, and save the file as plain UTF-8 text.");
+    } catch (NumberFormatException e) {
+      throw new UnreadableException(
+          1,
+          "not valid YAML: an escape in double quotes is no character's code.",
+          "Use single quotes.");
     } catch (YamlEngineException e) {
       throw new UnreadableException(1, "not valid YAML: " + e.getMessage() + ".", "");
     }
