@@ -56,6 +56,7 @@ Guessing was 1.33 times shorter than `parallel` at p50, and **longer at p99** (0
 | History files: restore, expiry, a full budget and damage | Only their author has tried them, and the budget only on the store alone. |
 | `prepare: all`, `share_for: fresh`, BoringSSL, stdio MCP, ticks, direct routing, late API connections, `never_guess` in the new planner | The tester has not tried them. |
 | `RetryRules.patienceMillis` | Looser than the promise in seeds that are short of room |
-| Two edits of `WriteStepRules`, one of the pools' oracle, and the simulator's ending of a deposed leader before a growth | No second reader |
+| The simulator's ending of a deposed leader before a growth | No second reader |
+| `PoolRules` times a later item of a serial `for_each` from its step's turn | A second reader found that looser than the promise. Two other gaps that it found, there and in `WriteStepRules`, are closed. |
 | Many new tests of the planner, the codec, the ticks, growth and preparing | Never seen to fail |
 | A second crash serves within 5 s | One run took 4.5 s. On overloaded cores it took 9 to 28 s to be ready. |

@@ -27,7 +27,7 @@ record PoolRules(World world, History history) {
         Math.min(
             course.earliestTurn,
             course.committedAt.isEmpty() ? course.startedAt : course.committedAt.getLast());
-    long overAt = turnAt + allowed - world.maxSkewMillis();
+    long overAt = Math.max(turnAt, course.startedAt) + allowed - world.maxSkewMillis();
     boolean explained =
         definitions.stream()
             .flatMap(

@@ -23,6 +23,7 @@ record WriteStepRules(World world, History history) {
   void check(Course course, ScriptStep.Use use, StepRecord record) {
     int step = course.steps.size();
     if (record.args() == null && course.dossier.reread && course.script.groups().isMember(step)) {
+      require(record.result() == StepRecord.Result.FAILED, "only a failed step lacks args", course);
       checkFailure(course, 0, record); // It was stopped, and its leader cannot evaluate it.
       return;
     }
