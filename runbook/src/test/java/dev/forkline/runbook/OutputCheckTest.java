@@ -7,6 +7,7 @@ import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Reading;
 import dev.forkline.runbook.file.SourceFile;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -197,5 +198,14 @@ class OutputCheckTest {
         Documents.read(List.of(new SourceFile("r.yaml", file.getBytes(UTF_8))), Map.of());
     assertThat(reading.problems()).isEmpty();
     return Runbook.of(reading.documents().getLast().source());
+  }
+
+  @KnownBug("resolve-nested-misfit")
+  @Test
+  void aMisfitInsideAnObjectThatALaterOutputHelpsToBuildIsRefused() {
+    String test = "{'a': steps.l.n, 'b': steps.w}.b * 2 == 4";
+    String runbook = "steps: [%s, %s, {id: z, tool: t, if: \"%s\"}]".formatted(WRITE, LATER, test);
+
+    assertThat(flaw(runbook, "{}")).startsWith("would fail step \"z\"");
   }
 }
