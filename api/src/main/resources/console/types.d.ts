@@ -2,6 +2,7 @@
 
 /** A user's value, as the JSON text that the API sent. */
 type Payload = string;
+type Labels = Record<string, string>;
 type Role = "read" | "run" | "approve" | "admin";
 type Status = "running" | "waiting" | "in_doubt" | "completed" | "failed" | "cancelled";
 type StepStatus = "completed" | "skipped" | "failed" | "in_doubt";
@@ -27,7 +28,9 @@ interface Visit extends Place {
 }
 
 interface Waiting {
-  for: "approval" | "timer" | "hold";
+  /** Of a lock, which has no step. */
+  key?: string;
+  for: "approval" | "signal" | "timer" | "hold" | "lock";
   step: string;
   message?: string;
   tool?: string;
@@ -64,6 +67,9 @@ interface UndeliveredNotice {
   error?: string;
 }
 interface Summary {
+  runbook_version?: number;
+  labels?: Labels;
+  dry_run?: true;
   id: string;
   runbook: string;
   status: Status;
@@ -90,18 +96,24 @@ interface Workflow extends Summary {
   namespace: string;
   next_step?: NextStep;
   doubts?: Doubt[];
-  retrying?: { step: string; attempts: number; reason: string };
+  retrying?: { step: string; attempts: number; reason: string; checking_with?: string };
   mode: string;
   started_by: string;
   input: Payload;
   steps?: Step[];
   priority?: string;
-  dry_run?: true;
   resumed_from?: string;
+  resume_id?: string;
+  /** Its resume. Added by the console. */
+  successor?: Workflow;
   trace_id?: string;
   resolved_later?: LateResolution[];
   undelivered_notices?: UndeliveredNotice[];
-  cancelled?: { by: string; at: string };
+  cancelled?: { by: string; at: string; undo?: true };
+  undoing?: { error?: string };
+  lock?: string;
+  skipped_for?: string;
+  undone?: Step[];
   output?: Payload;
   error?: string;
   would_write?: Payload;
@@ -115,12 +127,14 @@ interface Resolution {
 }
 
 interface Step {
+  index?: number;
   id: string;
   status: StepStatus;
   args?: Payload;
   output?: Payload;
   error?: string;
   shared_from?: string;
+  settled_by?: string;
   carried_on?: true;
   resolved?: Resolution & { items?: Resolution[] };
 }
@@ -171,6 +185,7 @@ interface DiscardedCall {
   replied_at_ms?: number;
   prepared: boolean;
   refuted_by?: string;
+  kind?: "scout" | "hint";
 }
 
 interface Level {
@@ -189,7 +204,36 @@ interface Controls {
   holds: Control[];
   guessing: Control[];
 }
+interface RunbookText extends Definition {
+  text: string;
+  oldest_version: number;
+}
+interface ExplainedStep {
+  id: string;
+  kind: string;
+  tool?: string;
+  reads: string[];
+  median_ms?: number;
+  accuracy?: number;
+}
+interface CriticalPath {
+  time: number;
+}
+interface Explanation {
+  steps: ExplainedStep[];
+  unit: "ms" | "calls";
+  serial: CriticalPath;
+  parallel: CriticalPath;
+  speculative: CriticalPath;
+  advice: { text: string; saves_ms?: number; saves_calls?: number }[];
+  safety: string[];
+  brakes: string[];
+  sharing: { advice: string[] };
+}
 interface Definition {
+  changed_at: string;
+  changed_by: string;
+  document?: Payload;
   name: string;
   version: number;
   effect?: string;
@@ -206,11 +250,13 @@ interface Figures {
   accuracy?: number;
 }
 interface RunbookFigures extends Figures {
+  steps: { id: string; results: number }[];
   completed: number;
   failed: number;
   serial_ms: number;
 }
 interface ToolFigures extends Figures {
+  speculative_calls?: number;
   tool_ms: number;
   open_calls?: number;
   queued_calls?: number;
@@ -222,6 +268,7 @@ interface ToolFigures extends Figures {
 }
 interface Statistics {
   coordinators: string[];
+  silent?: string[];
   runbooks: RunbookFigures[];
   tools: ToolFigures[];
 }
@@ -230,6 +277,7 @@ interface Coordinator {
   id: string;
   zone: string;
   address: string;
+  api?: string;
   state: "ready" | "not_ready" | "unreachable";
   leaving: boolean;
   waiting_for?: string;

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *     no byte of this one may leave any more
  * @param original for a write with a secret in its bytes: the attempt whose bytes it must have. A
  *     worker remembers them if that is this one, and otherwise sends the same or nothing.
+ * @param noCache if it is set, the read asks caches to pass it on
+ * @param aheadOfBarrier if it is set, no redirect may make the read a GET, whose reply a cache
+ *     could give to the same read after the barrier
  */
 public record ToolCall(
     CallId id,
@@ -41,7 +44,9 @@ public record ToolCall(
     @Since(Formats.THIRD) @Nullable Integer rules,
     @Since(Formats.THIRD) @Nullable Boolean resend,
     @Since(Formats.THIRD) @Nullable Long cutAt,
-    @Since(Formats.THIRD) @Nullable CallId original) {
+    @Since(Formats.THIRD) @Nullable CallId original,
+    @Since(Formats.FOURTH) @Nullable Boolean noCache,
+    @Since(Formats.FOURTH) @Nullable Boolean aheadOfBarrier) {
   public ToolCall(
       CallId id,
       WorkflowKey workflow,
@@ -70,6 +75,8 @@ public record ToolCall(
         wantsAge,
         wantsTimes,
         rules,
+        null,
+        null,
         null,
         null,
         null);
@@ -122,7 +129,9 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall refused(String why) {
@@ -142,7 +151,9 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall wantingAge() {
@@ -162,7 +173,9 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall wantingTimes() {
@@ -182,7 +195,9 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall withRules(@Nullable Integer meaning) {
@@ -202,7 +217,9 @@ public record ToolCall(
         meaning,
         resend,
         cutAt,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall asResend() {
@@ -222,7 +239,9 @@ public record ToolCall(
         rules,
         true,
         cutAt,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall cuttingAt(long workerMillis) {
@@ -242,7 +261,9 @@ public record ToolCall(
         rules,
         resend,
         workerMillis,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall like(@Nullable CallId attempt) {
@@ -262,7 +283,31 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        attempt);
+        attempt,
+        noCache,
+        aheadOfBarrier);
+  }
+
+  public ToolCall pastCaches(boolean ahead) {
+    return new ToolCall(
+        id,
+        workflow,
+        step,
+        tool,
+        args,
+        speculative,
+        idempotencyKey,
+        traceParent,
+        overdueMillis,
+        refusal,
+        wantsAge,
+        wantsTimes,
+        rules,
+        resend,
+        cutAt,
+        original,
+        true,
+        ahead ? true : null);
   }
 
   @Override

@@ -75,7 +75,7 @@ final class Skimmer {
         return null;
       }
       if (part != null) {
-        object.set(key, value);
+        object.set(usage.shared(key), value);
       }
     }
     return object;

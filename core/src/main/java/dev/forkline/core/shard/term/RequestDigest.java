@@ -25,6 +25,7 @@ public final class RequestDigest {
           "output",
           "replies",
           "retry_for",
+          "settle",
           "share_for",
           "timeout");
 
