@@ -1,9 +1,5 @@
 // Judges the operators' scenes, from the documents alone.
 
-import { judgeFirings } from "../firings/check.mjs";
-import { judgePools } from "../pools/check.mjs";
-import { judgeRevisions } from "../revisions/check.mjs";
-import { judgeRollouts } from "../rollouts/check.mjs";
 import { canon, ended, finalOf, groupBy, same, seconds } from "../util.mjs";
 import { judgeEpilogues } from "./epilogues.mjs";
 import { SETTINGS } from "./scenes.mjs";
@@ -344,23 +340,12 @@ function truth({ rule, history, record: { epoch } }, entry, step, opsOf, own, bo
 
 const JUDGES = {
   random: randomRun,
-  rollouts: (world, play) => judgeRollouts(world, play, (op) => excused(world, op)),
-  pools: (world, play) => judgePools(world, play, (op) => excused(world, op)),
-  revisions: judgeRevisions,
-  firings: judgeFirings,
 
   together(world, play) {
     const [{ rule, byOp }, last] = [world, chainOf(world, play).at(-1)];
     if (!last || !ended(last.status) || BATCHES.flat().some((op) => excused(world, `${play.id}/${op}`))) return;
     const callsOf = (op) => byOp.get(`${play.id}/${op}`) ?? [];
     const effectOf = (op) => callsOf(op).find(({ effect }) => effect);
-    const [run] = chainOf(world, play);
-    if (!run.cancelled)
-      rule(
-        "every member of a group is tried, and shown",
-        BATCHES[0].every((op, nth) => run.steps[nth]?.id === op && callsOf(op).some(({ wf }) => wf === run.id)),
-        () => canon(run),
-      );
     for (const [nth, batch] of BATCHES.entries())
       for (const op of batch) {
         const [step, item] = op.split("/");

@@ -3,10 +3,6 @@ import { createWriteStream, mkdirSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import { join } from "node:path";
 import { pipeline } from "node:stream/promises";
-import { FIRINGS } from "../firings/scene.mjs";
-import { POOLS } from "../pools/scene.mjs";
-import { REVISIONS } from "../revisions/scene.mjs";
-import { ROLLOUTS } from "../rollouts/scene.mjs";
 import { now, random, sleep } from "../util.mjs";
 import { Play } from "./play.mjs";
 import { REQUESTS, TABLES } from "./tables.mjs";
@@ -124,11 +120,6 @@ export const SCENES = {
       }
     },
   },
-
-  rollouts: ROLLOUTS,
-  pools: POOLS,
-  revisions: REVISIONS,
-  firings: FIRINGS,
 
   /** A step that reads the workflow's start or id fails half way, and is resumed some seconds later. */
   resumed: {

@@ -9,19 +9,11 @@ import { fileURLToPath } from "node:url";
 import { gunzipSync } from "node:zlib";
 import { check } from "../check.mjs";
 import { doctor } from "../doctor.mjs";
-import { FORGERIES as FIRINGS } from "../firings/forgeries.mjs";
-import { documents as firings } from "../firings/scene.mjs";
 import { historyOf } from "../history.mjs";
 import { stallsBefore } from "../newer/check.mjs";
 import * as newer from "../newer/workload.mjs";
 import { definitions } from "../ops/workload.mjs";
-import { FORGERIES as POOLS } from "../pools/forgeries.mjs";
-import { documents as pools } from "../pools/scene.mjs";
 import * as records from "../records.mjs";
-import { FORGERIES as REVISIONS } from "../revisions/forgeries.mjs";
-import { documents as revisions } from "../revisions/scene.mjs";
-import { FORGERIES as ROLLOUTS } from "../rollouts/forgeries.mjs";
-import { documents as rollouts } from "../rollouts/scene.mjs";
 import { RULES } from "../rules.mjs";
 import * as first from "../workload.mjs";
 
@@ -29,12 +21,9 @@ const PORT = 14_000;
 const pathOf = (name) => fileURLToPath(new URL(name, import.meta.url));
 const directory = mkdtempSync(join(tmpdir(), "forkline-checker-"));
 after(() => rmSync(directory, { recursive: true }));
-const loaderOf = (name) => {
-  const saved = join(directory, name);
-  writeFileSync(saved, gunzipSync(readFileSync(pathOf(`${name}.gz`))));
-  return () => records.load(saved);
-};
-const load = loaderOf("record.json");
+const saved = join(directory, "record.json");
+writeFileSync(saved, gunzipSync(readFileSync(pathOf("record.json.gz"))));
+const load = () => records.load(saved);
 const promises = readFileSync(pathOf("../PROMISES.md"), "utf8")
   .split("\n")
   .filter((line) => /^\| R\d/.test(line))
@@ -42,9 +31,8 @@ const promises = readFileSync(pathOf("../PROMISES.md"), "utf8")
 
 test("a sound record passes, on cases of most rules", () => {
   const rules = [...check(load()).rules.values()];
-  const ofScenes = [...check(loaderOf("scenes.json")()).rules.values()];
   assert.deepEqual(
-    [...rules, ...ofScenes].flatMap(({ broken }) => broken),
+    rules.flatMap(({ broken }) => broken),
     [],
   );
   assert.ok(rules.filter(({ cases }) => cases).length > RULES.size / 2);
@@ -58,15 +46,6 @@ test("a record is read as it was saved", () => {
 
 test("a forgery is caught in each workload", () => {
   assert.ok(doctor([load], ["V2", "V15", "V19", "V39", "V41", "V57", "V82", "V90", "V109"]));
-});
-
-test("each rule of the rollouts, pools, revisions and firings can fail", () => {
-  assert.ok(
-    doctor(
-      [loaderOf("scenes.json")],
-      Object.keys({ ...ROLLOUTS, ...POOLS, ...REVISIONS, ...FIRINGS }).map((name) => RULES.get(name).id),
-    ),
-  );
 });
 
 test("a backoff is not charged to retry_for from where a stopped coordinator cut it short", () => {
@@ -90,9 +69,9 @@ test("each promise names the rules that name it", () => {
 
 test("each promise names pages that exist", () => {
   const pages = promises.flatMap(([, , where]) => where.split("; ")).map((name) => name.split(" ")[0]);
-  const folders = [".", "guides", "reference", "internals"];
-  const exists = (page) => folders.some((folder) => existsSync(pathOf(`../../../docs/${folder}/${page}.md`)));
-  const missing = pages.filter((page) => !["README", "changelog", "openapi"].includes(page) && !exists(page));
+  const missing = pages.filter(
+    (page) => !["README", "changelog", "openapi"].includes(page) && !existsSync(pathOf(`../../../docs/${page}.md`)),
+  );
   assert.deepEqual(missing, []);
 });
 
@@ -110,10 +89,7 @@ test("the product still takes each workload's definitions", () => {
       ...each("tool", newer.TOOLS, (name) => newer.toolDocument(name, PORT)),
       ...each("runbook", newer.RUNBOOKS, newer.runbookDocument),
     ],
-    operators
-      .map(([, path, body]) => ({ kind: path.split("/")[1].slice(0, -1), name: path.split("/")[2], ...body }))
-      .concat(rollouts(PORT), pools(PORT, "pools"), revisions(PORT, "revisions", 1)),
-    firings(PORT),
+    operators.map(([, path, body]) => ({ kind: path.split("/")[1].slice(0, -1), name: path.split("/")[2], ...body })),
   ];
   for (const documents of namespaces) {
     const file = join(directory, "definitions.json");

@@ -2,10 +2,9 @@
 
 import { get } from "./api.js";
 import { h } from "./dom.js";
-import { searchLink } from "./find-page.js";
 import { holdBanner } from "./hold-banner.js";
 import { keepCurrent } from "./live.js";
-import { sectionLink } from "./place.js";
+import { sectionLink, workflowLink } from "./place.js";
 import { signOut } from "./session.js";
 import { button } from "./widgets.js";
 
@@ -57,18 +56,18 @@ function namespacePicker({ namespace, section, signal: left }) {
 
 /** @param {string} namespace */
 function finder(namespace) {
-  const text = h("input", {
+  const id = h("input", {
     type: "search",
     required: true,
-    autocapitalize: "none",
-    placeholder: "Service, label or id",
-    "aria-label": "Service, label or id",
+    pattern: "\\s*[A-Za-z0-9][A-Za-z0-9._:\\-]*\\s*",
+    placeholder: "Go to workflow id",
+    "aria-label": "Go to workflow id",
     "aria-keyshortcuts": "/",
   });
   /** @param {Event} event */
   const onsubmit = (event) => {
     event.preventDefault();
-    location.assign(searchLink(namespace, text.value));
+    location.assign(workflowLink(namespace, id.value.trim()));
   };
-  return h("form", { role: "search", onsubmit }, text, h("kbd", {}, "/"));
+  return h("form", { role: "search", onsubmit }, id, h("kbd", {}, "/"));
 }

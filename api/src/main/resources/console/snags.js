@@ -57,6 +57,5 @@ export function snagFinder({ namespace, signal }) {
 /** @param {Workflow} workflow @returns {Snag | undefined} */
 function snagOf({ next_step, retrying }) {
   if (next_step?.blocked_by === "no_worker") return { tone: "bad", title: "No worker" };
-  const title = retrying?.checking_with ? "Looking for a write" : "Being tried again";
-  return retrying && { tone: "warn", title, reason: clip(retrying.reason, 80) };
+  return retrying && { tone: "warn", title: "Being tried again", reason: clip(retrying.reason, 80) };
 }

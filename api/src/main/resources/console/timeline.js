@@ -117,8 +117,7 @@ function waste(calls) {
 }
 
 /** @param {DiscardedCall} call */
-function cause({ refuted_by, prepared, kind }) {
-  if (kind !== undefined) return ` (${kind})`;
+function cause({ refuted_by, prepared }) {
   if (refuted_by !== undefined) return ` (refuted by ${refuted_by})`;
   return prepared ? " (prepared)" : "";
 }

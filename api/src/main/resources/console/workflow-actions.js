@@ -70,9 +70,7 @@ export function resolveButtons(visit, workflow, doubt) {
           {},
           workflow.ended_at
             ? "It is not sent again. This workflow has ended, so only others that share its key read this output."
-            : workflow.undoing
-              ? "It is not sent again, and nothing reads its output."
-              : `It is not sent again. Later steps read this as ${whose}${write.shared_key || shared_from ? ", in every workflow that shares its key." : "."}`,
+            : `It is not sent again. Later steps read this as ${whose}${write.shared_key || shared_from ? ", in every workflow that shares its key." : "."}`,
         ),
         output.body,
       ],
@@ -87,7 +85,7 @@ export function resolveButtons(visit, workflow, doubt) {
   function notApplied() {
     const force = h("input", { type: "checkbox" });
     const rest = h("input", { type: "checkbox" });
-    const hasRest = restored && !shared_from && !workflow.ended_at && (!workflow.cancelled || workflow.cancelled.undo);
+    const hasRest = restored && !shared_from && !workflow.ended_at && !workflow.cancelled;
     const verb = halted ? "Record as not applied" : "Send again";
     ask({
       title: halted ? `Record the write of ${name} as not applied?` : `Send the write of ${name} again?`,
@@ -112,10 +110,7 @@ export function resolveButtons(visit, workflow, doubt) {
           force: force.checked,
           send_rest: rest.checked || undefined,
         });
-        const stopped = workflow.undoing
-          ? after.cancelled && !after.cancelled.undo
-          : after.cancelled || after.status === "failed";
-        if (!halted && !shared_from && !workflow.ended_at && stopped)
+        if (!halted && !shared_from && !workflow.ended_at && (after.cancelled || after.status === "failed"))
           throw new Error(
             `It is recorded as not applied, but not sent again: ${after.cancelled ? `${after.cancelled.by} has cancelled the workflow` : after.error}.`,
           );
@@ -132,7 +127,7 @@ function whyUnsent({ ended_at, cancelled }) {
     ? "This workflow has ended. To make the write, start a new one."
     : cancelled
       ? "The workflow then ends as cancelled."
-      : "The workflow's deadline has passed, so it then fails. A resume makes the write, unless others were undone.";
+      : "The workflow's deadline has passed, so it then fails. A resume makes the write.";
   return `That is only recorded, and this workflow sends nothing. ${own} If it has a shared key, the next workflow that wants that sends its own write.`;
 }
 
@@ -153,19 +148,17 @@ export function resumeButton(visit, workflow) {
 
 /** @param {Visit} visit @param {Workflow} workflow @param {(answer: Workflow) => void} onCancelled */
 export function cancelButton(visit, workflow, onCancelled) {
-  if (workflow.ended_at || (workflow.cancelled && !workflow.cancelled.undo)) return null;
-  const undo = h("input", { type: "checkbox" });
+  if (workflow.ended_at || workflow.cancelled) return null;
   const question = {
     title: `Cancel ${workflow.id}?`,
-    body: [
-      h("p", {}, "No further write is released. One that is already on its way is not called back. A cancel is final."),
-      workflow.undone
-        ? h("p", {}, "It stops the undoing too, so the writes that are left stay in effect.")
-        : h("label", "choice", undo, "Also undo its writes, as far as its runbook says how"),
-    ],
+    body: h(
+      "p",
+      {},
+      "No further write is released. One that is already on its way is not called back. This cannot be undone.",
+    ),
     verb: "Cancel workflow",
     danger: true,
-    act: () => post(visit, workflow, "cancel", { undo: undo.checked }).then(onCancelled),
+    act: () => post(visit, workflow, "cancel").then(onCancelled),
   };
   return needing(
     visit.caller,

@@ -1,17 +1,16 @@
 // One workflow, followed live. The API sends committed steps only, so no guess can reach this page.
 
-import { events, findWorkflow, get, path } from "./api.js";
+import { events, get, path } from "./api.js";
 import { h, update } from "./dom.js";
 import { dateAndClock } from "./format.js";
-import { labelChips } from "./labels.js";
 import { keepCurrent, refreshNow } from "./live.js";
 import { payload } from "./payload.js";
-import { lastList, runbookLink, startLink, workflowLink } from "./place.js";
+import { sectionLink, workflowLink } from "./place.js";
 import { situation } from "./situation.js";
 import { statusBadge } from "./status.js";
 import { stepEntry } from "./step.js";
 import { timelineCard } from "./timeline.js";
-import { card, factList, heading, link, startButton } from "./widgets.js";
+import { card, factList, heading, link } from "./widgets.js";
 import { cancelButton } from "./workflow-actions.js";
 
 /** About two minutes, in which the first attempt at its notice ends. */
@@ -24,15 +23,8 @@ export function workflowPage(visit, id) {
   const advice = h("div", { className: "notice", "aria-live": "polite" });
   const timeline = h("div", "notice");
   const steps = h("ol", "steps");
-  const undos = h("ol", "steps");
-  const undone = h("div", { hidden: true }, card("Undos", undos));
   const values = h("div", "stack");
-  const body = h(
-    "div",
-    { className: "columns", hidden: true },
-    h("div", "stack", card("Committed steps", steps), undone),
-    values,
-  );
+  const body = h("div", { className: "columns", hidden: true }, card("Committed steps", steps), values);
   /** How many steps the timeline was drawn for. */
   let timed = -1;
   /** How often in a row it has looked at an ended workflow, and found nothing open. */
@@ -42,30 +34,15 @@ export function workflowPage(visit, id) {
   /** The committed steps, each with the number of late resolutions that its entry shows. @type {{step: Step, late: number}[]} */
   const drawn = [];
 
-  /** @type {Workflow | undefined} */
-  let successor;
-
-  const advise = () => update(advice, state && situation(visit, { ...state, successor }));
+  const advise = () => update(advice, state && situation(visit, state));
 
   /** @param {Workflow} workflow */
   function show(workflow) {
-    const again =
-      workflow.ended_at &&
-      startButton(visit, "Start another…", startLink(visit.namespace, workflow.runbook, { like: id }), "");
-    update(
-      top,
-      heading(id, statusBadge(workflow), cancelButton(visit, workflow, showCancel), again),
-      facts(workflow),
-      labelChips(visit.namespace, workflow.labels),
-    );
+    update(top, heading(id, statusBadge(workflow), cancelButton(visit, workflow, showCancel)), facts(workflow));
     if (!state) begin(workflow);
     if (!state?.ended_at) showResult(workflow);
     state = workflow;
     drawSteps();
-    undos.append(
-      ...(workflow.undone ?? []).slice(undos.childElementCount).map((undo) => stepEntry(visit.namespace, undo)),
-    );
-    undone.hidden = undos.childElementCount === 0;
   }
 
   /** @param {Workflow} workflow */
@@ -128,15 +105,14 @@ export function workflowPage(visit, id) {
     return times.discarded ? "ended" : undefined;
   });
 
-  keepCurrent(visit.signal, async (signal) => {
-    if (!state?.resume_id) return state?.ended_at ? "ended" : undefined;
-    const next = await findWorkflow(visit.namespace, state.resume_id, signal);
-    successor = next?.resumed_from === id ? next : undefined;
-    advise();
-    return next?.ended_at ? "ended" : undefined;
-  });
-
-  return [h("nav", "crumbs", link(lastList(visit.namespace), "← Workflows")), top, notice, advice, timeline, body];
+  return [
+    h("nav", "crumbs", link(sectionLink(visit.namespace, "workflows"), "← Workflows")),
+    top,
+    notice,
+    advice,
+    timeline,
+    body,
+  ];
 }
 
 /** @param {Workflow} [workflow] */
@@ -145,20 +121,9 @@ function isSettled(workflow) {
 }
 
 /** @param {Workflow} workflow */
-function facts({
-  namespace,
-  runbook,
-  runbook_version: version,
-  mode,
-  priority,
-  dry_run,
-  started_at,
-  started_by,
-  resumed_from,
-  trace_id,
-}) {
+function facts({ namespace, runbook, mode, priority, dry_run, started_at, started_by, resumed_from, trace_id }) {
   return factList({
-    Runbook: link(runbookLink(namespace, runbook, version), version ? `${runbook}, version ${version}` : runbook),
+    Runbook: link(sectionLink(namespace, "workflows", { runbook }), runbook),
     Mode: dry_run ? `${mode}, dry run` : mode,
     Priority: priority,
     Started: `${dateAndClock(started_at)} by ${started_by}`,

@@ -33,19 +33,15 @@ class TestCommandTest {
   @TempDir Path directory;
 
   @Test
-  void theExamplesPassTheirOwnTests() throws IOException {
+  void theExamplesPassTheirOwnTests() {
     JsonNode tests = forkline("test", "../examples", "--json").exits(0).json().path("tests");
 
-    try (var files = Files.walk(Path.of("../examples"))) {
-      assertThat(tests.valueStream().map(test -> test.path("file")).distinct())
-          .isNotEmpty()
-          .hasSameSizeAs(files.filter(file -> file.toString().endsWith(".test.yaml")).toList());
-    }
+    assertThat(tests.valueStream().map(test -> test.path("file")).distinct()).hasSize(8);
   }
 
   @Test
   void theManualsExamplePasses() throws IOException {
-    String example = Files.readString(Path.of("../docs/guides/testing.md")).split("```(yaml)?")[1];
+    String example = Files.readString(Path.of("../docs/testing.md")).split("```(yaml)?")[1];
     String examples = Path.of("../examples").toAbsolutePath() + "/";
 
     forkline(

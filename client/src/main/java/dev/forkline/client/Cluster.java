@@ -24,6 +24,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -34,7 +35,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
-import javax.net.ssl.SSLParameters;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,14 +105,24 @@ public final class Cluster implements AutoCloseable {
     if (tls != null) {
       builder.sslContext(tls);
     } else if (nodes.stream().allMatch(node -> "http".equals(node.getScheme()))) {
-      // The client would set up TLS even for plain HTTP, which is slow.
-      builder.sslContext(new SSLContext(null, null, "none") {}).sslParameters(new SSLParameters());
+      builder.sslContext(trustingNobody());
     }
     this.http = builder.build();
     health = new Health(http, nodes.stream().map(node -> address(node, "/healthz")).toList());
     leads =
         new ShardLeads(
             http, nodes.stream().map(node -> address(node, "/healthz?leads=true")).toList());
+  }
+
+  /** The client would read all of the JDK's authorities even for plain HTTP, which is slow. */
+  private static SSLContext trustingNobody() {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, new TrustManager[0], null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Every JDK has TLS.", e);
+    }
   }
 
   /** With the default patience and trust. */

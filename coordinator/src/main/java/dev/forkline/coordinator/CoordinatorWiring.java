@@ -2,7 +2,6 @@ package dev.forkline.coordinator;
 
 import dev.forkline.coordinator.admission.AdmissionController;
 import dev.forkline.coordinator.admission.Gauges;
-import dev.forkline.coordinator.admission.Leeway;
 import dev.forkline.coordinator.admission.Load;
 import dev.forkline.coordinator.admission.QuotaKeeper;
 import dev.forkline.coordinator.backup.Checkpoints;
@@ -65,7 +64,6 @@ import dev.forkline.coordinator.workers.ReplyIntake;
 import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.coordinator.workers.WorkerRelay;
 import dev.forkline.coordinator.workers.WorkerSilence;
-import dev.forkline.coordinator.workers.WorkerSubset;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.growth.Growth;
 import dev.forkline.core.port.Catalog;
@@ -126,7 +124,6 @@ final class CoordinatorWiring {
   final Mesh mesh;
   final MetadataCopy metadata;
   final AdmissionController admission;
-  private final Leeway leeway = new Leeway();
   private final QuotaKeeper quotas;
   final Speculator speculator;
   final Limiter limiter;
@@ -265,7 +262,7 @@ final class CoordinatorWiring {
     UsedTerms.watch(mesh, host, limiter.guard()::newestTerm);
     recovery = new ForcedRecovery(mesh, host, clusterBinding);
     grower = new Grower(mesh, metadata, clock, shards::headway);
-    leadRequests = new LeadRequests(mesh, metadata, shards, health);
+    leadRequests = new LeadRequests(mesh, metadata, shards);
     mover =
         own(
             new Mover(
@@ -349,7 +346,6 @@ final class CoordinatorWiring {
     pulse.every(Pulse.MILLIS, this::paceBulkWork);
     pulse.every(Mesh.BEAT_MILLIS, mesh::findDetours);
     pulse.every(WorkerRelay.EVERY_MILLIS, shards.workers().workerRelay()::search);
-    pulse.every(WorkerSubset.EVERY_MILLIS, shards.workers().subset()::check);
     pulse.every(HealthMonitor.TELL_EVERY_MILLIS, health::tell);
   }
 
@@ -365,9 +361,7 @@ final class CoordinatorWiring {
             shards.workers().lateMillis(),
             shards.liveWorkflows(),
             health.finding().vitals().busyShare() * Runtime.getRuntime().availableProcessors());
-    leeway.read(health.finding().vitals().machineShare(), ClusterClock.monotonicMillis());
-    health.take(load, leeway.isCompiling() && !admission.hasLasted());
-    admission.bear(leeway.times(admission.hasLasted()));
+    health.take(load);
     admission.read(load, health.excusesDelay());
   }
 
@@ -457,7 +451,7 @@ final class CoordinatorWiring {
     removedSeeds.note(copy.topology());
     follow(copy);
     // Never the founding's list: workers would drop every coordinator that has joined since.
-    shards.workers().advertise(copy.version(), linkAddresses(copy), copy.topology());
+    shards.workers().advertise(copy.version(), linkAddresses(copy));
     admitWorkers(copy.catalog().tokenTable());
     preloader.take(copy.catalog());
   }
@@ -528,10 +522,7 @@ final class CoordinatorWiring {
         shards.status(),
         shards.workers().status(),
         health.finding(),
-        dataSize.bytes(),
-        metadata.catalog().format() >= Formats.FOURTH
-            ? ((NodeConfig.Coordinator) config.duties()).advertisedApi().toString()
-            : null);
+        dataSize.bytes());
   }
 
   CompletableFuture<Map<String, NodeStatus>> askAllForStatus() {

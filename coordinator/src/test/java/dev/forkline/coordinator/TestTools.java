@@ -10,24 +10,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 
-/** A read and a write that echo their arguments, and count their calls for each workflow. */
+/** A read that echoes its arguments, and a write that counts its calls for each workflow. */
 final class TestTools implements AutoCloseable {
   private final HttpServer server;
   private final Map<String, Integer> pages = new ConcurrentHashMap<>();
-  private final Map<String, Integer> echoes = new ConcurrentHashMap<>();
-  private volatile CompletableFuture<Void> echoDue = CompletableFuture.completedFuture(null);
   private volatile CompletableFuture<Integer> pageStatus = CompletableFuture.completedFuture(200);
 
   TestTools() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 256);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext(
-        "/echo",
-        call -> {
-          echoes.merge(call.getRequestHeaders().getFirst("Forkline-Workflow"), 1, Integer::sum);
-          echoDue.join();
-          answer(call, 200);
-        });
+    server.createContext("/echo", call -> answer(call, 200));
     server.createContext(
         "/page",
         call -> {
@@ -45,15 +37,6 @@ final class TestTools implements AutoCloseable {
   CompletableFuture<Integer> stallPages() {
     pageStatus = new CompletableFuture<>();
     return pageStatus;
-  }
-
-  CompletableFuture<Void> stallEchoes() {
-    echoDue = new CompletableFuture<>();
-    return echoDue;
-  }
-
-  int echoes(String workflow) {
-    return echoes.getOrDefault(workflow, 0);
   }
 
   int pages(String workflow) {

@@ -1,7 +1,6 @@
 package dev.forkline.replication;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +23,8 @@ public interface Machine {
    */
   void restore(@Nullable Path snapshot) throws IOException;
 
-  /**
-   * Applies one committed entry. Indexes rise, but skip those that the log uses for itself.
-   *
-   * @param entry it has an array, which is the log's own and must not be changed
-   */
-  void apply(long index, ByteBuffer entry) throws IOException;
+  /** Applies one committed entry. Indexes rise, but skip those that the log uses for itself. */
+  void apply(long index, byte[] entry) throws IOException;
 
   /**
    * Creates {@code directory}, and fills it with the state after the last applied entry. Applying

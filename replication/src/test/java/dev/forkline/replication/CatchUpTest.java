@@ -47,22 +47,6 @@ class CatchUpTest extends ClusterStory {
     commitUntilLogsAreShort();
   }
 
-  @Test
-  void aFollowerGetsEntriesThatItsLeaderHasOnlyInTheSegmentThatItIsWriting() throws Exception {
-    cluster.snapshotEvery = 100_000;
-    cluster.found("a", "b", "c");
-    cluster.lead("a");
-    cluster.kill("c");
-    cluster.commitMany("small", 40);
-    cluster.commitMany(ENTRY, 10);
-
-    cluster.wires.drop(call -> call.request() instanceof Message.Vote);
-    cluster.start("c");
-    cluster.commitMany(ENTRY, 20);
-
-    cluster.assertNothingLost("a", "b", "c");
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aSnapshotIsOfferedFirstOnlyWhenEveryNodeReadsOffers(int format) throws Exception {

@@ -10,8 +10,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,22 +110,11 @@ class FullDiskTest {
   void aLogThatIsKeptForAnAbsentReplicaLeavesTheReserveFree() throws Exception {
     try (var cluster = new Cluster(roomy)) {
       foundWithALargeStore(cluster);
-      cluster.lead("a"); // Followers keep only what their leader keeps.
       cluster.kill("b");
-      cluster.ledger("c").whenVerifying = () -> LockSupport.parkNanos(100_000_000);
 
       cluster.commitMany("x".repeat(20_000), 60);
 
-      // The log since the last snapshot but one is always kept, and only an entry brings another.
-      // Each of these is large enough for one, and they stay far fewer than a keeps.
-      var tries = new AtomicInteger();
-      cluster.await(
-          "c to purge",
-          () -> {
-            Thread.sleep(250L << tries.incrementAndGet());
-            cluster.commit("y".repeat(1_000) + tries);
-            return cluster.logBytes("c") < 200_000;
-          });
+      cluster.await("c to purge", () -> cluster.logBytes("c") < 200_000);
       assertThat(cluster.logBytes("a")).isGreaterThan(1_000_000);
     }
   }

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
-import com.google.common.hash.Hashing;
-import dev.forkline.runbook.json.HalfPairs;
 import dev.forkline.runbook.json.JsonText;
 import dev.forkline.runbook.json.Usage;
 import java.io.ByteArrayOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -70,7 +70,7 @@ public final class Json {
   }
 
   public static Json parse(String text) {
-    return parse(HalfPairs.escapedIn(text));
+    return parse(text.getBytes(UTF_8));
   }
 
   /**
@@ -156,8 +156,12 @@ public final class Json {
   public String digest() {
     String known = digest;
     if (known == null) {
-      byte[] sum = Hashing.sha256().hashBytes(bytes()).asBytes();
-      known = HexFormat.of().formatHex(sum, 0, DIGEST_BYTES);
+      try {
+        byte[] sum = MessageDigest.getInstance("SHA-256").digest(bytes());
+        known = HexFormat.of().formatHex(sum, 0, DIGEST_BYTES);
+      } catch (NoSuchAlgorithmException e) {
+        throw new AssertionError("every JVM has SHA-256", e);
+      }
       digest = known;
     }
     return known;
@@ -165,10 +169,9 @@ public final class Json {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return this == other
-        || (other instanceof Json json
-            && Arrays.equals(text, json.text)
-            && Objects.equals(standIn, json.standIn));
+    return other instanceof Json json
+        && Arrays.equals(text, json.text)
+        && Objects.equals(standIn, json.standIn);
   }
 
   @Override

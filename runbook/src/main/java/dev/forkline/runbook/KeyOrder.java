@@ -18,11 +18,10 @@ public final class KeyOrder {
       Pattern.compile(
           String.join(
               "|",
-              "runbook/" + Includes.FIELD,
-              "runbook/(steps/\\d+(/steps/\\d+)?(/together/\\d+)?(/undo|/hint)?|on_failure|on_doubt|on_end)/args",
-              "runbook/((steps/\\d+/)+for_each|inputs/.*/default)",
+              "runbook/(steps/\\d+|on_failure|on_doubt)/args",
+              "runbook/(steps/\\d+/for_each|inputs/.*/default)",
               "tool(/job/(poll|fetch|cancel))?/(body|query/.*|form/.*)",
-              "tool/(output|pages/next/.*|settle/(args|output))"),
+              "tool/(output|pages/next/.*)"),
           Pattern.DOTALL);
 
   /** No pattern above is longer, and a document may be far deeper. */

@@ -25,8 +25,7 @@ public final class LostParameters {
       Function<String, @Nullable Tool> before,
       Function<String, @Nullable Tool> after) {
     var mistakes = new ArrayList<Mistake>();
-    for (UnusedArgs.WrittenCall written : UnusedArgs.callsOf(runbook, mistakes)) {
-      Field call = written.field();
+    for (Field call : UnusedArgs.callsOf(runbook, mistakes)) {
       String name = call.get("tool").node().asText();
       Tool old = before.apply(name);
       Tool tool = after.apply(name);

@@ -2,12 +2,10 @@ package dev.forkline.runbook;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Variable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,14 +42,6 @@ public final class StaleTime {
     return mistakes;
   }
 
-  /** An included runbook may get the time as an input. */
-  private static Stream<AccessPath> behind(AccessPath access, Step step) {
-    Formula formula = step.standpoint().formulaOf(access);
-    return formula == null
-        ? Stream.of(access)
-        : formula.madeOf(Rendered.class).flatMap(Rendered::directAccesses);
-  }
-
   private static boolean isIn(Step step, Tool tool) {
     boolean fresh =
         tool.effect() == ToolEffect.LIVE_READ
@@ -60,7 +50,6 @@ public final class StaleTime {
         && requireNonNull(step.call())
             .expressions()
             .flatMap(each -> each.accesses().stream())
-            .flatMap(access -> behind(access, step))
             .anyMatch(
                 access ->
                     access.variable() == Variable.WORKFLOW

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
-import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Postscript;
@@ -21,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /** Turns one batch of facts into one atomic change. */
@@ -106,7 +104,7 @@ final class FactWriter {
       case Fact.IdKept(var key, var runbook, long startedAt, var end) -> {
         dropEarlier(key);
         firstWithHistory += firstWithHistory == nextEnding ? 1 : 0;
-        takeId(Summary.of(new Fact.Advanced(key, runbook, startedAt, end)), end.request());
+        takeId(new Fact.Advanced(key, runbook, startedAt, end));
       }
       case Fact.ProgramKept(var program, long at) -> {
         change.put(Keys.program(program.digest()), program);
@@ -130,8 +128,6 @@ final class FactWriter {
       case Fact.PostscriptsKept(var key, var nonce, var all) ->
           addPostscripts(new Fact.PostscriptsAdded(key, nonce, all), true);
       case Fact.KeyChanged(var key) -> store(key);
-      case Fact.LockChanged(var ticket) -> change.put(Keys.ticket(ticket.bid()), ticket);
-      case Fact.LockLeft(var bid) -> change.delete(Keys.ticket(bid));
       case Fact.FiringChanged(var firing) -> {
         change.put(Keys.firing(firing.alert()), firing);
         change.put(
@@ -183,7 +179,7 @@ final class FactWriter {
     begun.put(
         key,
         tables.database.format >= Formats.FOURTH
-            ? HistoryInFiles.begin(tables, startedAt)
+            ? new HistoryInFiles(tables, new Contents(), startedAt)
             : new HistoryInRows(tables.database, key, startedAt));
   }
 
@@ -198,29 +194,24 @@ final class FactWriter {
     }
   }
 
-  private void takeId(Summary row, String request) throws RocksDBException {
+  private Summary takeId(Fact.Advanced fact) throws RocksDBException {
+    WorkflowKey key = fact.key();
+    Summary row = Summary.of(fact);
     long number = nextEnding++;
+    String request = fact.progress().request();
+
     change.put(
-        Keys.id(row.key()),
+        Keys.id(key),
         new Ending(number, request, row.status(), row.committed(), row.startedAt(), row.endedAt()));
     endings.put(number, row);
-  }
-
-  private @Nullable Caption caption(WorkflowKey key) {
-    Submission fresh = started.get(key);
-    if (fresh != null) {
-      return Caption.of(fresh);
-    }
-    Live live = tables.live.get(key);
-    return live == null ? null : live.caption;
+    return row;
   }
 
   private void end(Fact.Advanced fact) throws RocksDBException {
     WorkflowKey key = fact.key();
     deleteLiveRows(key);
     put(key, Keys.END_SLOT, fact.progress());
-    Summary row = tables.labels.add(change, Summary.of(fact).with(caption(key)));
-    takeId(row, fact.progress().request());
+    Summary row = takeId(fact);
     if (row.status() == Status.FAILED) {
       Submission submission = started.containsKey(key) ? started.get(key) : tables.submission(key);
       Programs.keep(change, requireNonNull(submission).program(), row.endedAt());
@@ -236,9 +227,6 @@ final class FactWriter {
     Submission its = started.containsKey(key) ? started.get(key) : tables.submission(key);
     if (its == null || !its.nonce().equals(more.nonce())) {
       return;
-    }
-    if (begun.getOrDefault(key, tables.histories.inHeap(key)) instanceof HistoryInFiles inFiles) {
-      inFiles.mayHavePostscripts = true;
     }
     List<Postscript> stored = started.containsKey(key) ? List.of() : tables.postscripts(key);
     List<Postscript> all =
@@ -267,7 +255,7 @@ final class FactWriter {
       Summary row = each.getValue();
       Extent contents =
           advanced.containsKey(row.key()) && history(row.key()) instanceof HistoryInFiles inFiles
-              ? tables.files.append(Slice.of(inFiles.contents().encode()))
+              ? tables.files.append(inFiles.contents().encode())
               : null;
       change.put(Keys.ending(each.getKey()), row.withContents(contents));
     }
@@ -275,6 +263,7 @@ final class FactWriter {
 
   private void commit() throws RocksDBException {
     queueEndings();
+    tables.files.flush();
     change.commit();
     tables.marks = new Marks(tables.marks.ids(), firstWithHistory, nextEnding);
     tables.remit = remit;
@@ -287,8 +276,7 @@ final class FactWriter {
       } else if (known != null) {
         known.advance(last);
       } else {
-        tables.live.put(
-            last.key(), new Live(last, history(last.key()), caption(last.key()), false));
+        tables.live.put(last.key(), new Live(last, history(last.key()), false));
       }
     }
   }
@@ -298,12 +286,11 @@ final class FactWriter {
     if (live != null && live.hasRows) {
       change.delete(Keys.live(key));
       change.delete(Keys.contents(key));
-      change.delete(Keys.caption(key));
     }
   }
 
   private void put(WorkflowKey key, int slot, Object record) throws RocksDBException {
-    history(key).put(change, slot, Slice.of(Codec.encode(record, tables.database.format)), false);
+    history(key).put(change, slot, Codec.encode(record, tables.database.format), false);
   }
 
   private StoredHistory history(WorkflowKey key) {

@@ -1,6 +1,5 @@
 package dev.forkline.store;
 
-import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.WorkflowKey;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -49,11 +48,11 @@ final class Histories {
     if (queued.contents() == null) {
       return new HistoryInRows(tables.database, queued.key(), queued.startedAt());
     }
-    Slice record = tables.files.read(queued.contents(), new byte[queued.contents().length()]);
+    byte[] record = tables.files.read(queued.contents());
     return record == null
         ? null
         : new HistoryInFiles(
-            tables, Contents.decode(record.array(), record.offset()), queued.startedAt());
+            tables, Contents.decode(record, RecordHeader.BYTES), queued.startedAt());
   }
 
   synchronized void onEnded(WorkflowKey key, StoredHistory history) {

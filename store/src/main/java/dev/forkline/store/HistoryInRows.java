@@ -1,6 +1,5 @@
 package dev.forkline.store;
 
-import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.store.Database.Change;
@@ -43,8 +42,8 @@ final class HistoryInRows implements StoredHistory {
   }
 
   @Override
-  public void put(Change change, int slot, Slice record, boolean asItIs) throws RocksDBException {
-    change.putBytes(rows.and(slot), Compressor.expand(record));
+  public void put(Change change, int slot, byte[] record, boolean asItIs) throws RocksDBException {
+    change.putBytes(rows.and(slot), Compressor.expand(record, 0));
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.forkline.store;
 
 import dev.forkline.core.state.Fact;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A live workflow's last progress.
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Live {
   final StoredHistory history;
-  final @Nullable Caption caption;
   private Fact.Advanced kept;
   private int committed;
 
@@ -21,8 +19,7 @@ final class Live {
   /** Whether any snapshot has had it. */
   boolean hasRows;
 
-  Live(Fact.Advanced first, StoredHistory history, @Nullable Caption caption, boolean stored) {
-    this.caption = caption;
+  Live(Fact.Advanced first, StoredHistory history, boolean stored) {
     this.history = history;
     this.hasRows = stored;
     this.kept = first;

@@ -64,7 +64,7 @@ final class RocksOptions implements AutoCloseable {
         .setCreateIfMissing(true)
         .setCreateMissingColumnFamilies(true)
         .setWriteBufferManager(own(buffers))
-        .setMaxBackgroundJobs(Math.max(2, Runtime.getRuntime().availableProcessors()))
+        .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
         .setMaxOpenFiles(64)
         .setTableCacheNumshardbits(0)
         .setMaxFileOpeningThreads(1)

@@ -1,6 +1,5 @@
 package dev.forkline.store;
 
-import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.store.Database.Change;
 import java.util.function.Consumer;
@@ -22,7 +21,7 @@ sealed interface StoredHistory permits HistoryInFiles, HistoryInRows {
   byte @Nullable [] piece(long value, int number) throws RocksDBException;
 
   /** {@code asItIs} says that its leader has compressed the record, if that was worth it. */
-  void put(Change change, int slot, Slice record, boolean asItIs) throws RocksDBException;
+  void put(Change change, int slot, byte[] record, boolean asItIs) throws RocksDBException;
 
   void putPiece(Change change, long value, int number, byte[] text) throws RocksDBException;
 

@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,17 +18,15 @@ public final class Dialer implements AutoCloseable {
   private final Bootstrap bootstrap;
   private final EventLoop loop;
   private final Address address;
-  private final BooleanSupplier networkClosed;
   private long pauseMillis = FIRST_PAUSE_MILLIS;
   private String lastTrouble = "";
   private volatile @Nullable Channel channel;
   private volatile boolean closed;
 
-  Dialer(Bootstrap bootstrap, EventLoop loop, Address address, BooleanSupplier networkClosed) {
+  Dialer(Bootstrap bootstrap, EventLoop loop, Address address) {
     this.bootstrap = bootstrap;
     this.loop = loop;
     this.address = address;
-    this.networkClosed = networkClosed;
   }
 
   /** Stops dialling, and closes the link if there is one. */
@@ -40,12 +37,6 @@ public final class Dialer implements AutoCloseable {
     if (current != null && current.isOpen()) {
       current.close();
     }
-  }
-
-  /** Whether it has a connection, which may still be in its handshake. */
-  public boolean isConnected() {
-    Channel current = channel;
-    return current != null && current.isActive();
   }
 
   void connect() {
@@ -76,7 +67,7 @@ public final class Dialer implements AutoCloseable {
   }
 
   private void redial(String trouble) {
-    if (closed || networkClosed.getAsBoolean()) {
+    if (closed || loop.isShuttingDown()) {
       return;
     }
     if (!trouble.equals(lastTrouble)) {

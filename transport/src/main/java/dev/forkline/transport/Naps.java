@@ -7,13 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Has one network thread sleep until its next tick, whenever it has run out of work. */
 final class Naps implements SelectStrategy {
-  private static final int MOST_IDLE_NAPS = 6;
-
   private final Cadence cadence;
   private final Cadence.Slot slot;
   private volatile @Nullable Thread thread;
-  private int idleNaps;
-  private long blockedAt;
 
   Naps(Cadence cadence, Cadence.Slot slot) {
     this.cadence = cadence;
@@ -25,8 +21,7 @@ final class Naps implements SelectStrategy {
     if (hasTasks) {
       return selectNow.get();
     }
-    long tick = cadence.tickNanos();
-    if (tick == 0 || isQuiet(tick)) {
+    if (cadence.tickNanos() == 0) {
       return SELECT;
     }
     int ready = selectNow.get();
@@ -35,21 +30,7 @@ final class Naps implements SelectStrategy {
     }
     thread = Thread.currentThread();
     LockSupport.parkNanos(cadence.nanosUntil(slot));
-    ready = selectNow.get();
-    idleNaps = ready > 0 ? 0 : idleNaps + 1;
-    return ready;
-  }
-
-  /**
-   * A thread that has none of the busy links wakes for each event, until two come close together.
-   */
-  private boolean isQuiet(long tickNanos) {
-    if (idleNaps < MOST_IDLE_NAPS) {
-      return false;
-    }
-    long before = blockedAt;
-    blockedAt = System.nanoTime();
-    return blockedAt - before > 2 * tickNanos;
+    return selectNow.get();
   }
 
   void rouse() {

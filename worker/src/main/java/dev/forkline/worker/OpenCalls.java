@@ -223,7 +223,7 @@ final class OpenCalls {
   }
 
   private static byte[] encode(@Nullable Link link, FromWorker report) {
-    return requireNonNull(link).encode(new Uplink.Report(report).inFormat(link.format()));
+    return requireNonNull(link).encode(new Uplink.Report(report));
   }
 
   private final class OpenCall implements Sending.Watcher {

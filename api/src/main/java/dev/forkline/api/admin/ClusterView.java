@@ -72,8 +72,7 @@ record ClusterView(
       long diskFreeBytes,
       long diskTotalBytes,
       long storeBytes,
-      @Nullable Long dataBytes,
-      @Nullable String api) {
+      @Nullable Long dataBytes) {
 
     static Vitals of(NodeStatus status) {
       return new Vitals(
@@ -92,8 +91,7 @@ record ClusterView(
           status.diskFreeBytes(),
           status.diskTotalBytes(),
           status.replicas().stream().mapToLong(NodeStatus.Replica::storeBytes).sum(),
-          status.dataBytes(),
-          status.api());
+          status.dataBytes());
     }
   }
 

@@ -84,10 +84,9 @@ final class AlertMemory {
         last.runbook(), last.workflow(), fate == null ? Status.FAILED : fate.status());
   }
 
-  /** Returns its latest firing, which need not be the one that this notice ends. */
-  @Nullable Firing resolved() {
+  void resolved() {
     Long endsAt = coordinator.format() >= Formats.FOURTH ? alert.endsAt() : null;
-    return tell(new Request.AlertResolved(key, alert.startsAt(), endsAt));
+    tell(new Request.AlertResolved(key, alert.startsAt(), endsAt));
   }
 
   /**

@@ -114,7 +114,7 @@ final class RouteInput {
     return parts;
   }
 
-  static @Nullable JsonNode valueOf(String part, Alert alert) {
+  private static @Nullable JsonNode valueOf(String part, Alert alert) {
     String[] path = part.split("\\.", 2);
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     JsonNode value =

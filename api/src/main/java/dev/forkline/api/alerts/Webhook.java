@@ -55,7 +55,6 @@ public final class Webhook {
     long truncated =
         AlertStream.read(
             apiRequest.upload(),
-            apiRequest.definitions().alertRoutes().stream().anyMatch(it -> it.onResolved() != null),
             batch -> {
               apiRequest.readmit(); // One delivery can go on for ever.
               long needed = batch.size() * THREAD_BYTES + results.bytes();
@@ -87,7 +86,7 @@ public final class Webhook {
       return new AlertResults.Unfit(malformed.detail());
     }
     try {
-      return take(apiRequest, alert, text);
+      return take(apiRequest, alert);
     } catch (IllegalArgumentException unfit) {
       return new AlertResults.Unfit("Alert " + alert.fingerprint() + ": " + unfit.getMessage());
     } catch (ProblemException | CompletionException failure) {
@@ -99,7 +98,7 @@ public final class Webhook {
     }
   }
 
-  private Outcome take(ApiRequest apiRequest, Alert alert, JsonNode text) {
+  private Outcome take(ApiRequest apiRequest, Alert alert) {
     AlertRoute route = route(apiRequest, alert);
     if (route == null) {
       return new Taken(
@@ -108,13 +107,8 @@ public final class Webhook {
     var memory =
         new AlertMemory(apiRequest.coordinator(), catalogAlerts, apiRequest.namespace(), alert);
     if (!alert.firing()) {
-      Firing latest = memory.resolved();
-      String signalled =
-          route.onResolved() == null
-              ? null
-              : new ResolvedSignal(apiRequest, alert, route.runbook(), route.onResolved())
-                  .send(latest, text);
-      return new Taken(alert.fingerprint(), Result.RESOLVED, signalled);
+      memory.resolved();
+      return new Taken(alert.fingerprint(), Result.RESOLVED, null);
     }
     AlertMemory.Known known = memory.fires();
     Firing firing = known.firing();
@@ -200,8 +194,7 @@ public final class Webhook {
                 false,
                 apiRequest.token().name(),
                 tracing.begin(key, apiRequest.header("traceparent")))
-            .withPriority(Priority.of(route.priority()))
-            .with(RouteLabels.of(route, alert));
+            .withPriority(Priority.of(route.priority()));
     if (possibleRepeat) {
       submit = submit.asPossibleRepeat();
     }

@@ -69,13 +69,12 @@ final class Dispatcher {
     var finished = new CompletableFuture<Boolean>();
     CompletableFuture<ApiAnswer> answer;
     try {
-      Gatekeeper.Presented secret =
-          route.access() == RouteAccess.NONE
-              ? null
-              : Gatekeeper.presented(request.getHeader(HttpHeaders.AUTHORIZATION));
-      Token token = secret == null ? null : tokenFor(route, secret, namespace);
+      String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
+      Token token = tokenFor(route, authorization, namespace);
       Runnable admission =
-          secret == null ? () -> {} : () -> gatekeeper.admit(secret, route.access(), namespace);
+          token == null
+              ? () -> {}
+              : () -> gatekeeper.admit(authorization, route.access(), namespace);
       OpenRequests.Seat seat = token == null ? null : open.seat(holder(token, namespace), request);
       if (seat != null) {
         answered.whenComplete((_, _) -> seat.leave());
@@ -126,11 +125,15 @@ final class Dispatcher {
         .whenComplete((_, _) -> finished.complete(true));
   }
 
-  private Token tokenFor(Route route, Gatekeeper.Presented secret, @Nullable String namespace) {
+  private @Nullable Token tokenFor(
+      Route route, @Nullable String authorization, @Nullable String namespace) {
+    if (route.access() == RouteAccess.NONE) {
+      return null;
+    }
     // A change is refused for its namespace only once it is read, so that this can be remembered.
     return route.isAdminsChange()
-        ? gatekeeper.permit(secret, route.access(), namespace)
-        : gatekeeper.admit(secret, route.access(), namespace);
+        ? gatekeeper.permit(authorization, route.access(), namespace)
+        : gatekeeper.admit(authorization, route.access(), namespace);
   }
 
   private CompletableFuture<ApiAnswer> inAnOutage(

@@ -136,9 +136,7 @@ public final class CommitCounts implements Observer {
   AtomicLongArray of(Level level) {
     AtomicLongArray known = tallies.get(level);
     if (known != null) {
-      if (!used.contains(level)) { // Adding takes a lock that all leaders share.
-        used.add(level);
-      }
+      used.add(level);
       return known;
     }
     if (tallies.size() >= maxNames && clock.getAsLong() - sweptAt >= IDLE_MILLIS) {

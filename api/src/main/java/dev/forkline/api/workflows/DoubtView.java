@@ -5,7 +5,6 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
-import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
@@ -108,7 +107,10 @@ record DoubtView(
       return List.of();
     }
     Doubt left = found.remarks().notice();
-    boolean halted = isHalted(found.progress(), left);
+    boolean halted =
+        left == null
+            ? found.progress().stop() != null
+            : !left.write().isNotice() || found.progress().wasCancelled();
     NextStep next = found.remarks().next();
     boolean toldByNext = next != null && next.doubts() == null;
     return shownBy(found).stream()
@@ -121,15 +123,6 @@ record DoubtView(
                     toldByNext ? List.of() : neededBySharers.apply(shown),
                     Details.of(found, shown)))
         .toList();
-  }
-
-  private static boolean isHalted(Progress progress, @Nullable Doubt left) {
-    if (left == null ? progress.undoing() != null : left.write().servesUndoing()) {
-      return progress.wasCancelledPlainly();
-    }
-    return left == null
-        ? progress.stop() != null
-        : !left.write().isNotice() || progress.wasCancelled();
   }
 
   /** Null unless the state shows the very doubt that this word is about. */

@@ -2,7 +2,6 @@ package dev.forkline.api.workflows;
 
 import dev.forkline.api.observe.Timings;
 import dev.forkline.core.protocol.Reply;
-import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
@@ -56,8 +55,7 @@ record Timeline(
       long sentAtMs,
       @Nullable Long repliedAtMs,
       boolean prepared,
-      @Nullable String refutedBy,
-      @Nullable Glimpse kind) {}
+      @Nullable String refutedBy) {}
 
   /** {@code load} gives the text of a stand-in. */
   static Timeline of(Reply.Found found, UnaryOperator<Json> load) {
@@ -145,8 +143,7 @@ record Timeline(
         call.sentAt() - start,
         call.repliedAt() == 0 ? null : call.repliedAt() - start,
         workflow.isPrepared(call.sentAt()),
-        idOf(call.refutedBy(), steps),
-        call.glimpse());
+        idOf(call.refutedBy(), steps));
   }
 
   private static @Nullable String idOf(@Nullable Integer step, List<StepRecord> reached) {

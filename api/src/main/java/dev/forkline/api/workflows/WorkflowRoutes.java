@@ -1,5 +1,7 @@
 package dev.forkline.api.workflows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.ApiRequest;
@@ -7,9 +9,6 @@ import dev.forkline.api.http.PieceSource;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.api.observe.Tracing;
-import dev.forkline.coordinator.catalog.Role;
-import dev.forkline.core.codec.Formats;
-import dev.forkline.core.protocol.Particulars;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
@@ -19,8 +18,6 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,26 +40,6 @@ public final class WorkflowRoutes {
 
   public static CompletableFuture<ApiAnswer> prepare(ApiRequest apiRequest) {
     Request.Submit submit = submission(apiRequest, null);
-    Integer version = submit.particulars() == null ? null : submit.particulars().version();
-    return version == null
-        ? prepare(apiRequest, submit)
-        : CompletableFuture.runAsync(
-                () -> requireLatest(apiRequest, submit.runbook(), version),
-                Thread::startVirtualThread)
-            .thenCompose(_ -> prepare(apiRequest, submit));
-  }
-
-  private static void requireLatest(ApiRequest apiRequest, String runbook, int version) {
-    var defined = apiRequest.definitions().runbooks().get(runbook);
-    if (defined != null && defined.current().version() != version) {
-      throw new ProblemException(
-          apiRequest.token().role().includes(Role.ADMIN) ? 400 : 403,
-          "Only the latest version, %d, can be prepared.".formatted(defined.current().version()));
-    }
-  }
-
-  private static CompletableFuture<ApiAnswer> prepare(
-      ApiRequest apiRequest, Request.Submit submit) {
 
     var prepare =
         new Request.Prepare(
@@ -84,16 +61,7 @@ public final class WorkflowRoutes {
     RequestFields body =
         apiRequest
             .bodyWithNamed("input", Limits.MAX_INPUT_BYTES)
-            .only("runbook", "input", "mode", "dry_run", "priority", "labels", "version");
-    var particulars =
-        new Particulars(
-            LabelFields.read(body),
-            false,
-            body.has("version") ? body.integer("version", 1, Integer.MAX_VALUE) : null,
-            apiRequest.token().role().includes(Role.ADMIN));
-    if (!particulars.labels().isEmpty() || particulars.version() != null) {
-      LabelFields.requireUpgraded(apiRequest, "A submission with \"labels\" or \"version\"");
-    }
+            .only("runbook", "input", "mode", "dry_run", "priority");
     Priority priority = body.choice("priority", Priority.NORMAL);
 
     return new Request.Submit(
@@ -104,8 +72,7 @@ public final class WorkflowRoutes {
             body.flag("dry_run", false),
             apiRequest.token().name(),
             traceParent)
-        .withPriority(priority)
-        .with(particulars);
+        .withPriority(priority);
   }
 
   public static CompletableFuture<ApiAnswer> get(ApiRequest apiRequest) {
@@ -127,15 +94,8 @@ public final class WorkflowRoutes {
         .thenCompose(
             reply -> {
               apiRequest.readmit(); // Even a refusal tells something of the workflow.
-              return show(apiRequest, reply).whenComplete((_, _) -> letGoOfSteps(reply));
+              return show(apiRequest, reply);
             });
-  }
-
-  /** The futures of a long wait are old, and the collector would copy all that they reach. */
-  private static void letGoOfSteps(Reply shown) {
-    if (shown instanceof Reply.Found found && found.steps() instanceof ArrayList<?> steps) {
-      steps.clear();
-    }
   }
 
   public static CompletableFuture<ApiAnswer> timeline(ApiRequest apiRequest) {
@@ -152,16 +112,12 @@ public final class WorkflowRoutes {
   }
 
   public static CompletableFuture<ApiAnswer> cancel(ApiRequest apiRequest) {
-    // A mistyped "undo" must not pass for a plain cancel, after which nothing can be undone.
-    boolean undo =
-        !Arrays.equals(apiRequest.bodyBytes(), Json.NULL.bytes())
-            && apiRequest.body().only("undo").flag("undo", false);
-    if (undo && apiRequest.coordinator().catalog().format() < Formats.FOURTH) {
-      throw new ProblemException(503, "\"undo\" needs every node to be upgraded.");
+    // An emergency stop takes any body, but must not pass for a rehearsal.
+    if (new String(apiRequest.bodyBytes(), UTF_8).contains("\"dry_run\"")) {
+      throw ProblemException.invalid(
+          "A cancel has no \"dry_run\". POST /bulk/cancel gives a preview.");
     }
-    return ask(
-        apiRequest,
-        new Request.Cancel(key(apiRequest), apiRequest.token().name(), undo ? true : null));
+    return ask(apiRequest, new Request.Cancel(key(apiRequest), apiRequest.token().name()));
   }
 
   public static CompletableFuture<ApiAnswer> resolve(ApiRequest apiRequest) {
@@ -192,18 +148,14 @@ public final class WorkflowRoutes {
 
   public static CompletableFuture<ApiAnswer> decide(ApiRequest apiRequest, boolean approved) {
     RequestFields body = apiRequest.body().only("step", "comment");
-    var decide =
+    return ask(
+        apiRequest,
         new Request.Decide(
             key(apiRequest),
-            body.text("step", Names.FULL_STEP_ID),
+            body.text("step", Names.STEP_ID),
             approved,
             body.comment("comment"),
-            apiRequest.token().name());
-    return apiRequest
-        .coordinator()
-        .ask(decide)
-        .thenCompose(reply -> EarlierDecision.explain(reply, decide, apiRequest.coordinator()))
-        .thenCompose(reply -> show(apiRequest, reply));
+            apiRequest.token().name()));
   }
 
   public static CompletableFuture<ApiAnswer> resume(ApiRequest apiRequest) {

@@ -81,8 +81,6 @@ class OtlpTracingTest {
               null,
               null,
               null,
-              null,
-              null,
               null);
       var timing = new StepRecord.Timing(1_500, 1_100, 1_700, 1_700, 1, true);
       var step =

@@ -11,14 +11,10 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Undo;
 import dev.forkline.runbook.WriteGroup;
 import dev.forkline.runbook.json.JsonText;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -58,19 +54,10 @@ final class Recording {
         }
       }
     }
-    for (JsonNode undo : state.path("undone")) {
-      replies
-          .computeIfAbsent(Undo.PREFIX + undo.path("id").asText(), _ -> new ArrayList<>())
-          .add(reply(undo));
-    }
-    String doubted = state.path("in_doubt").path("step").asText();
-    if (doubted.startsWith(Undo.PREFIX)) {
-      replies.computeIfAbsent(doubted, _ -> new ArrayList<>()).add(silence());
-    }
     // What it stopped at, in doubt or at its deadline, never gave a reply.
-    int next = nextStep();
-    if (next < runbook.steps().size() && !failedAtAStep() && !state.has("output")) {
-      Step open = runbook.steps().get(next);
+    int committed = state.path("steps").size();
+    if (committed < runbook.steps().size() && !failedAtAStep() && !state.has("output")) {
+      Step open = runbook.steps().get(committed);
       WriteGroup group = runbook.groupOf(open);
       for (Step step : group == null ? List.of(open) : group.steps()) {
         replies.putIfAbsent(step.id(), takesNoReply(step) ? List.of() : List.of(silence()));
@@ -83,17 +70,6 @@ final class Recording {
           line(3, key(id));
           each.forEach(reply -> line(4, "- " + flow(reply)));
         });
-  }
-
-  /** Rounds that did not run may lie between it and the last entry. */
-  private int nextStep() {
-    JsonNode entries = state.path("steps");
-    Matcher late =
-        Pattern.compile("deadline passed at step ([\\w.]+)").matcher(state.path("error").asText());
-    String named = late.find() ? late.group(1) : state.path("in_doubt").path("step").asText();
-    return Math.max(
-        runbook.indexOf(named),
-        runbook.indexOf(entries.path(entries.size() - 1).path("id").asText()) + 1);
   }
 
   private static List<JsonNode> replies(Step step, JsonNode entry) {
@@ -112,21 +88,19 @@ final class Recording {
     if (status.equals("in_doubt") || step.isApproval()) {
       return List.of(output.has("approved") ? output : silence());
     }
-    if (step.isSignal() && status.equals("failed")) {
-      return List.of(silence());
+    if (status.equals("failed")) {
+      return List.of(object().set("fails", entry.path("error")));
     }
-    Stream<JsonNode> failure = status.equals("failed") ? Stream.of(reply(entry)) : Stream.empty();
     if (!step.isForEach()) {
-      return List.of(failure.findAny().orElse(object().set("output", output)));
+      return List.of(object().set("output", output));
     }
-    Stream<JsonNode> applied =
-        IntStream.range(0, output.size())
-            .<JsonNode>mapToObj(
-                i ->
-                    object()
-                        .<ObjectNode>set("args", entry.path("args").path(i))
-                        .set("output", output.get(i)));
-    return Stream.concat(applied, failure).toList();
+    return IntStream.range(0, output.size())
+        .<JsonNode>mapToObj(
+            i ->
+                object()
+                    .<ObjectNode>set("args", entry.path("args").path(i))
+                    .set("output", output.get(i)))
+        .toList();
   }
 
   private static JsonNode argsOf(JsonNode row, JsonNode entry) {
@@ -149,7 +123,7 @@ final class Recording {
   }
 
   private static boolean takesNoReply(Step step) {
-    return step.tool() == null && !step.isApproval() && !step.isSignal();
+    return step.tool() == null && !step.isApproval();
   }
 
   private void expectation() {
@@ -175,7 +149,7 @@ final class Recording {
   }
 
   private static String key(String stepId) {
-    return (stepId.matches("(?i)null|true|false|.*:.*") ? '"' + stepId + '"' : stepId) + ":";
+    return (stepId.matches("(?i)null|true|false") ? '"' + stepId + '"' : stepId) + ":";
   }
 
   /** A value on one line, with numbers spelt in the one way that the YAML reader takes. */

@@ -17,5 +17,4 @@ record Scenario(
     Json input,
     Map<String, List<Cue>> replies,
     List<Cue> notices,
-    List<Cue> checks,
     Expectation expectation) {}

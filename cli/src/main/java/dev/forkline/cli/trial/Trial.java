@@ -83,8 +83,7 @@ final class Trial {
     while (goesOn) {
       goesOn =
           switch (requireNonNull(store.progress(key)).phase()) {
-            case Phase.Ended _, Phase.Doubting _, Phase.Held _, Phase.Locking _ -> false;
-            case Phase.Listening listening -> signal(listening.step());
+            case Phase.Ended _, Phase.Doubting _, Phase.Held _ -> false;
             case Phase.Approving approval -> decide(approval);
             case Phase.Running _, Phase.Sleeping _ -> skipAhead(Long.MAX_VALUE);
           };
@@ -103,15 +102,7 @@ final class Trial {
             write ->
                 write.order().id().step().startsWith(WriteId.NOTICE_PREFIX)
                     && (write.state().stage() instanceof Write.Stage.Due
-                        || write.state().stage() instanceof Write.Stage.Checking
                         || write.state().stage() instanceof Write.Stage.Released));
-  }
-
-  private boolean signal(String step) {
-    Cue.Answer answer = cast.decision(step);
-    return answer instanceof Cue.Output(var body)
-        ? ask(new Request.Signal(key, step, body, body.digest(), null)) instanceof Reply.Signalled
-        : (answer != null && skipAhead(Long.MAX_VALUE));
   }
 
   /** Returns false if the workflow is left waiting. */

@@ -75,7 +75,7 @@ final class BulkOptions {
       ObjectNode change,
       @Nullable String seen)
       throws InterruptedException {
-    selection.setAll(filter.fields());
+    filter.fields().forEach(selection::put);
     if (restored) {
       selection.put("restored", true);
     }

@@ -5,7 +5,6 @@ import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.client.Workflows;
 import dev.forkline.runbook.OutputCheck;
-import dev.forkline.runbook.Undo;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -22,7 +21,6 @@ final class WorkflowPrinter {
   private final Terminal terminal;
   private final Set<String> postscriptsShown = new HashSet<>();
   private int stepsShown = -1;
-  private int undosShown;
   private String statusShown = "";
 
   WorkflowPrinter(Terminal terminal) {
@@ -31,7 +29,7 @@ final class WorkflowPrinter {
 
   static boolean needsPerson(JsonNode state) {
     return state.has("in_doubt")
-        || !state.path("waiting").path("for").asText("timer").matches("timer|lock|signal");
+        || !state.path("waiting").path("for").asText("timer").equals("timer");
   }
 
   /** A dry run that stopped at a write has done what was asked. */
@@ -62,11 +60,6 @@ final class WorkflowPrinter {
               : " waits for its shared key, which another workflow may hold");
     }
     JsonNode retrying = state.path("retrying");
-    if (retrying.has("checking_with")) {
-      return "%s is looking for the write of %s, whose outcome is unknown: %s"
-          .formatted(
-              text(retrying, "checking_with"), text(retrying, "step"), text(retrying, "reason"));
-    }
     if (retrying.isObject()) {
       return "attempt %s of %s failed, and it is tried again: %s"
           .formatted(text(retrying, "attempts"), text(retrying, "step"), text(retrying, "reason"));
@@ -75,11 +68,6 @@ final class WorkflowPrinter {
     String step = text(waiting, "step");
     return switch (text(waiting, "for")) {
       case "approval" -> step + " needs approval: " + text(waiting, "message");
-      case "lock" -> "another workflow holds the lock " + text(waiting, "key");
-      case "signal" ->
-          step
-              + " waits for its signal"
-              + (waiting.has("until") ? " until " + text(waiting, "until") : "");
       case "timer" -> step + " waits until " + text(waiting, "until");
       case "hold" ->
           step + " is held, before a write to " + text(waiting, "tool") + sentSoFar(next);
@@ -129,14 +117,6 @@ final class WorkflowPrinter {
         .toList();
   }
 
-  static String labels(JsonNode state) {
-    return state
-        .path("labels")
-        .propertyStream()
-        .map(label -> label.getKey() + "=" + label.getValue().asText())
-        .collect(Collectors.joining(", "));
-  }
-
   static String shorten(String text) {
     return text.codePointCount(0, text.length()) <= DETAIL_CHARS
         ? text
@@ -149,22 +129,13 @@ final class WorkflowPrinter {
           "%s (%s), started %s by %s"
               .formatted(
                   text(state, "id"),
-                  text(state, "runbook")
-                      + (state.has("runbook_version")
-                          ? ", version " + text(state, "runbook_version")
-                          : ""),
+                  text(state, "runbook"),
                   text(state, "started_at"),
                   text(state, "started_by")));
-      if (!state.path("labels").isEmpty()) {
-        terminal.line("Labels: " + labels(state));
-      }
       stepsShown = 0;
     }
     for (JsonNode steps = state.path("steps"); stepsShown < steps.size(); stepsShown++) {
-      showStep(steps.path(stepsShown), "");
-    }
-    for (JsonNode undone = state.path("undone"); undosShown < undone.size(); undosShown++) {
-      showStep(undone.path(undosShown), Undo.PREFIX);
+      showStep(steps.path(stepsShown));
     }
     String status = status(state);
     if (!status.equals(statusShown)) {
@@ -203,9 +174,7 @@ final class WorkflowPrinter {
             notice.has("error") ? ": " + text(notice, "error") : ".");
   }
 
-  private void showStep(JsonNode step, String prefix) {
-    String name =
-        prefix + text(step, "id") + (step.has("index") ? "[" + text(step, "index") + "]" : "");
+  private void showStep(JsonNode step) {
     String detail =
         step.has("error")
             ? text(step, "error")
@@ -217,22 +186,15 @@ final class WorkflowPrinter {
         step.path("resolved").findValuesAsText("by").stream()
             .distinct()
             .collect(Collectors.joining(", "));
-    String finding = step.has("settled_by") ? " (found by " + text(step, "settled_by") + ")" : "";
-    String resolving = finding + (resolvers.isEmpty() ? "" : " (resolved by " + resolvers + ")");
+    String resolving = resolvers.isEmpty() ? "" : " (resolved by " + resolvers + ")";
     terminal.line(
         "  %-9s  %-16s  %s%s%s"
-            .formatted(text(step, "status"), name, detail, sharing, resolving)
+            .formatted(text(step, "status"), text(step, "id"), detail, sharing, resolving)
             .stripTrailing());
   }
 
   private static String status(JsonNode state) {
     String status = text(state, "status");
-    if (state.has("skipped_for")) {
-      return "completed with no steps, since "
-          + text(state, "skipped_for")
-          + " held the lock "
-          + text(state, "lock");
-    }
     if (state.has("would_write")) {
       return "The dry run stopped before this write: " + state.path("would_write");
     }
@@ -240,7 +202,6 @@ final class WorkflowPrinter {
       String reason = waitsFor(state);
       return status
           + (state.has("cancelled") ? ", and being cancelled" : "")
-          + (state.has("undoing") ? ", and undoing its writes" : "")
           + (reason.isEmpty() ? "" : ": " + reason);
     }
     long millis =

@@ -30,11 +30,6 @@ public final class Gauges {
           .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
           .toList();
 
-  private final List<GarbageCollectorMXBean> collectors =
-      ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class);
-
-  private long collections;
-  private double shareAfterLast;
   private long collectedAt = ClusterClock.monotonicMillis();
 
   private final HeapTrend trend = new HeapTrend(collectedAt);
@@ -62,19 +57,7 @@ public final class Gauges {
 
   /** Any collection frees the large arrays that have died. */
   private double collectedShare() {
-    long count = 0;
-    for (GarbageCollectorMXBean collector : collectors) {
-      count += collector.getCollectionCount();
-    }
-    if (count != collections) { // The JVM takes a third of a millisecond to describe one.
-      collections = count;
-      shareAfterLast = shareAfterLastCollection();
-    }
-    return shareAfterLast;
-  }
-
-  private double shareAfterLastCollection() {
-    return collectors.stream()
+    return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
         .map(GarbageCollectorMXBean::getLastGcInfo)
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(GcInfo::getEndTime))

@@ -3,7 +3,6 @@ package dev.forkline.coordinator.catalog;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.port.Catalog;
-import dev.forkline.core.port.RunbookVersion;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Json;
@@ -94,19 +93,6 @@ public final class LocalCatalog implements Catalog {
   public @Nullable Program program(String namespace, String runbook) {
     OpenNamespace in = state().volumes().open(namespace);
     return in == null ? null : in.program(runbook);
-  }
-
-  @Override
-  public RunbookVersion.@Nullable Fit latestVersion(String namespace, String runbook) {
-    OpenNamespace in = state().volumes().open(namespace);
-    return in == null ? null : in.latestVersion(runbook);
-  }
-
-  @Override
-  public RunbookVersion olderVersion(String namespace, String runbook, int number) {
-    OpenNamespace in = state().volumes().open(namespace);
-    RunbookVersion found = in == null ? null : in.olderVersion(runbook, number);
-    return found != null ? found : Catalog.super.olderVersion(namespace, runbook, number);
   }
 
   @Override

@@ -118,8 +118,7 @@ public final class Mesh implements Peers, Link.Handler {
 
   /** Looks for a way round each broken link. */
   public void findDetours() {
-    detours.search(
-        members.stream().filter(id -> !id.equals(self())).toList(), () -> Codec.encode(nextBeat()));
+    detours.search(members.stream().filter(id -> !id.equals(self())).toList(), this::nextBeat);
   }
 
   /** Tells all that this node leads a group. */
@@ -362,7 +361,7 @@ public final class Mesh implements Peers, Link.Handler {
   @Override
   public void opened(Link link) {
     conversations.put(link, new Conversation(link));
-    link.send(link.encode(nextBeat()));
+    link.send(nextBeat());
   }
 
   @Override
@@ -452,13 +451,14 @@ public final class Mesh implements Peers, Link.Handler {
   }
 
   private void announce() {
-    Frame beat = nextBeat();
-    conversations.keySet().forEach(link -> link.send(link.encode(beat)));
+    byte[] beat = nextBeat();
+    conversations.keySet().forEach(link -> link.send(beat));
   }
 
-  private synchronized Frame nextBeat() {
-    return new Frame.Beat(
-        self, clusterOnDisk, ++beats, clock.read(), Map.copyOf(leads), metadataLeader(), fit);
+  private synchronized byte[] nextBeat() {
+    return Codec.encode(
+        new Frame.Beat(
+            self, clusterOnDisk, ++beats, clock.read(), Map.copyOf(leads), metadataLeader(), fit));
   }
 
   private @Nullable String metadataLeader() {

@@ -14,9 +14,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rehearses a leader, and compiles runbooks as they reach this node. The first takes a second or
- * more, as it loads the expression library, and a leader that did so itself would stall all its
- * workflows.
+ * Compiles runbooks as they reach this node. The first takes a second or more, as it loads the
+ * expression library, and a leader that did so itself would stall all its workflows.
  */
 public final class Preloader implements AutoCloseable {
   /** Enough to load every class. The rest take milliseconds each, at their first use. */
@@ -26,10 +25,6 @@ public final class Preloader implements AutoCloseable {
   private final AtomicReference<@Nullable CatalogState> next = new AtomicReference<>();
   private volatile boolean warm;
   private final Set<String> compiled = new HashSet<>();
-
-  public Preloader() {
-    thread.execute(LeaderRehearsal::play);
-  }
 
   public void take(CatalogState catalog) {
     if (next.getAndSet(catalog) == null) {

@@ -19,11 +19,9 @@ import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Descent;
 import dev.forkline.core.state.Store;
 import dev.forkline.replication.Log;
-import dev.forkline.store.StoreFailedException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,19 +44,11 @@ final class StewardShell implements StewardPorts {
   private final Log log;
   private final long term;
   private final NodeServices node;
-  private final LongSupplier delayMillis;
   private final Steward steward;
   private final Executor inTurn = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
   private volatile boolean over;
 
-  StewardShell(
-      ShardReplica replica,
-      Log log,
-      long term,
-      Store store,
-      NodeServices node,
-      LongSupplier delayMillis) {
-    this.delayMillis = delayMillis;
+  StewardShell(ShardReplica replica, Log log, long term, Store store, NodeServices node) {
     this.replica = replica;
     this.log = log;
     this.term = term;
@@ -116,13 +106,9 @@ final class StewardShell implements StewardPorts {
   /** The next leader would copy the same, and could fail the same way for ever. */
   private void giveUp(RuntimeException cause) {
     LOG.error("Shard {} met an error as it grew, and gives up its term", log.group(), cause);
-    String where = "shard " + log.group() + " met an error on " + node.mesh().self();
     var _ =
         node.metadata()
-            .abandonGrowth(
-                cause instanceof StoreFailedException
-                    ? where + " (" + cause.getMessage() + ")"
-                    : where);
+            .abandonGrowth("shard " + log.group() + " met an error on " + node.mesh().self());
     after(PAUSE_AFTER_BUG_MILLIS, () -> log.resign(term));
   }
 
@@ -138,11 +124,6 @@ final class StewardShell implements StewardPorts {
     } else {
       delayedExecutor(millis, MILLISECONDS, this::run).execute(then);
     }
-  }
-
-  @Override
-  public boolean isPressed() {
-    return node.admission().isPressedBy(delayMillis.getAsLong());
   }
 
   @Override

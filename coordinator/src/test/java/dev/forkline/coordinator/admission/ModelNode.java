@@ -89,8 +89,6 @@ final class ModelNode {
         priority.recorded(),
         null,
         null,
-        null,
-        null,
         null);
   }
 

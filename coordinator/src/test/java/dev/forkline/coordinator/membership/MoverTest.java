@@ -24,7 +24,6 @@ import dev.forkline.store.Archive;
 import dev.forkline.store.Retention;
 import dev.forkline.store.Stores;
 import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +92,7 @@ class MoverTest {
                   mesh,
                   copy,
                   _ -> 0,
-                  new LeadRequests(mesh, copy, null, health),
+                  new LeadRequests(mesh, copy, null),
                   health,
                   mayLead::get)) {
         leadAlone(group);
@@ -122,7 +121,7 @@ class MoverTest {
             Log.class.getClassLoader(),
             new Class<?>[] {Log.class},
             (_, _, append) -> {
-              machine.get().apply(0, ByteBuffer.wrap((byte[]) append[1]));
+              machine.get().apply(0, (byte[]) append[1]);
               return completedFuture(0L);
             });
     machine.set(group.machine((Log) log));

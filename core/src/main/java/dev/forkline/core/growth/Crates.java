@@ -6,16 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The facts for each child's next consignment. They all leave once any is full. */
+/** The facts for each child's next consignment. Together they are about one size. */
 final class Crates {
   /** What a fact is taken to need beside its values. */
   static final int FACT_BYTES = 300;
-
-  /**
-   * What all may hold together, in full crates. A copy waits for its slowest child each time, so
-   * with many children it must send more, or workflows end faster than they are copied.
-   */
-  private static final int MAX_FULL_CRATES = 4;
 
   final List<Integer> children;
 
@@ -24,8 +18,6 @@ final class Crates {
 
   private final long maxBytes;
   private Map<Integer, List<Fact>> facts = new TreeMap<>();
-  private final Map<Integer, Long> bytesByChild = new TreeMap<>();
-  private long fullest;
   private long bytes;
 
   Crates(List<Integer> children, int shards, long maxBytes) {
@@ -42,9 +34,7 @@ final class Crates {
   void add(int shard, Fact fact, long valueBytes) {
     if (isChild(shard)) {
       facts.computeIfAbsent(shard, _ -> new ArrayList<>()).add(fact);
-      long size = FACT_BYTES + valueBytes;
-      fullest = Math.max(fullest, bytesByChild.merge(shard, size, Long::sum));
-      bytes += size;
+      bytes += FACT_BYTES + valueBytes;
     }
   }
 
@@ -53,14 +43,12 @@ final class Crates {
   }
 
   long room() {
-    return Math.min(maxBytes - fullest, MAX_FULL_CRATES * maxBytes - bytes);
+    return maxBytes - bytes;
   }
 
   Map<Integer, List<Fact>> take() {
     Map<Integer, List<Fact>> taken = facts;
     facts = new TreeMap<>();
-    bytesByChild.clear();
-    fullest = 0;
     bytes = 0;
     return taken;
   }

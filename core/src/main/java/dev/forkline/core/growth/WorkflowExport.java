@@ -5,7 +5,6 @@ import static dev.forkline.core.Invariants.invariant;
 import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.state.EndedWorkflow;
 import dev.forkline.core.state.Fact;
-import dev.forkline.core.state.KeptSignal;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Program;
@@ -73,12 +72,8 @@ final class WorkflowExport {
   /** Returns false if there is more. */
   boolean addEnded(EndedWorkflow ended) {
     WorkflowKey key = ended.key();
-    if (!crates.isChild(childOf(key))) {
-      return true;
-    }
-    Progress progress = store.progress(key);
+    Progress progress = crates.isChild(childOf(key)) ? store.progress(key) : null;
     if (progress == null) {
-      store.requireExpired(ended);
       return true;
     }
     Submission submission = store.submission(key);
@@ -86,10 +81,8 @@ final class WorkflowExport {
     if (!progress.status().isEnded()) {
       return !kept; // Another workflow has its id by now, or its end is just being stored.
     }
-    Progress end = kept ? store.end(key) : null;
-    Fit fit = submission != null && end != null ? add(submission, end) : Fit.GONE;
+    Fit fit = submission != null && kept ? add(submission, progress) : Fit.GONE;
     if (fit == Fit.GONE) {
-      store.requireExpired(ended); // Or this replica's loss would become that of every copy.
       drop(key);
       var id = new Fact.IdKept(key, ended.runbook(), ended.startedAt(), bare(progress));
       crates.add(childOf(key), id, 0);
@@ -106,7 +99,7 @@ final class WorkflowExport {
   private enum Fit {
     WHOLE,
     PART,
-    /** The store lacks some of the history, which it may drop at any moment after the end. */
+    /** The store has dropped the history, which it may do at any moment after the end. */
     GONE
   }
 
@@ -115,7 +108,7 @@ final class WorkflowExport {
     try {
       Fit fit = part.fill(progress);
       if (fit != Fit.GONE) {
-        part.pack(progress.status().isEnded(), fit == Fit.WHOLE);
+        part.pack(fit == Fit.WHOLE && progress.status().isEnded());
       }
       return fit;
     } catch (StoredValues.GoneException e) {
@@ -184,9 +177,7 @@ final class WorkflowExport {
             case Phase.Doubting(_, var doubt, _) -> doubt.args().size();
             default -> 0;
           };
-      add(
-          new Fact.Advanced(key, submission.runbook(), submission.startedAt(), shown),
-          result + shown.allSignals().stream().mapToLong(KeptSignal::bytes).sum());
+      add(new Fact.Advanced(key, submission.runbook(), submission.startedAt(), shown), result);
       return whole ? Fit.WHOLE : Fit.PART;
     }
 
@@ -237,14 +228,11 @@ final class WorkflowExport {
       bytes += valueBytes;
     }
 
-    void pack(boolean ended, boolean whole) {
+    void pack(boolean ends) {
       int child = childOf(key);
-      var needed = new SentProgram(child, submission.program());
-      if (starts && !programs.contains(needed)) {
+      if (starts && programs.add(new SentProgram(child, submission.program()))) {
         Program program = store.program(submission.program());
-        invariant(program != null || ended, "a live workflow has its program", key);
         if (program != null) {
-          programs.add(needed);
           long tools = program.tools().values().stream().mapToLong(Json::size).sum();
           var kept = new Fact.ProgramKept(program, submission.startedAt());
           crates.add(child, kept, program.runbook().size() + tools);
@@ -257,7 +245,7 @@ final class WorkflowExport {
         count++;
         addPostscripts(key);
       }
-      if (ended && whole) {
+      if (ends) {
         sent.remove(key);
       } else {
         sent.put(key, new Sent(submission.nonce(), steps, items));

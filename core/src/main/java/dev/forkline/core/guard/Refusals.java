@@ -19,20 +19,13 @@ final class Refusals {
 
   private static final long MEMORY_MILLIS = 3_000;
 
-  // So many 429s with no answer between them stop guesses for a moment.
-  private static final int RUN = 2;
-  private static final long STAND_BACK_MILLIS = 2_000;
-
   private final FadingSum throttled = new FadingSum(MEMORY_MILLIS);
   private final FadingSum answered = new FadingSum(MEMORY_MILLIS);
   private final FadingSum answeredMillis = new FadingSum(MEMORY_MILLIS);
-  private long noGuessUntil = Long.MIN_VALUE;
   private double limit;
   private long throttledAt;
-  private int inARow;
 
   void answered(long tookMillis, long now) {
-    inARow = 0;
     answered.add(1, now);
     answeredMillis.add((double) tookMillis, now);
     limit += limit(now) < Quota.UNLIMITED ? GAIN : 0;
@@ -46,12 +39,6 @@ final class Refusals {
       limit = open + 1;
     }
     throttledAt = now;
-    noGuessUntil = ++inARow >= RUN ? now + STAND_BACK_MILLIS : noGuessUntil;
-  }
-
-  /** Each refused guess makes room for the next, until the server's ledger has heard of them. */
-  boolean stopGuesses(long now) {
-    return now < noGuessUntil;
   }
 
   /** The share must be beyond chance, or a cold start would choke a tool that refuses at random. */

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
-import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
-import dev.forkline.core.state.KeptSignal;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
@@ -15,7 +13,6 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +27,14 @@ public final class BatchPacker {
   private static final int ITEMS_PER_VALUE = 256;
 
   private final int inlineBytes;
-  private final Function<StepRecord, Slice> encoder;
+  private final int format;
   private final List<Fact> facts = new ArrayList<>();
 
   /** They follow the records, since a store takes values only of a workflow that has started. */
   private final List<Fact> values = new ArrayList<>();
 
-  private BatchPacker(int inlineBytes, Function<StepRecord, Slice> encoder) {
-    this.encoder = encoder;
+  private BatchPacker(int inlineBytes, int format) {
+    this.format = format;
     this.inlineBytes = inlineBytes;
   }
 
@@ -47,11 +44,7 @@ public final class BatchPacker {
 
   /** For a cluster that has reached this format. */
   public static Batch pack(Batch batch, int inlineBytes, int format) {
-    return pack(batch, inlineBytes, step -> Slice.of(Codec.encode(step, format)));
-  }
-
-  public static Batch pack(Batch batch, int inlineBytes, Function<StepRecord, Slice> encoder) {
-    var packer = new BatchPacker(inlineBytes, encoder);
+    var packer = new BatchPacker(inlineBytes, format);
     for (Fact fact : batch.facts()) {
       packer.facts.add(packer.pack(fact));
       packer.facts.addAll(packer.values);
@@ -70,16 +63,12 @@ public final class BatchPacker {
       case Fact.StepCommitted(var key, int index, var step) -> {
         Json args = put(key, ValueId.args(index), step.args(), inlineBytes);
         Json output = put(key, ValueId.output(index), step.output(), inlineBytes);
-        yield new Fact.StepEncoded(key, index, encoder.apply(step.withValues(args, output)));
+        yield new Fact.StepEncoded(key, index, Codec.encode(step.withValues(args, output), format));
       }
       case Fact.ItemsChanged(var key, int step, int kept, var added) ->
           new Fact.ItemsChanged(key, step, kept, items(key, step, kept, added));
       case Fact.Advanced(var key, var runbook, long startedAt, var progress) ->
-          new Fact.Advanced(
-              key,
-              runbook,
-              startedAt,
-              progress.withPhase(phase(key, progress)).withSignalBodies(it -> body(key, it)));
+          new Fact.Advanced(key, runbook, startedAt, progress.withPhase(phase(key, progress)));
       default -> fact;
     };
   }
@@ -95,11 +84,6 @@ public final class BatchPacker {
               put(key, new ValueId(ValueId.Kind.ITEM_OUTPUT, step, at), item.output(), limit)));
     }
     return packed;
-  }
-
-  private @Nullable Json body(WorkflowKey key, KeptSignal signal) {
-    var id = new ValueId(ValueId.Kind.SIGNAL, signal.index(), 0);
-    return put(key, id, signal.body(), inlineBytes / ITEMS_PER_VALUE);
   }
 
   private Phase phase(WorkflowKey key, Progress progress) {

@@ -21,9 +21,7 @@ public record ValueId(Kind kind, int step, int item) {
     DOUBT,
     /** Of a finished write of a {@code for_each} step. */
     ITEM_ARGS,
-    ITEM_OUTPUT,
-    /** One that waits for its step. */
-    SIGNAL
+    ITEM_OUTPUT
   }
 
   static ValueId args(int step) {

@@ -22,17 +22,6 @@ public interface Catalog {
   /** The current version of a runbook, with its tools. */
   @Nullable Program program(String namespace, String runbook);
 
-  /** The same with its number, both as of one moment. By default it is the first. */
-  default RunbookVersion.@Nullable Fit latestVersion(String namespace, String runbook) {
-    Program program = program(namespace, runbook);
-    return program == null ? null : new RunbookVersion.Fit(1, program);
-  }
-
-  /** A version other than the latest. By default none is kept. */
-  default RunbookVersion olderVersion(String namespace, String runbook, int number) {
-    return new RunbookVersion.Unfit("is not kept.");
-  }
-
   /** The current definition of a tool. */
   @Nullable Tool tool(String namespace, String name);
 

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 public sealed interface KeyMessage {
   /** The size of the JSON values in it. */
   default long valueBytes() {
-    if (this instanceof OfFind(FindMessage.TryFind question)) {
-      return question.output().size();
-    }
     SharedKey.Receipt receipt =
         switch (this) {
           case Settled settled -> settled.receipt();
@@ -60,7 +57,6 @@ public sealed interface KeyMessage {
    * @param restoredAt set if its turn came before that restore. For a write of the old cluster, it
    *     has waited since then
    * @param spelling set if the same write may have been made under another text
-   * @param included the included runbooks that its step is in, if any
    */
   record Claim(
       KeyId key,
@@ -71,8 +67,7 @@ public sealed interface KeyMessage {
       @Since(Formats.THIRD) @Nullable Boolean former,
       @Since(Formats.THIRD) @Nullable WriteId doubted,
       @Since(Formats.THIRD) @Nullable Long restoredAt,
-      @Since(Formats.FOURTH) @Nullable Spelling spelling,
-      @Since(Formats.FOURTH) @Nullable List<String> included)
+      @Since(Formats.FOURTH) @Nullable Spelling spelling)
       implements KeyMessage {
     public Claim waitingSince(long time) {
       return with(time, doubted, restoredAt);
@@ -88,12 +83,11 @@ public sealed interface KeyMessage {
 
     public Claim unspelt() {
       return new Claim(
-          key, claimant, windowMillis, runbook, since, former, doubted, restoredAt, null, included);
+          key, claimant, windowMillis, runbook, since, former, doubted, restoredAt, null);
     }
 
     private Claim with(@Nullable Long began, @Nullable WriteId holder, @Nullable Long at) {
-      return new Claim(
-          key, claimant, windowMillis, runbook, began, former, holder, at, spelling, included);
+      return new Claim(key, claimant, windowMillis, runbook, began, former, holder, at, spelling);
     }
   }
 
@@ -163,12 +157,4 @@ public sealed interface KeyMessage {
   /** To every shard: none has such a key, or will. */
   @Since(Formats.FOURTH)
   record NoOlderKeys() implements KeyMessage {}
-
-  /** It goes with the keys' messages, so that a backup's shards agree on locks too. */
-  @Since(Formats.FOURTH)
-  record OfLock(LockMessage message) implements KeyMessage {}
-
-  /** About an output that a check has found. */
-  @Since(Formats.FOURTH)
-  record OfFind(FindMessage message) implements KeyMessage {}
 }

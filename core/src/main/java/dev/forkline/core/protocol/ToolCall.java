@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  *     no byte of this one may leave any more
  * @param original for a write with a secret in its bytes: the attempt whose bytes it must have. A
  *     worker remembers them if that is this one, and otherwise sends the same or nothing.
- * @param noCache if it is set, the read asks caches to pass it on
- * @param aheadOfBarrier if it is set, no redirect may make the read a GET, whose reply a cache
- *     could give to the same read after the barrier
  */
 public record ToolCall(
     CallId id,
@@ -44,9 +41,7 @@ public record ToolCall(
     @Since(Formats.THIRD) @Nullable Integer rules,
     @Since(Formats.THIRD) @Nullable Boolean resend,
     @Since(Formats.THIRD) @Nullable Long cutAt,
-    @Since(Formats.THIRD) @Nullable CallId original,
-    @Since(Formats.FOURTH) @Nullable Boolean noCache,
-    @Since(Formats.FOURTH) @Nullable Boolean aheadOfBarrier) {
+    @Since(Formats.THIRD) @Nullable CallId original) {
   public ToolCall(
       CallId id,
       WorkflowKey workflow,
@@ -75,8 +70,6 @@ public record ToolCall(
         wantsAge,
         wantsTimes,
         rules,
-        null,
-        null,
         null,
         null,
         null);
@@ -129,9 +122,7 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall refused(String why) {
@@ -151,9 +142,7 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall wantingAge() {
@@ -173,9 +162,7 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall wantingTimes() {
@@ -195,9 +182,7 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall withRules(@Nullable Integer meaning) {
@@ -217,9 +202,7 @@ public record ToolCall(
         meaning,
         resend,
         cutAt,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall asResend() {
@@ -239,9 +222,7 @@ public record ToolCall(
         rules,
         true,
         cutAt,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall cuttingAt(long workerMillis) {
@@ -261,9 +242,7 @@ public record ToolCall(
         rules,
         resend,
         workerMillis,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall like(@Nullable CallId attempt) {
@@ -283,31 +262,7 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        attempt,
-        noCache,
-        aheadOfBarrier);
-  }
-
-  public ToolCall pastCaches(boolean ahead) {
-    return new ToolCall(
-        id,
-        workflow,
-        step,
-        tool,
-        args,
-        speculative,
-        idempotencyKey,
-        traceParent,
-        overdueMillis,
-        refusal,
-        wantsAge,
-        wantsTimes,
-        rules,
-        resend,
-        cutAt,
-        original,
-        true,
-        ahead ? true : null);
+        attempt);
   }
 
   @Override

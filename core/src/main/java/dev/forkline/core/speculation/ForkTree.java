@@ -3,7 +3,6 @@ package dev.forkline.core.speculation;
 import static dev.forkline.core.speculation.Paths.END;
 import static dev.forkline.core.speculation.Paths.SURE;
 
-import dev.forkline.core.state.Glimpse;
 import dev.forkline.runbook.Scope;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,16 +111,12 @@ final class ForkTree {
     }
     level.forks = paths.ranked(forks, 0);
     for (int fork = level.forks; fork != END; fork = paths.next(fork)) {
-      Prospect prospect = prospectOf(fork);
-      if (prospect.sighting != null) {
-        guesser.judge.follow(prospect, prospect.sighting, links);
-      }
-      prospect.lookForResult(outlook, scope);
+      prospectOf(fork).lookForResult(outlook, scope);
     }
     level.hasLanded = level.forks != END && prospectOf(level.forks).view() != null;
   }
 
-  Prospect prospectOf(int fork) {
+  private Prospect prospectOf(int fork) {
     return evaluations.prospect(paths.subject(fork));
   }
 
@@ -239,19 +234,11 @@ final class ForkTree {
     return scope.view(facet.step) == null ? level(facet.step - turn) : null;
   }
 
-  /**
-   * The odds that the first guess at a facet is wrong, on its step's likeliest fork. A hint that is
-   * on its way lowers them.
-   */
+  /** The odds that the first guess at a facet is wrong, on its step's likeliest fork. */
   double missOdds(ForkLevel source, Facet facet) {
     Prospect likeliest =
         source.forks == END ? evaluations.unforeseen(facet.step) : prospectOf(source.forks);
-    double miss =
-        guesser.chances(likeliest, facet) == 0 ? 1 : 1 - guesser.odds(likeliest, facet, 0);
-    boolean hinted = likeliest.awaited() == Glimpse.HINT;
-    return hinted
-        ? miss * (1 - guesser.judge.record().glimpses(facet, Glimpse.HINT).shareOfMissSpared())
-        : miss;
+    return guesser.chances(likeliest, facet) == 0 ? 1 : 1 - guesser.odds(likeliest, facet, 0);
   }
 
   /** The forks that have no result, and that may be called now. In the order of their steps. */
@@ -280,9 +267,7 @@ final class ForkTree {
     for (int barrier : links.barriers) {
       if (barrier >= turn && path != END && !real.isSkipped(barrier)) {
         int skipped = level(barrier - turn).skipped;
-        boolean passes =
-            skipped != END && guesser.rules().allowGuessedSkip(wiring.of(barrier).step, links);
-        path = passes ? paths.both(path, skipped) : END;
+        path = skipped == END ? END : paths.both(path, skipped);
       }
     }
     return path;

@@ -1,13 +1,9 @@
 package dev.forkline.core.speculation;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Admission.Luxury;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Planner.Plan;
-import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Step;
 import java.util.List;
@@ -21,7 +17,6 @@ final class GuessingLookahead implements Planner.Lookahead {
   private static final long QUICK_MILLIS = 10;
 
   private final Outlook outlook;
-  private final Catalog catalog;
   private final Learning learning;
   private final TrackRecord record;
   private final GuessableFacets wiring;
@@ -42,7 +37,6 @@ final class GuessingLookahead implements Planner.Lookahead {
   private long racingSince;
 
   private long turnAt;
-  private long sleepsUntil;
 
   GuessingLookahead(
       Outlook outlook,
@@ -53,7 +47,6 @@ final class GuessingLookahead implements Planner.Lookahead {
       boolean guesses) {
     this.guesses = guesses;
     this.outlook = outlook;
-    this.catalog = catalog;
     this.learning = learning;
     this.record = record;
     wiring = record.wiring(outlook);
@@ -103,27 +96,10 @@ final class GuessingLookahead implements Planner.Lookahead {
     }
     guesser.calibrate();
     var tree = new ForkTree(outlook, real, guesser, !quotes.unlimited());
-    var turn = new GlimpseBidder.TurnTime(draft.now - turnAt, Math.max(0, sleepsUntil - draft.now));
-    GlimpseBidder glimpses =
-        outlook.turn() < wiring.endOfGlimpses ? new GlimpseBidder(tree, quotes, draft, turn) : null;
-    int hinted = glimpses == null ? 0 : glimpses.bidForHints();
     List<Candidate> running =
-        new Bidder(outlook, tree, quotes, account, draft, draft.now - racingSince).bid(hinted);
+        new Bidder(outlook, tree, quotes, account, draft, draft.now - racingSince).bid();
     refutations.watch(running, tree.space.paths);
-    if (glimpses != null && seesCaches() && !outlook.submission().dryRun()) {
-      glimpses.bidForScouts(running);
-    }
     return running;
-  }
-
-  /** Until an upgrade has ended, a worker may neither pass a cache nor tell of one. */
-  private boolean seesCaches() {
-    return catalog.format() >= Formats.FOURTH;
-  }
-
-  @Override
-  public void sleepsUntil(long time) {
-    sleepsUntil = time;
   }
 
   @Override
@@ -142,9 +118,6 @@ final class GuessingLookahead implements Planner.Lookahead {
       if (learns) {
         teacher.teach(step.index(), wiring.of(step.index()).evaluated ? result.args() : null);
       }
-      if (wiring.of(step.index()).barriers.length > 0 && seesCaches()) {
-        teacher.teachCaching(step, calls);
-      }
       long millis = tookMillis(result.timing(), calls);
       learning.teach(record, new Lesson.Timed(record.namespace, record.runbook, step.id(), millis));
     }
@@ -162,23 +135,9 @@ final class GuessingLookahead implements Planner.Lookahead {
   }
 
   private void retire(Step step, List<Outlook.Call> used) {
-    if (step.index() < wiring.endOfGlimpses) {
-      closeSightings(step);
-    }
     account.refuted(step, guesser.evaluations.retire(step.index(), outlook, used));
     for (Facet facet : wiring.of(step.index()).offers) {
       guesser.values.retire(facet);
-    }
-  }
-
-  private void closeSightings(Step step) {
-    for (var fork = guesser.evaluations.latest(step.index()); fork != null; fork = fork.earlier) {
-      Sighting sighting = fork.sighting;
-      if (sighting != null) {
-        account.glimpsed(
-            sighting.kind == Glimpse.HINT ? requireNonNull(step.hint()) : step,
-            guesser.judge.close(fork, sighting, wiring.of(step.index())));
-      }
     }
   }
 

@@ -132,10 +132,8 @@ final class RealPath {
     JsonNode early = scope.view(step.index());
     demands[step.index()] = null;
     if (early == null) {
-      scope = scope.withNext(confirmed);
-    } else if (early.equals(confirmed)) {
-      scope = scope.confirmingNext(confirmed);
-    } else {
+      scope = scope.with(step.index(), confirmed);
+    } else if (!early.equals(confirmed)) {
       // The early result had grown too old, and the tool has since changed its answer.
       scope = outlook.scope();
       Arrays.fill(demands, null);

@@ -56,12 +56,7 @@ final class WastePrice {
   }
 
   double get() {
-    return withoutSurcharge() * surcharge();
-  }
-
-  /** For scouts and hints, which are wanted most where the predictor is worst. */
-  double withoutSurcharge() {
-    return Math.max(LOWEST, level);
+    return Math.max(LOWEST, level) * surcharge();
   }
 
   /** Grows with the wrong guesses that each right one takes. */

@@ -24,7 +24,6 @@ public final class MemoryStore implements Store {
   private final Map<WorkflowKey, Progress> progress = new LinkedHashMap<>();
   private final Map<WriteId, Write> writes = new LinkedHashMap<>();
   private final Map<KeyId, SharedKey> keys = new LinkedHashMap<>();
-  private final Map<LockBid, LockTicket> tickets = new LinkedHashMap<>();
   private final Map<WorkflowKey, Firing> firings = new HashMap<>();
   private final Map<ValuePiece, byte[]> pieces = new HashMap<>();
   private final Map<List<String>, Fact.Refills> refills = new LinkedHashMap<>();
@@ -80,8 +79,6 @@ public final class MemoryStore implements Store {
         }
         case Fact.KeyChanged(var key) -> keys.put(key.id(), key);
         case Fact.KeyFreed(var id) -> keys.remove(id);
-        case Fact.LockChanged(var ticket) -> tickets.put(ticket.bid(), ticket);
-        case Fact.LockLeft(var bid) -> tickets.remove(bid);
         case Fact.OlderKeysEnded _ -> olderKeysEnded = true;
         case Fact.OlderResumesEnded _ -> olderResumesEnded = true;
         case Fact.OldClaimsEnded _ -> {}
@@ -116,7 +113,6 @@ public final class MemoryStore implements Store {
             progress,
             writes,
             keys,
-            tickets,
             firings,
             pieces,
             refills,
@@ -216,11 +212,6 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public List<LockTicket> lockTickets() {
-    return List.copyOf(tickets.values());
-  }
-
-  @Override
   public List<SharedKey> openKeys() {
     return keys.values().stream().filter(key -> key.receipt() == null).toList();
   }
@@ -238,19 +229,6 @@ public final class MemoryStore implements Store {
   @Override
   public List<EndedWorkflow> endings(long from, int limit) {
     return endings.tailMap(from).values().stream().limit(limit).toList();
-  }
-
-  @Override
-  public @Nullable Progress end(WorkflowKey key) {
-    Progress last = progress.get(key);
-    return last != null && last.status().isEnded() && submissions.containsKey(key) ? last : null;
-  }
-
-  @Override
-  public void requireExpired(EndedWorkflow ended) {
-    Submission its = submissions.get(ended.key());
-    invariant(
-        its == null || its.startedAt() != ended.startedAt(), "a history is whole", ended.key());
   }
 
   @Override

@@ -24,10 +24,6 @@ public record Program(String digest, Json runbook, Map<String, Json> tools) {
 
   /** The size of its JSON values. */
   public long bytes() {
-    long bytes = runbook.size();
-    for (Json tool : tools.values()) {
-      bytes += tool.size();
-    }
-    return bytes;
+    return runbook.size() + tools.values().stream().mapToLong(Json::size).sum();
   }
 }

@@ -39,7 +39,6 @@ public record SharedKey(
    *
    * @param restored set if the cluster of a backup made it, although {@code at} may be later
    * @param earliestAt set if {@code at} is only the latest time that it can have
-   * @param settledBy as for a {@link StepRecord}
    */
   public record Receipt(
       Json args,
@@ -48,16 +47,15 @@ public record SharedKey(
       @Nullable Resolution resolved,
       long at,
       @Since(Formats.THIRD) @Nullable Boolean restored,
-      @Since(Formats.FOURTH) @Nullable Long earliestAt,
-      @Since(Formats.FOURTH) @Nullable String settledBy) {
+      @Since(Formats.FOURTH) @Nullable Long earliestAt) {
     public Receipt(
         Json args, Json output, @Nullable String error, @Nullable Resolution resolved, long at) {
-      this(args, output, error, resolved, at, null, null, null);
+      this(args, output, error, resolved, at, null, null);
     }
 
     public Receipt between(long earliest, long latest) {
       Long differing = earliest < latest ? Long.valueOf(earliest) : null;
-      return new Receipt(args, output, error, resolved, latest, restored, differing, settledBy);
+      return new Receipt(args, output, error, resolved, latest, restored, differing);
     }
   }
 

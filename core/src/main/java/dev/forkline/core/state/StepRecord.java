@@ -3,7 +3,6 @@ package dev.forkline.core.state;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param sharedFrom the workflow that sent the write, if another did
  * @param carriedOn whether the workflow went on although the step failed or is in doubt
  * @param item that of its {@link WriteId}, only among the {@link Progress#items} of a group, which
- *     settle in any order, and for the undo of an item
- * @param gaps of a failed {@code at_once} with an undo, the items that were not applied. Its output
- *     has null for those, as for an empty reply.
- * @param settledBy the read tool that found its write, or one of its items, after a lost reply
+ *     settle in any order
  */
 public record StepRecord(
     String id,
@@ -27,9 +23,7 @@ public record StepRecord(
     @Nullable Resolution resolved,
     boolean carriedOn,
     Timing timing,
-    @Since(Formats.FOURTH) @Nullable Integer item,
-    @Since(Formats.FOURTH) @Nullable List<Integer> gaps,
-    @Since(Formats.FOURTH) @Nullable String settledBy) {
+    @Since(Formats.FOURTH) @Nullable Integer item) {
   public StepRecord(
       String id,
       Result result,
@@ -40,8 +34,7 @@ public record StepRecord(
       @Nullable Resolution resolved,
       boolean carriedOn,
       Timing timing) {
-    this(
-        id, result, args, output, error, sharedFrom, resolved, carriedOn, timing, null, null, null);
+    this(id, result, args, output, error, sharedFrom, resolved, carriedOn, timing, null);
   }
 
   /** Whether the workflow goes no further than this step. */
@@ -52,85 +45,18 @@ public record StepRecord(
   /** The same, as a step that its workflow does not carry on from. */
   public StepRecord ending() {
     return new StepRecord(
-        id,
-        result,
-        args,
-        output,
-        error,
-        sharedFrom,
-        resolved,
-        false,
-        timing,
-        item,
-        gaps,
-        settledBy);
+        id, result, args, output, error, sharedFrom, resolved, false, timing, item);
   }
 
   public StepRecord withValues(@Nullable Json sent, @Nullable Json got) {
     return new StepRecord(
-        id,
-        result,
-        sent,
-        got,
-        error,
-        sharedFrom,
-        resolved,
-        carriedOn,
-        timing,
-        item,
-        gaps,
-        settledBy);
-  }
-
-  public StepRecord withSettledBy(@Nullable String readTool) {
-    return readTool == null
-        ? this
-        : new StepRecord(
-            id,
-            result,
-            args,
-            output,
-            error,
-            sharedFrom,
-            resolved,
-            carriedOn,
-            timing,
-            item,
-            gaps,
-            readTool);
+        id, result, sent, got, error, sharedFrom, resolved, carriedOn, timing, item);
   }
 
   /** The same, as a settled member of a group. */
   public StepRecord asItem(int number, boolean goesOn) {
     return new StepRecord(
-        id,
-        result,
-        args,
-        output,
-        error,
-        sharedFrom,
-        resolved,
-        goesOn,
-        timing,
-        number,
-        gaps,
-        settledBy);
-  }
-
-  public StepRecord withGaps(List<Integer> unapplied) {
-    return new StepRecord(
-        id,
-        result,
-        args,
-        output,
-        error,
-        sharedFrom,
-        resolved,
-        carriedOn,
-        timing,
-        item,
-        unapplied,
-        settledBy);
+        id, result, args, output, error, sharedFrom, resolved, goesOn, timing, number);
   }
 
   /** A settled member, as the step that is confirmed once its whole group is settled. */
@@ -144,10 +70,7 @@ public record StepRecord(
         sharedFrom,
         resolved,
         carriedOn,
-        timing.confirmed(confirmedAt),
-        null,
-        null,
-        settledBy);
+        timing.confirmed(confirmedAt));
   }
 
   /** The size of its JSON values. */

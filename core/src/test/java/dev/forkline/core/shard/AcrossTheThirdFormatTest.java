@@ -175,8 +175,6 @@ class AcrossTheThirdFormatTest {
         it.priority(),
         it.preparedAt(),
         null,
-        it.rules(),
-        null,
-        null);
+        it.rules());
   }
 }

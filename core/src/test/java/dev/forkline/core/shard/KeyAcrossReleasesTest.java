@@ -346,7 +346,6 @@ class KeyAcrossReleasesTest {
                   true,
                   null,
                   null,
-                  null,
                   null)));
     }
 

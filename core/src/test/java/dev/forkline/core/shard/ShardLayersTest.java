@@ -26,7 +26,6 @@ class ShardLayersTest {
           List.of("planning", "turns"),
           List.of("prepare", "workflow"),
           List.of("requests"),
-          List.of("settling"),
           List.of("leader"));
 
   @Test

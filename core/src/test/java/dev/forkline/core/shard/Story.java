@@ -73,12 +73,6 @@ final class Story {
       ---
       {kind: tool, name: scale, effect: write, url: "https://127.0.0.1/scale", affects: [lgos]}
       ---
-      {kind: tool, name: find, effect: read, url: "http://127.0.0.1/find", share_for: 1m}
-      ---
-      {kind: tool, name: mute, effect: write, url: "http://127.0.0.1/mute",
-       settle: {tool: find, args: {key: "${{ idempotency_key }}"}, applied: size(found) > 0,
-                output: "found[0]", for: 5s}}
-      ---
       kind: runbook
       name: story
       """;
@@ -270,18 +264,6 @@ final class Story {
       return then == null || first instanceof Reply.Refused ? first : ask(then);
     }
     return reply;
-  }
-
-  /** Something happens while the batch that the answer waits for is on its way. */
-  Reply askWhile(Request request, Runnable meanwhile) {
-    replicating = false;
-    long id = send(request);
-    batches.add(wire(leader.cut(), Batch.class));
-    meanwhile.run();
-    apply(batches.getLast());
-    replicating = true;
-    on(new Event.Committed());
-    return requireNonNull(answers.get(id), "no answer");
   }
 
   Reply resolve(String id, String step, int attempt, @Nullable String output, boolean force) {

@@ -19,7 +19,6 @@ import dev.forkline.core.shard.NodePorts;
 import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.shard.Urgency;
 import dev.forkline.core.shard.leader.Leader;
-import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
@@ -36,7 +35,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -69,8 +67,7 @@ final class Drill implements Catalog {
   record Sent(String step, String args, long at, boolean guessed) {}
 
   /** How one workflow went. */
-  record Trace(
-      List<Sent> calls, long waited, List<Phase.Discarded> discarded, List<Sent> glimpses) {
+  record Trace(List<Sent> calls, long waited, List<Phase.Discarded> discarded) {
     List<Sent> of(String step) {
       return calls.stream().filter(call -> call.step().equals(step)).toList();
     }
@@ -89,7 +86,6 @@ final class Drill implements Catalog {
   String namespace = "default";
   String id = "w";
   String input = "{}";
-  boolean cacheable;
 
   private final Map<String, Json> tools = new HashMap<>();
   private final Json runbook;
@@ -98,7 +94,6 @@ final class Drill implements Catalog {
   private final PriorityQueue<Reply> replies =
       new PriorityQueue<>(Comparator.comparingLong(Reply::at).thenComparingInt(Reply::order));
   private final List<Sent> sent = new ArrayList<>();
-  private final List<Sent> glimpses = new ArrayList<>();
   private long now;
   private long start;
 
@@ -119,11 +114,6 @@ final class Drill implements Catalog {
 
   Drill answers(String step, String output) {
     return answers(step, _ -> output);
-  }
-
-  /** A reply that stays the same for one run, and that nothing else gives away. */
-  String newName(String of) {
-    return "{'name':'%x'}".formatted(new SplittableRandom(start + of.hashCode()).nextLong());
   }
 
   void redefine(String tool) {
@@ -154,7 +144,6 @@ final class Drill implements Catalog {
             this, new LoneWorker(() -> now), (_, _) -> null, new OpenGate(), planner, _ -> {});
     start = now += 1_000_000;
     sent.clear();
-    glimpses.clear();
     replies.clear();
     var leader = new Leader(new ShardTerm(0, 1, 1), store, node, now);
     var key = new WorkflowKey(namespace, id);
@@ -172,7 +161,7 @@ final class Drill implements Catalog {
       }
     }
     var end = (Phase.Ended) requireNonNull(store.progress(key)).phase();
-    var trace = new Trace(List.copyOf(sent), now - start, end.discarded(), List.copyOf(glimpses));
+    var trace = new Trace(List.copyOf(sent), now - start, end.discarded());
     while (!replies.isEmpty()) {
       now = replies.peek().at();
       deliver(leader, store, new Event.Reported(LoneWorker.ID, replies.remove().message()));
@@ -182,14 +171,11 @@ final class Drill implements Catalog {
 
   private void deliver(Leader leader, MemoryStore store, Event event) {
     for (Effect effect : leader.on(event, now)) {
-      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, var version, _))) {
-        long took = took(version.glimpse() == Glimpse.HINT ? "hint" : call.step());
+      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _, _))) {
+        long took = took(call);
         reply(took, new FromWorker.ReadEnded(call.id(), answer(call), took));
-        if (version.glimpse() != null) {
-          glimpses.add(sent.getLast());
-        }
       } else if (effect instanceof Effect.Send(_, ToWorker.Release(var call, var write, _))) {
-        long took = took(call.step());
+        long took = took(call);
         reply(took, new FromWorker.WriteEnded(call.id(), write, answer(call), took));
       }
     }
@@ -199,15 +185,15 @@ final class Drill implements Catalog {
     }
   }
 
-  private long took(String step) {
-    return latencies.getOrDefault(step, () -> 1_000).getAsLong();
+  private long took(ToolCall call) {
+    return latencies.getOrDefault(call.step(), () -> 1_000).getAsLong();
   }
 
   private Outcome answer(ToolCall call) {
     String args = call.args().toString().replace('"', '\'');
     sent.add(new Sent(call.step(), args, now - start, call.speculative()));
-    return Outcome.Succeeded.with(
-        json(answers.getOrDefault(call.step(), _ -> "{}").apply(args)), cacheable);
+    return new Outcome.Succeeded(
+        json(answers.getOrDefault(call.step(), _ -> "{}").apply(args)), null);
   }
 
   private void reply(long took, FromWorker message) {

@@ -26,7 +26,6 @@ class SeveralDoubtsTest extends Stage {
     sees("“s” at index 0", "“s” at index 1", "“s” at index 2", "\"ant\"", "\"bee\"", "\"cat\"");
 
     sees("at index 3");
-    browser.shootWhole("doubts");
     workflows.resolveApplied("w", workflows.get("w").at("/doubts/3"), json("4"));
     assertThat(cluster.forkline("get", "w", "-n", namespace).printed())
         .contains("3 writes are in doubt", "--step s --index 2 --attempt 1", "\"cat\"");

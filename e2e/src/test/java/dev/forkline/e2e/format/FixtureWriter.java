@@ -81,7 +81,6 @@ class FixtureWriter {
     startEnded();
     startOpen();
     startHalfDone();
-    new FourthFormatWorkflows(api, tools).start();
     ObjectNode seen = (ObjectNode) json("{tokens: %s}", makeTokens());
     seen.set("workflows", states());
     for (String tool : List.of("resent", "unsure")) {
@@ -93,7 +92,6 @@ class FixtureWriter {
     pack("log");
     Files.deleteIfExists(fixture.backup());
     cluster.forkline("backup", fixture.backup()).exits(0);
-    cluster.forkline("grow", "--shards", 2).exits(0);
     fillUntilSnapshots();
     pack("snapshot");
     assertThat(states()).as("nothing has moved on meanwhile").isEqualTo(seen.get("workflows"));
@@ -242,7 +240,7 @@ class FixtureWriter {
   /** A group takes a snapshot after so many bytes, and these compress to nearly nothing. */
   private void fillUntilSnapshots() throws IOException {
     String filler = "x".repeat(FILLER_BYTES);
-    for (int round = 0; snapshots() < 3; round++) {
+    for (int round = 0; snapshots() < 2; round++) {
       api.put(
               "/runbooks/filler",
               json("{description: '%s', steps: [{id: 'a', wait: '1ms'}]}", filler + round))

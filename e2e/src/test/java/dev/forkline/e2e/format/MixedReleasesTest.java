@@ -2,10 +2,8 @@ package dev.forkline.e2e.format;
 
 import static dev.forkline.e2e.rig.Patience.await;
 import static dev.forkline.e2e.rig.Terse.json;
-import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
@@ -86,16 +84,11 @@ class MixedReleasesTest {
       api.put(workflow.path(), json("{runbook: 'r', priority: 'high'}")).isCreated();
       workflow.ends("completed");
       assertAComputedKeyIsSent(api);
-      JsonNode ended = api.get(workflow.path()).is(200).json();
-      assertLabelsAndVersionsWait(api);
-      assertNewerSyntaxWaits(api);
       assertThat(format(api)).isEqualTo(Formats.THIRD);
 
       worker.kill();
       worker.launch(Map.of());
       await("the format rises").until(() -> format(api) == Formats.NEWEST);
-      assertThat(api.get(workflow.path()).is(200).json()).isEqualTo(ended);
-      api.put("/workflows/two", json("{runbook: 'r', labels: {a: 'b'}, version: 1}")).isCreated();
       Path backup = directory.resolve("backup.zip");
       cluster.forkline("backup", backup).exits(0);
       assertStaysOut(LAST_RELEASE, coordinator, worker);
@@ -104,41 +97,6 @@ class MixedReleasesTest {
       assertThat(restore.exit()).isNotZero();
       assertThat(restore.printed()).contains("format " + Formats.NEWEST);
     }
-  }
-
-  private static void assertLabelsAndVersionsWait(Api api) {
-    api.once(
-            Api.DEFAULT + "/workflows/two",
-            it -> it.PUT(ofString(json("{runbook: 'r', labels: {a: 'b'}}").toString())))
-        .is(503);
-    api.once(
-            Api.DEFAULT + "/workflows/two",
-            it -> it.PUT(ofString(json("{runbook: 'r', version: 1}").toString())))
-        .is(503);
-    api.once(
-            Api.DEFAULT + "/runbooks/l",
-            it -> it.PUT(ofString("labels: {a: b}\nsteps: [{id: a, wait: 1s}]")))
-        .is(503);
-    api.once(Api.DEFAULT + "/workflows?label=a=b", _ -> {}).is(503);
-  }
-
-  private static void assertNewerSyntaxWaits(Api api) {
-    api.put("/tools/find", json("{effect: 'read', url: 'http://127.0.0.1:1'}")).isCreated();
-    api.put("/runbooks/part", json("{steps: [{id: 'a', wait: '1s'}]}")).isCreated();
-    Map.of(
-            "/tools/checked",
-            "{effect: write, url: 'http://127.0.0.1:1',"
-                + " settle: {tool: find, applied: found == idempotency_key}}",
-            "/runbooks/listens",
-            "steps: [{id: a, signal: {}}]",
-            "/runbooks/repeats",
-            "steps: [{id: b, repeat: 2, steps: [{id: a, wait: 1s}]}]",
-            "/runbooks/includes",
-            "steps: [{id: b, include: part}]",
-            "/runbooks/tells",
-            "on_end: {tool: page}\nsteps: [{id: a, wait: 1s}]")
-        .forEach(
-            (path, body) -> api.once(Api.DEFAULT + path, it -> it.PUT(ofString(body))).is(503));
   }
 
   /** The coordinator has every shard, so it can prove that release 0.1 has left no key. */

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.e2e.rig.Api;
 import dev.forkline.e2e.rig.Call;
 import dev.forkline.e2e.rig.Command;
@@ -47,7 +46,6 @@ class StoredFormatTest {
     cluster = Fixture.clusterIn(directory);
     List.of("read", "slow", "page", "held", "busy", "broken", "unsure", "resent", "each", "large")
         .forEach(tools::tool);
-    FourthFormatWorkflows.TOOLS.forEach(tools::tool);
   }
 
   @AfterEach
@@ -60,14 +58,14 @@ class StoredFormatTest {
   @MethodSource("fixtures")
   void aLogOpens(Fixture fixture) throws IOException {
     fixture.unpack("log", cluster);
-    carryOn(fixture, false);
+    carryOn(fixture.seen());
   }
 
   @ParameterizedTest
   @MethodSource("fixtures")
   void aSnapshotOpens(Fixture fixture) throws IOException {
     fixture.unpack("snapshot", cluster);
-    carryOn(fixture, false);
+    carryOn(fixture.seen());
   }
 
   @ParameterizedTest
@@ -99,7 +97,7 @@ class StoredFormatTest {
           .until(() -> workflow.state().at("/in_doubt/args/item").asInt() == 4);
       workflow.resolve("outcome: 'not_applied'").is(200);
     }
-    carryOn(fixture, true);
+    carryOn(fixture.seen(), true);
   }
 
   @Test
@@ -117,8 +115,7 @@ class StoredFormatTest {
   void aSnapshotOfANewerFormatIsNotSetAsideAsDamaged() throws IOException {
     Fixture.all().getLast().unpack("snapshot", cluster);
     Path data = cluster.directory().resolve("c0");
-    Path label =
-        Path.of(Command.run("find", data, "-name", "FORKLINE", "-print", "-quit").exits(0).strip());
+    Path label = Path.of(Command.run("find", data, "-name", "FORKLINE").exits(0).strip());
     String older = Files.readString(label);
     String newer = older.replaceAll("format=\\d", "format=9");
     Files.writeString(label, newer);
@@ -146,8 +143,11 @@ class StoredFormatTest {
     return Command.run("find", data, "-type", "f", "-exec", "cksum", "{}", "+").exits(0);
   }
 
-  private void carryOn(Fixture fixture, boolean restored) throws IOException {
-    JsonNode seen = fixture.seen();
+  private void carryOn(JsonNode seen) {
+    carryOn(seen, false);
+  }
+
+  private void carryOn(JsonNode seen, boolean restored) {
     cluster.up();
     Api api = cluster.api();
     Api reader = api.withToken(seen.at("/tokens/reader").asText());
@@ -177,9 +177,6 @@ class StoredFormatTest {
       assertThat(tools.tool(tool).calls())
           .extracting(Call::key)
           .containsExactly(seen.path("keys").path(tool).asText());
-    }
-    if (fixture.format() >= Formats.FOURTH) {
-      new FourthFormatWorkflows(api, tools).finish(restored);
     }
   }
 

@@ -22,7 +22,6 @@ import dev.forkline.replication.wire.ReplicaDialer;
 import dev.forkline.replication.wire.ReplicaNetwork;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,7 +48,6 @@ public final class LocalHost implements Host {
   private final Listener listener;
   private final ReplicaDialer dialer;
   private final ReplicaNetwork network;
-  private final SharedHeartbeats heartbeats;
   private final SyncTimer syncs;
   private final DiskSpace room;
   private boolean closed;
@@ -87,7 +85,6 @@ public final class LocalHost implements Host {
         interference.apply(
             (to, group, request, timeout) ->
                 dialer.call(moved.getOrDefault(to.id(), to), group, request, timeout));
-    heartbeats = new SharedHeartbeats(config.tuning().electionMillis(), network);
     for (int group : groups) {
       open(dirOf(group));
     }
@@ -99,27 +96,14 @@ public final class LocalHost implements Host {
   }
 
   private void open(GroupDir dir) throws IOException {
-    var mark = new Mark(marks, dir.group());
-    var replica = new Replica(config, dir, mark, syncs, network, heartbeats, machines);
+    var replica = new Replica(config, dir, new Mark(marks, dir.group()), syncs, network, machines);
     replicas.put(dir.group(), replica);
     replica.start();
   }
 
   private Message.Reply handle(int group, Message.Request request) throws IOException {
-    if (request instanceof Message.Heartbeats(var claims)) {
-      return hear(claims);
-    }
     Replica replica = replicas.get(group);
     return replica != null ? replica.handle(request) : handleAbsent(dirOf(group), request);
-  }
-
-  private Message.Reply hear(List<Message.Unchanged> claims) {
-    var agreed = new BitSet();
-    for (int i = 0; i < claims.size(); i++) {
-      Replica replica = replicas.get(claims.get(i).group());
-      agreed.set(i, replica != null && replica.agreesWith(claims.get(i)));
-    }
-    return new Message.Agreed(agreed);
   }
 
   /**

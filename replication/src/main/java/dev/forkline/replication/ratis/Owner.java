@@ -4,14 +4,13 @@ import dev.forkline.replication.Member;
 import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
 /** What an {@link Engine} needs from the replica that runs it. Ratis's threads make these calls. */
 public interface Owner {
 
-  void apply(long index, ByteBuffer entry) throws IOException;
+  void apply(long index, byte[] entry) throws IOException;
 
   void snapshot(Path directory) throws IOException;
 
@@ -42,9 +41,6 @@ public interface Owner {
   void failed(Throwable cause);
 
   Message.Reply call(Member to, Message.Request request) throws IOException;
-
-  /** Takes over a follower's heartbeats, and says whether it has. Must not block. */
-  boolean beatsDuring(Lull lull);
 
   Message.Ballot askForVote(Member voter, RequestVoteRequestProto request) throws IOException;
 }

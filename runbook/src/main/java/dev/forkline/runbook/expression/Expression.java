@@ -28,8 +28,6 @@ public final class Expression {
 
   private final String source;
   private final List<AccessPath> accesses;
-  private final RoundLists lists;
-  private volatile @Nullable IndirectQuestions indirectQuestions;
 
   /** Why it cannot mean what it says, if it cannot. */
   private final @Nullable String flaw;
@@ -94,12 +92,7 @@ public final class Expression {
   }
 
   private Expression(
-      String source,
-      List<AccessPath> accesses,
-      RoundLists lists,
-      @Nullable Program program,
-      @Nullable String flaw) {
-    this.lists = lists;
+      String source, List<AccessPath> accesses, @Nullable Program program, @Nullable String flaw) {
     this.source = source;
     this.accesses = accesses;
     this.program = program;
@@ -107,33 +100,23 @@ public final class Expression {
   }
 
   Expression(String source, Hoisting hoisting) {
-    this(
-        source,
-        hoisting.accesses(),
-        hoisting.lists(),
-        hoisting.isOnePath() ? null : Program.of(hoisting),
-        null);
+    this(source, hoisting.accesses(), hoisting.isOnePath() ? null : Program.of(hoisting), null);
   }
 
   /** The expression that is just this path. */
   Expression(AccessPath path) {
-    this(path.toString(), List.of(path), RoundLists.NONE, null, null);
+    this(path.toString(), List.of(path), null, null);
   }
 
   /** The same, but in the revised dialect it fails for this reason. */
   public Expression flawed(String why) {
-    return new Expression(source, accesses, lists, program, why);
+    return new Expression(source, accesses, program, why);
   }
 
   /** Throws an {@link ExpressionException} if the source is not valid CEL. */
   public static Expression compile(String source) {
-    return compile(source, RoundLists.NONE);
-  }
-
-  /** The same, for a place from which rounds can be read. */
-  public static Expression compile(String source, RoundLists lists) {
     try {
-      return new Expression(source.strip(), new Hoisting(Language.check(source), lists));
+      return new Expression(source.strip(), new Hoisting(Language.check(source)));
     } catch (ExpressionException e) {
       throw new ExpressionException(
           quote(source.strip()) + " is not valid CEL: " + shorten(e.getMessage()));
@@ -149,20 +132,6 @@ public final class Expression {
     return isPath()
         && !accesses.getFirst().isOptional()
         && accesses.getFirst().purpose() == AccessPath.Purpose.VALUE;
-  }
-
-  /** A race only makes them twice. */
-  IndirectQuestions indirectQuestions() {
-    IndirectQuestions known = indirectQuestions;
-    if (known == null) {
-      known = new IndirectQuestions(this);
-      indirectQuestions = known;
-    }
-    return known;
-  }
-
-  RoundLists lists() {
-    return lists;
   }
 
   boolean isPath() {

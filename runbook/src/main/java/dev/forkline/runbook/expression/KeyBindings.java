@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeyBindings(Bindings real) implements Bindings {
   static final String WHY =
-      "a null would be written into the key, and all that lack this value would share it. Put something else in its place, as in x != null ? x : y";
+      "a null would be written into the idempotency_key, and all that lack this value would share"
+          + " one write. Put something else in its place, as in x != null ? x : workflow.id";
 
   /** The functions that write a null as text. */
   private static final Set<String> WRITERS = Set.of("join", "format", "json.encode");
@@ -59,7 +60,7 @@ public record KeyBindings(Bindings real) implements Bindings {
 
   @Override
   public JsonNode follow(AccessPath access) {
-    return real.followForKey(access);
+    return real.follow(access);
   }
 
   @Override

@@ -39,17 +39,11 @@ public final class Questions {
 
   /** The whole output of one step. */
   public static Expression wholeOf(String step) {
-    return partOf(step, List.of());
-  }
-
-  /** A part of it. */
-  public static Expression partOf(String step, List<AccessPath.Hop> hops) {
-    var output =
+    return new Expression(
         new AccessPath(
             Variable.STEPS,
             List.of(new AccessPath.Hop(step, false, false)),
-            AccessPath.Purpose.VALUE);
-    return new Expression(output.then(hops, AccessPath.Purpose.VALUE));
+            AccessPath.Purpose.VALUE));
   }
 
   private void visit(CelNavigableExpr node, boolean inLoop) {

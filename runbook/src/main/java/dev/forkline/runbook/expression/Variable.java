@@ -19,9 +19,7 @@ public enum Variable {
   JOB_ID,
   STATUS,
   HEADERS,
-  BODY,
-  FOUND,
-  ROUNDS;
+  BODY;
 
   /** The name as an expression spells it. */
   public String word() {

@@ -1,20 +1,15 @@
 package dev.forkline.runbook.file;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Field;
-import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.KnownTools;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Mistake;
 import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.Settle;
 import dev.forkline.runbook.StaleTime;
-import dev.forkline.runbook.StrayInputs;
 import dev.forkline.runbook.SuspectExpressions;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
@@ -23,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -44,20 +38,7 @@ public final class Documents {
   private final List<Document> documents = new ArrayList<>();
   private final List<Problem> problems = new ArrayList<>();
 
-  private final IncludedRunbooks included;
-
-  /** One that another includes is checked ahead of its place. */
-  private final IdentityHashMap<JsonNode, Checked> checked = new IdentityHashMap<>();
-
-  /** {@code source} is null if it is too large, or of no kind. */
-  private record Checked(@Nullable Json source, List<Problem> problems) {}
-
-  private Documents(
-      List<UncheckedDocument> drafts,
-      KnownTools catalog,
-      Function<String, @Nullable Json> runbooks,
-      Consumer<Json> beforeCompiling) {
-    included = new IncludedRunbooks(drafts, runbooks, this::soundSource);
+  private Documents(KnownTools catalog, Consumer<Json> beforeCompiling) {
     this.beforeCompiling = beforeCompiling;
     this.catalog = catalog;
   }
@@ -67,18 +48,10 @@ public final class Documents {
    * With null for that, a tool that the files do not define is taken on trust.
    */
   public static Reading read(List<SourceFile> files, @Nullable Map<String, ToolEffect> knownTools) {
-    return read(files, knownTools, _ -> null);
-  }
-
-  /** The same, and they may include the stored runbooks that {@code runbooks} gives. */
-  public static Reading read(
-      List<SourceFile> files,
-      @Nullable Map<String, ToolEffect> knownTools,
-      Function<String, @Nullable Json> runbooks) {
     List<Parsed> parsed = files.stream().map(Parsed::from).toList();
     List<UncheckedDocument> all = parsed.stream().flatMap(file -> drafts(file).stream()).toList();
     boolean whole = parsed.stream().allMatch(file -> file.stop() == null);
-    var reader = new Documents(all, catalog(all, knownTools, whole), runbooks, _ -> {});
+    var reader = new Documents(catalog(all, knownTools, whole), _ -> {});
     for (Parsed file : parsed) {
       List<UncheckedDocument> drafts = drafts(file);
       drafts.forEach(reader::check);
@@ -94,23 +67,14 @@ public final class Documents {
     return reader.reading();
   }
 
-  /** What some values would make fail in these valid files, and inputs that seem misspelt. */
-  public static List<Problem> suspects(List<SourceFile> files, Reading reading) {
-    var runbooks = new HashMap<String, Json>();
-    reading.documents().forEach(it -> runbooks.put(label(it.kind(), it.name()), it.source()));
+  /** The expressions of these valid files that some values would make fail. */
+  public static List<Problem> suspects(List<SourceFile> files) {
     return files.stream()
         .flatMap(file -> drafts(Parsed.from(file)).stream())
         .flatMap(
             draft -> {
               draft.dropExtensions();
-              var found = new ArrayList<>(SuspectExpressions.in(draft.tree().root()));
-              Json source = runbooks.get(label(Document.Kind.RUNBOOK, draft.text("name")));
-              if (draft.kind() == Document.Kind.RUNBOOK
-                  && source != null
-                  && !Includes.of(source).isEmpty()) {
-                found.addAll(StrayInputs.in(Runbook.of(source)));
-              }
-              return found.stream().map(draft::problem);
+              return SuspectExpressions.in(draft.tree().root()).stream().map(draft::problem);
             })
         .limit(Limits.MAX_PROBLEMS)
         .toList();
@@ -120,18 +84,20 @@ public final class Documents {
    * Reads the body of an apply, whose runbooks may use its own tools and those that are stored.
    * {@code beforeCompiling} may refuse a document by throwing.
    */
-  public static Reading readList(byte[] body, Surroundings stored, Consumer<Json> beforeCompiling) {
+  public static Reading readList(
+      byte[] body,
+      Map<String, ToolEffect> knownTools,
+      Function<String, @Nullable Tool> storedTools,
+      Consumer<Json> beforeCompiling) {
     var problems = new ArrayList<Problem>();
     UncheckedDocument whole = only(Parsed.fromJson(new SourceFile(BODY, body)), problems);
     List<UncheckedDocument> drafts = whole == null ? List.of() : listedIn(whole, problems);
     if (!problems.isEmpty()) {
       return new Reading(List.of(), problems.stream().limit(Limits.MAX_PROBLEMS).toList());
     }
-    var reader =
-        new Documents(
-            drafts, catalog(drafts, stored.effects(), true), stored.runbooks(), beforeCompiling);
+    var reader = new Documents(catalog(drafts, knownTools, true), beforeCompiling);
     drafts.forEach(reader::check);
-    reader.checkArgs(reader.toolsOr(stored.tools()));
+    reader.checkArgs(reader.toolsOr(storedTools));
     return reader.reading();
   }
 
@@ -183,18 +149,7 @@ public final class Documents {
       byte[] body,
       Map<String, ToolEffect> knownTools,
       Function<String, @Nullable Tool> tools) {
-    return readBody(kind, name, body, new Surroundings(knownTools, tools, _ -> null), _ -> {});
-  }
-
-  /** Checks a runbook that has been read before against other tools, with what it included then. */
-  public static List<Problem> recheck(
-      String name,
-      Json source,
-      Map<String, ToolEffect> knownTools,
-      Function<String, @Nullable Tool> tools) {
-    var around = new Surroundings(knownTools, tools, Includes.of(source)::get);
-    return readBody(Document.Kind.RUNBOOK, name, Includes.written(source).bytes(), around, _ -> {})
-        .problems();
+    return readBody(kind, name, body, knownTools, tools, _ -> {});
   }
 
   /** The same, and {@code beforeCompiling} may refuse the document by throwing. */
@@ -202,20 +157,17 @@ public final class Documents {
       Document.Kind kind,
       String name,
       byte[] body,
-      Surroundings stored,
+      Map<String, ToolEffect> knownTools,
+      Function<String, @Nullable Tool> tools,
       Consumer<Json> beforeCompiling) {
     var reader =
-        new Documents(
-            List.of(),
-            new KnownTools(stored.effects(), stored.effects().keySet(), true),
-            stored.runbooks(),
-            beforeCompiling);
+        new Documents(new KnownTools(knownTools, knownTools.keySet(), true), beforeCompiling);
     UncheckedDocument draft = only(Parsed.fromBody(new SourceFile(BODY, body)), reader.problems);
     if (draft != null) {
       reader.takeFromPath(draft, "kind", kind.word());
       reader.takeFromPath(draft, "name", name);
       reader.check(draft);
-      reader.checkArgs(stored.tools());
+      reader.checkArgs(tools);
     }
     return reader.problems.isEmpty()
         ? reader.reading()
@@ -336,36 +288,6 @@ public final class Documents {
   }
 
   private void check(UncheckedDocument draft) {
-    Checked alone = checkOnce(draft);
-    var found = new ArrayList<>(alone.problems());
-    if (alone.source() != null) {
-      Document.Kind kind = requireNonNull(draft.kind());
-      checkUnique(draft, kind, found);
-      if (found.isEmpty()) {
-        documents.add(
-            new Document(
-                kind, draft.text("name"), alone.source(), draft.file(), draft.tree().line()));
-      }
-    }
-    problems.addAll(
-        found.stream().distinct().sorted(Comparator.comparingInt(Problem::line)).toList());
-  }
-
-  private @Nullable Json soundSource(UncheckedDocument draft) {
-    Checked alone = checkOnce(draft);
-    return alone.problems().isEmpty() ? alone.source() : null;
-  }
-
-  private Checked checkOnce(UncheckedDocument draft) {
-    Checked known = draft.kind() == Document.Kind.RUNBOOK ? checked.get(draft.tree().root()) : null;
-    if (known == null) {
-      known = checkAlone(draft);
-      checked.put(draft.tree().root(), known);
-    }
-    return known;
-  }
-
-  private Checked checkAlone(UncheckedDocument draft) {
     var found = new ArrayList<>(draft.slips());
     Document.Kind kind = draft.kind();
     draft.dropExtensions();
@@ -379,29 +301,24 @@ public final class Documents {
                   : "unknown kind " + TextNode.valueOf(draft.text("kind")) + ".",
               "Start it with kind: tool or kind: runbook."));
     } else if (source != null) {
-      JsonNode root = draft.tree().root();
-      var mistakes = new ArrayList<Mistake>();
-      if (kind == Document.Kind.RUNBOOK) {
-        Json written = source;
-        source = included.join(Field.root(root, "a runbook", mistakes), written);
-        root = source.equals(written) ? root : source.tree();
-      }
       beforeCompiling.accept(source);
-      mistakes.addAll(kind == Document.Kind.TOOL ? Tool.check(root) : Runbook.check(root, catalog));
+      JsonNode root = draft.tree().root();
+      List<Mistake> mistakes =
+          kind == Document.Kind.TOOL ? Tool.check(root) : Runbook.check(root, catalog);
       mistakes.forEach(mistake -> found.add(draft.problem(mistake)));
+      checkUnique(draft, kind, found);
+      if (found.isEmpty()) {
+        documents.add(
+            new Document(kind, draft.text("name"), source, draft.file(), draft.tree().line()));
+      }
     }
-    return new Checked(kind == null ? null : source, found);
+    problems.addAll(
+        found.stream().distinct().sorted(Comparator.comparingInt(Problem::line)).toList());
   }
 
   private void checkArgs(Function<String, @Nullable Tool> tools) {
     for (Document document : List.copyOf(documents)) {
-      UncheckedDocument draft = defined.get(label(document.kind(), document.name()));
-      if (draft != null && document.kind() == Document.Kind.TOOL) {
-        for (Mistake mistake : Settle.misfits(document.source(), catalog, tools)) {
-          problems.add(draft.problem(mistake));
-          documents.remove(document);
-        }
-      }
+      UncheckedDocument draft = defined.get(label(Document.Kind.RUNBOOK, document.name()));
       if (draft != null && document.kind() == Document.Kind.RUNBOOK) {
         var mistakes = new ArrayList<>(UnusedArgs.in(document.source(), tools));
         mistakes.addAll(StaleTime.in(document.source(), tools));

@@ -75,7 +75,7 @@ final class Skimmer {
         return null;
       }
       if (part != null) {
-        object.set(usage.shared(key), value);
+        object.set(key, value);
       }
     }
     return object;

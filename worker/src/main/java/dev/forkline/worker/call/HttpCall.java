@@ -52,12 +52,7 @@ final class HttpCall {
   private final Consumer<Outcome> report;
   private final LongConsumer askedToWait;
   private final Paging paging;
-  private final boolean aheadOfBarrier;
   private int redirects;
-
-  /** Whether a redirect has made it a request whose reply caches keep. */
-  private boolean becameGet;
-
   private boolean timedOut;
 
   HttpCall(
@@ -72,7 +67,6 @@ final class HttpCall {
     this.first = first;
     this.paging = new Paging(part.verdicts());
     this.pass = part.pass();
-    this.aheadOfBarrier = part.call().aheadOfBarrier() != null;
     this.signer = signer;
     this.maker = maker;
     this.reader = part.reader();
@@ -134,10 +128,7 @@ final class HttpCall {
   private @Nullable Outcome read(ToolRequest request, RequestEnding.Replied reply) {
     try {
       Outcome broken = paging.verdicts().brokenOff(reply);
-      Outcome outcome = broken != null ? broken : next(request, paging.verdicts().read(reply));
-      return becameGet && outcome instanceof Outcome.Succeeded success
-          ? Outcome.Succeeded.with(success.output(), true)
-          : outcome;
+      return broken != null ? broken : next(request, paging.verdicts().read(reply));
     } catch (RuntimeException | StackOverflowError e) {
       return Verdicts.unreadable(e);
     }
@@ -202,11 +193,7 @@ final class HttpCall {
       ToolRequest there = Links.follow(request, Links.inHeader(location), home());
       // Only a 303 says that the answer is ready. A GET in any other case would drop the arguments.
       if (status == 303 && there.method().equals("POST")) {
-        if (aheadOfBarrier) {
-          return new Outcome.NotApplied("an early call does not follow HTTP 303", 0, false);
-        }
         there = new ToolRequest("GET", there.target(), there.headers(), new byte[0]);
-        becameGet = true;
       }
       send(there, Long.MAX_VALUE, INLINE);
       return null;

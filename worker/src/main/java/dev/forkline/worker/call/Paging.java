@@ -23,7 +23,6 @@ public final class Paging {
 
   private final PagedList list = new PagedList();
   private Verdicts verdicts;
-  private boolean cacheable;
 
   public Paging(Verdicts first) {
     verdicts = first;
@@ -59,7 +58,6 @@ public final class Paging {
     }
     try {
       list.add(output);
-      cacheable |= CacheHeaders.allowCaching(reply.headers());
       JsonNode next = verdicts.replies().nextPage(pages, reply);
       if (next == null) {
         return new End(whole());
@@ -80,7 +78,7 @@ public final class Paging {
   }
 
   private Outcome whole() {
-    return Outcome.Succeeded.with(list.whole(), cacheable);
+    return new Outcome.Succeeded(list.whole(), null);
   }
 
   Outcome failure(String why) {

@@ -8,7 +8,6 @@ import dev.forkline.worker.call.CommandOrder;
 import dev.forkline.worker.call.Verdicts;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -48,9 +47,7 @@ public final class Commands {
   static Outcome unstarted(Verdicts verdicts, IOException cause) {
     String why =
         "the command cannot be started: " + verdicts.quote(String.valueOf(cause.getMessage()));
-    boolean missing =
-        cause instanceof NoSuchFileException
-            || Pattern.compile("error[=:] ?(2|13)\\b").matcher(why).find();
+    boolean missing = Pattern.compile("error[=:] ?(2|13)\\b").matcher(why).find();
     return missing ? new Outcome.Rejected(why, false) : new Outcome.Unknown(why, 0);
   }
 
@@ -58,7 +55,9 @@ public final class Commands {
     String errors = session.lastErrors();
     String said =
         verdicts.quote(errors.substring(Math.max(0, errors.length() - SHOWN_ERROR_CHARS)));
-    return "the command exited with " + code + (said.isEmpty() ? "" : ": " + said);
+    return session.neverStarted(code)
+        ? "the command cannot be started: " + said.replaceFirst("^setsid: ", "")
+        : "the command exited with " + code + (said.isEmpty() ? "" : ": " + said);
   }
 
   /** Waits until the worker has room for so much more of the call's reply. */

@@ -30,6 +30,7 @@ final class ProcessSession {
   private static final long LAST_WORDS_MILLIS = 200;
   private static final long LONGEST_PAUSE_MILLIS = 1_000;
 
+  private final String name;
   private final Process program;
   private final Process output;
   private final CompletableFuture<Void> errorsEnded;
@@ -39,7 +40,7 @@ final class ProcessSession {
   ProcessSession(
       CommandConfig command, Map<String, String> environment, ProcessBuilder.Redirect input)
       throws IOException {
-    ProgramFile.requireRunnable(command, environment.getOrDefault("PATH", "/bin:/usr/bin"));
+    name = command.words().getFirst();
     var builder =
         new ProcessBuilder(
                 Stream.concat(Stream.of("setsid", "--"), command.words().stream()).toList())
@@ -76,6 +77,12 @@ final class ProcessSession {
   String lastErrors() {
     errorsEnded.copy().completeOnTimeout(null, LAST_WORDS_MILLIS, MILLISECONDS).join();
     return new String(errors, UTF_8).strip();
+  }
+
+  /** Whether this exit code is that of {@code setsid}, which could not run the program. */
+  boolean neverStarted(int code) {
+    String said = code == 126 || code == 127 ? lastErrors() : "";
+    return said.startsWith("setsid: ") && said.contains(name) && !said.contains("\n");
   }
 
   /** Stops reading, and leaves alone what the program has left running on purpose. */

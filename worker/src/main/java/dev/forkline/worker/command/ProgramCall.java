@@ -147,7 +147,7 @@ final class ProgramCall {
 
   private Outcome failure(ProcessSession session, int code) {
     String why = Commands.describeExit(verdicts, session, code);
-    return command.failed().contains(code)
+    return command.failed().contains(code) || session.neverStarted(code)
         ? new Outcome.Rejected(why, false)
         : new Outcome.Unknown(why, 0);
   }

@@ -21,7 +21,6 @@ public final class Http {
   private final Resolutions resolutions;
   private final Connections connections;
   private final PacedTasks dialling;
-  private final RareTimers timers;
 
   public Http(Bootstrap bootstrap, Proxies proxies, EventLoop loop, LongSupplier clock) {
     this(bootstrap, proxies, LinkLocal.BARRED, loop, clock);
@@ -37,7 +36,6 @@ public final class Http {
     this.proxies = proxies;
     this.loop = loop;
     this.clock = clock;
-    this.timers = new RareTimers(loop, clock);
     this.dialling = new PacedTasks(loop);
     this.resolutions = new Resolutions(bootstrap.config().resolver(), loop, clock);
     this.connections = new Connections(bootstrap, resolutions, linkLocal, backlogs, loop, clock);
@@ -82,40 +80,24 @@ public final class Http {
     long halfTime = (now() + order.dueAt()) / 2;
     onLoop(
         () -> {
-          Address firstHop = order.origin().firstHop();
-          List<InetSocketAddress> known = resolutions.fresh(firstHop);
-          if (known != null) {
-            sendTo(known, order, halfTime, tap, listener);
-            return;
-          }
-          var found = resolutions.find(firstHop, order.dueAt());
+          var found = resolutions.find(order.origin().firstHop(), order.dueAt());
+          Runnable start =
+              () ->
+                  startWithEitherTls(
+                      order, heard -> start(order, found.getNow(), halfTime, tap, heard), listener);
           found.addListener(
               _ -> {
-                if (found.isSuccess()) {
-                  sendTo(found.getNow(), order, halfTime, tap, listener);
-                } else {
+                if (!found.isSuccess()) {
                   listener.accept(
                       new RequestEnding.NoConnection(String.valueOf(found.cause().getMessage())));
+                } else if (order.write() || connections.hasIdle(order.origin())) {
+                  start.run();
+                } else {
+                  // By its turn, another read may have left a connection.
+                  dialling.execute(order.room(), start);
                 }
               });
         });
-  }
-
-  private void sendTo(
-      List<InetSocketAddress> found,
-      Order order,
-      long halfTime,
-      @Nullable BodySink tap,
-      Consumer<RequestEnding> listener) {
-    Runnable start =
-        () ->
-            startWithEitherTls(order, heard -> start(order, found, halfTime, tap, heard), listener);
-    if (order.write() || connections.hasIdle(order.origin())) {
-      start.run();
-    } else {
-      // By its turn, another read may have left a connection.
-      dialling.execute(order.room(), start);
-    }
   }
 
   /** No byte of the request has left when a handshake fails, so even a write may start again. */
@@ -152,8 +134,7 @@ public final class Http {
         order.write()
             ? connections.forWrite(order.origin(), addresses)
             : connections.forRead(order.origin(), addresses);
-    new HttpExchange(
-            order, halfTime, connection, tap, listener, connections, backlogs, loop, timers, clock)
+    new HttpExchange(order, halfTime, connection, tap, listener, connections, backlogs, loop, clock)
         .start();
   }
 

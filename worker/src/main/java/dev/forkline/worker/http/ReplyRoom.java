@@ -116,19 +116,17 @@ public final class ReplyRoom implements AutoCloseable {
   }
 
   public synchronized void beginWait() {
-    waits.begin(clock.getAsLong() - stalledMillis.getAsLong());
+    waits.begin(clock.getAsLong());
     onWait.accept(true);
   }
 
   public synchronized void endWait() {
-    waits.end(clock.getAsLong() - stalledMillis.getAsLong());
+    waits.end(clock.getAsLong());
     onWait.accept(false);
   }
 
-  /** Its waits and the worker's stalls. A stall during a wait counts once. */
   public synchronized long waitedMillis() {
-    long stalled = stalledMillis.getAsLong();
-    return waits.millis(clock.getAsLong() - stalled) + stalled;
+    return waits.millis(clock.getAsLong()) + stalledMillis.getAsLong();
   }
 
   /** Nobody will use the reply, so it need not be kept. */

@@ -2,17 +2,15 @@ package dev.forkline.worker.http;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -25,32 +23,18 @@ import org.jspecify.annotations.Nullable;
 final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_HEAD_BYTES = 128 << 10;
 
-  /** Safe for a client that has one request open on a connection, and passes nothing on. */
-  static final HttpDecoderConfig LENIENT =
-      new HttpDecoderConfig()
-          .setMaxInitialLineLength(MAX_HEAD_BYTES)
-          .setMaxHeaderSize(MAX_HEAD_BYTES)
-          .setMaxChunkSize(MAX_HEAD_BYTES)
-          .setStrictLineParsing(false)
-          .setAllowDuplicateContentLengths(true);
-
   /** Small, so that a request counts as sent only when the tool has nearly all of it. */
   private static final int SEND_BUFFER_BYTES = 64 << 10;
 
   private final Origin origin;
   private final Future<Channel> connecting;
   private List<InetSocketAddress> addresses;
-  private @Nullable List<InetSocketAddress> approved;
   private @Nullable Channel channel;
   private @Nullable SslHandler tls;
   private boolean ready;
   private boolean used;
-  private boolean decodes;
-  private boolean asksForHead;
   private boolean saidGoodbye;
   private boolean dropsUnsent;
-  private RareTimers.@Nullable Pending closing;
-  private @Nullable CommonReply arriving;
   private @Nullable String failure;
   private @Nullable HttpExchange holder;
 
@@ -79,20 +63,23 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
       tls = origin.tls().newHandler(opened.alloc(), origin.address());
       opened.pipeline().addLast(tls);
     }
-    opened.pipeline().addLast(this);
+    // Safe for a client that has one request open on a connection, and passes nothing on.
+    var lenient =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+            .setMaxHeaderSize(MAX_HEAD_BYTES)
+            .setMaxChunkSize(MAX_HEAD_BYTES)
+            .setStrictLineParsing(false)
+            .setAllowDuplicateContentLengths(true);
+    opened.pipeline().addLast(new HttpClientCodec(lenient, false, false), this);
     if (origin.tls() == null) {
       becomeReady();
     }
   }
 
   /** Whether it goes to one of these, whichever address it is still trying. */
-  @SuppressWarnings("ReferenceEquality") // It only spares a comparison.
   boolean leadsTo(List<InetSocketAddress> current) {
-    if (current == approved) {
-      return true;
-    }
-    approved = current.containsAll(addresses) ? current : null;
-    return approved != null;
+    return current.containsAll(addresses);
   }
 
   /** The exchange hears that it is ready, or why it never will be. */
@@ -109,26 +96,19 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
     holder = null;
   }
 
-  ByteBufAllocator buffers() {
-    return requireNonNull(channel).alloc();
-  }
-
-  ChannelFuture write(String method, ByteBuf request, boolean isWrite) {
+  ChannelFuture write(FullHttpRequest request, boolean isWrite) {
     used = true;
-    asksForHead = method.equals("HEAD");
     Channel open = requireNonNull(channel);
-    if (isWrite && request.readableBytes() > SEND_BUFFER_BYTES) {
+    if (isWrite && request.content().readableBytes() > SEND_BUFFER_BYTES) {
       open.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
     }
     ChannelFuture written = open.writeAndFlush(request);
-    return written.isSuccess()
-        ? written
-        : written.addListener(
-            _ -> {
-              if (!written.isSuccess()) {
-                fail(written.cause());
-              }
-            });
+    return written.addListener(
+        _ -> {
+          if (!written.isSuccess()) {
+            fail(written.cause());
+          }
+        });
   }
 
   /**
@@ -159,10 +139,6 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
     return failure != null;
   }
 
-  void closeBy(RareTimers timers, long time) {
-    closing = timers.at(time, this::close);
-  }
-
   void close() {
     fail("the connection was closed");
   }
@@ -182,49 +158,6 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
     } else if (event instanceof SslCloseCompletionEvent close) {
       saidGoodbye |= close.isSuccess();
-    }
-  }
-
-  @Override
-  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-    if (!(message instanceof ByteBuf bytes) || decodes) {
-      super.channelRead(context, message);
-      return;
-    }
-    HttpExchange exchange = holder;
-    if (exchange == null || !ready) {
-      bytes.release();
-      close();
-      return;
-    }
-    if (arriving == null && !asksForHead && exchange.isWritten()) {
-      arriving = CommonReply.begin(bytes);
-    }
-    CommonReply reply = arriving;
-    if (reply == null) {
-      decodes = true;
-      var decoder = new AnyReplyDecoder();
-      context.pipeline().addBefore(context.name(), null, decoder);
-      decoder.channelRead(context.pipeline().context(decoder), bytes);
-      return;
-    }
-    boolean whole = reply.fill(bytes);
-    bytes.release();
-    if (whole) {
-      arriving = null;
-      exchange.received(reply);
-    }
-  }
-
-  /** It has the connection from the first reply that is not a {@link CommonReply}. */
-  private final class AnyReplyDecoder extends HttpResponseDecoder {
-    AnyReplyDecoder() {
-      super(LENIENT);
-    }
-
-    @Override
-    protected boolean isContentAlwaysEmpty(HttpMessage reply) {
-      return asksForHead || super.isContentAlwaysEmpty(reply);
     }
   }
 
@@ -273,9 +206,6 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void fail(String reason) {
     if (failure == null) {
       failure = reason;
-      if (closing != null) {
-        closing.cancel();
-      }
       var first = channel == null ? null : channel.pipeline().firstContext();
       if (channel == null) {
         connecting.cancel(false);

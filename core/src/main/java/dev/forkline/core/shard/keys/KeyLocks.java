@@ -24,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class KeyLocks {
   /** How long a sharer's shard may be out of touch, and still get a receipt that came late. */
   private static final long LATE_RECEIPT_MILLIS = 24 * 3_600_000L;
-
-  /** By when those who wait have asked again, after a change of leader. */
-  private static final long RECLAIM_MILLIS = 5 * ShardMail.REPEAT_MILLIS;
 
   private record Waiter(KeyMessage.Claim claim, long since) {}
 
@@ -54,13 +50,11 @@ public final class KeyLocks {
   private final Set<KeyMessage.Claim> surveying = new LinkedHashSet<>();
 
   private final Alarms.Alarm recheck;
-  private long reclaimedBy;
   public final OlderKeys older;
 
   public KeyLocks(Context context, ShardMail mail, BooleanSupplier hasOlderWorkflows) {
     this.context = context;
     this.mail = mail;
-    reclaimedBy = context.now() + RECLAIM_MILLIS;
     recheck = context.alarms.make(this::recheckHeld);
     older = new OlderKeys(context, mail, this::openKeys, hasOlderWorkflows);
     context.store.openKeys().forEach(key -> slot(key.id()).askHolder());
@@ -144,6 +138,12 @@ public final class KeyLocks {
         : since;
   }
 
+  private boolean isHeld(KeyMessage.Claim claim) {
+    KeyId key = claim.key();
+    return claim.runbook() != null
+        && context.node.catalog().holds(key.namespace(), claim.runbook(), key.tool());
+  }
+
   /**
    * A held write would keep the key from runbooks that are not held. It cannot give a key back,
    * since it could not tell a later grant from a repeat of this one.
@@ -162,7 +162,7 @@ public final class KeyLocks {
 
   private void recheckHeld() {
     for (KeyMessage.Claim claim : List.copyOf(held)) {
-      if (context.holds(claim)) {
+      if (isHeld(claim)) {
         recheck.ringBy(context.now() + Backoff.RECHECK_MILLIS);
       } else {
         onClaim(claim.waitingSince(context.now()));
@@ -212,7 +212,6 @@ public final class KeyLocks {
   /** The shard's new leader claims again for those who still wait, and knows of no grant. */
   public void onNewLeader(int shard) {
     dropClaims(claim -> shardOf(claim.claimant()) == shard);
-    reclaimedBy = context.now() + RECLAIM_MILLIS;
     older.onNewLeader(shard);
     for (Slot slot : slots.values()) {
       slot.waiters.keySet().removeIf(waiter -> shardOf(waiter) == shard);
@@ -225,17 +224,6 @@ public final class KeyLocks {
   private void dropClaims(Predicate<KeyMessage.Claim> which) {
     held.removeIf(which);
     surveying.removeIf(which);
-  }
-
-  /** All of them just after a change of leader, when some who wait may be unknown. */
-  public List<Integer> shardsWaitingFor(KeyId id) {
-    if (context.now() < reclaimedBy) {
-      return IntStream.range(0, context.seat.shards()).boxed().toList();
-    }
-    Slot slot = slots.get(id);
-    return slot == null
-        ? List.of()
-        : slot.waiters.keySet().stream().map(this::shardOf).distinct().toList();
   }
 
   public int count() {
@@ -314,7 +302,7 @@ public final class KeyLocks {
     private void offer(
         KeyMessage.Claim claim, @Nullable SharedKey rival, OlderKeys.@Nullable Findings findings) {
       KeyMessage.Spelling spelling = claim.spelling();
-      if (context.holds(claim) || (spelling != null && !context.hasFormat(Formats.FOURTH))) {
+      if (isHeld(claim) || (spelling != null && !context.hasFormat(Formats.FOURTH))) {
         keepWaiting(claim);
       } else if (spelling != null && spelling.older()) {
         grant(claim, SharedKey.Ends.UNKNOWN, rival);

@@ -105,14 +105,11 @@ public final class InheritedSlots {
     return allHeard;
   }
 
-  /** The workers that have yet to say what they have open. */
-  public Stream<WorkerId> unheard() {
-    return rests.stream().flatMap(rest -> rest.unheard().stream());
-  }
-
-  /** Those of the same workers. */
+  /** Those of the workers that have yet to say what they have open. */
   public Stream<PoolId> pools() {
-    return unheard().flatMap(worker -> Stream.ofNullable(worker.pool()));
+    return rests.stream()
+        .flatMap(rest -> rest.unheard().stream())
+        .flatMap(worker -> Stream.ofNullable(worker.pool()));
   }
 
   private void free(Rest rest, FromWorker.OpenRead read) {

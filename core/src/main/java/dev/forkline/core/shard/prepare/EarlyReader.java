@@ -15,15 +15,15 @@ import java.util.function.Predicate;
 
 /** Owns reads that belong to no submitted workflow. Nothing of it is logged. */
 public abstract class EarlyReader implements ReadsOwner {
-  protected final Context context;
-  protected final Prefix prefix;
-  protected final WorkflowReads reads;
+  final Context context;
+  final Prefix prefix;
+  final WorkflowReads reads;
   private final Alarms.Alarm alarm;
   private final TenantScheduler.Claimant claimant;
   private boolean awake;
   private boolean over;
 
-  protected EarlyReader(ReadParts parts, Submission submission, Program program) {
+  EarlyReader(ReadParts parts, Submission submission, Program program) {
     context = parts.context();
     prefix = new Prefix(context, submission, program, List.of());
     reads = new WorkflowReads(this, parts, prefix);
@@ -32,7 +32,7 @@ public abstract class EarlyReader implements ReadsOwner {
   }
 
   /** Looks at its calls, after one has ended or a time has come. */
-  protected abstract void advance();
+  abstract void advance();
 
   @Override
   public final void wake() {
@@ -75,7 +75,7 @@ public abstract class EarlyReader implements ReadsOwner {
     return prefix.submission();
   }
 
-  protected final boolean isOver() {
+  final boolean isOver() {
     return over;
   }
 
@@ -88,7 +88,7 @@ public abstract class EarlyReader implements ReadsOwner {
   }
 
   /** Stops, and lets all its calls go. */
-  protected final void end(Predicate<ReadCall> used) {
+  final void end(Predicate<ReadCall> used) {
     stop();
     Runnable retire =
         () -> reads.retire(Integer.MAX_VALUE, reads.calls().stream().filter(used).toList());

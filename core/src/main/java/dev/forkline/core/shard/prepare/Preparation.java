@@ -84,7 +84,7 @@ public final class Preparation extends EarlyReader {
   }
 
   @Override
-  protected void advance() {
+  void advance() {
     review.accept(this);
     if (isOver()) {
       return;

@@ -16,7 +16,6 @@ import dev.forkline.runbook.Step;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Usage;
-import java.util.BitSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +32,6 @@ public final class ConfirmedValues {
 
   /** By step; 0 if the output reads as null. */
   private final int[] outputBytes;
-
-  /** The steps that have no entry. */
-  private final BitSet passed = new BitSet(0);
 
   private int length;
 
@@ -59,7 +55,7 @@ public final class ConfirmedValues {
   boolean add(Step step, @Nullable Json output, @Nullable JsonNode known) {
     JsonNode view =
         output == null ? NullNode.getInstance() : known != null ? known : step.view(output);
-    scope = scope().withNext(view);
+    scope = scope().with(length, view);
     note(output);
     return LazyView.in(view) != null;
   }
@@ -68,25 +64,6 @@ public final class ConfirmedValues {
   void addCommitted(@Nullable Json output) {
     scope = null;
     note(output);
-  }
-
-  /** Adds a step of a round that does not run. */
-  void pass() {
-    scope = scope == null ? null : scope.withNext(Scope.PASSED);
-    passed.set(length++);
-  }
-
-  int lastWithEntry() {
-    return passed.previousClearBit(length - 1);
-  }
-
-  boolean hasEntry(int step) {
-    return !passed.get(step);
-  }
-
-  /** The place among the entries of the last step up to this one that has any. */
-  int entryOf(int step) {
-    return passed.isEmpty() ? step : step - passed.get(0, step + 1).cardinality();
   }
 
   private void note(@Nullable Json output) {
@@ -151,9 +128,6 @@ public final class ConfirmedValues {
   }
 
   private JsonNode storedView(int step) {
-    if (!hasEntry(step)) {
-      return Scope.PASSED;
-    }
     Usage usage = runbook.steps().get(step).usage();
     return usage == null || outputBytes[step] == 0
         ? NullNode.getInstance()
@@ -165,7 +139,6 @@ public final class ConfirmedValues {
   }
 
   private Supplier<byte[]> outputText(int step) {
-    int entry = entryOf(step);
-    return () -> stored.output(entry).bytes();
+    return () -> stored.output(step).bytes();
   }
 }

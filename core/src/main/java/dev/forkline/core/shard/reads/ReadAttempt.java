@@ -40,11 +40,6 @@ final class ReadAttempt {
   /** Whether another attempt has had the same request open beside it, which a tool may reject. */
   boolean doubled;
 
-  /** Whether it left while a scout had the same request open. */
-  boolean followsScout;
-
-  boolean cacheable;
-
   /** Null unless it is a hedge, or has one. */
   @Nullable HedgedPair pair;
 

@@ -1,6 +1,5 @@
 package dev.forkline.core.shard.reads;
 
-import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.shard.term.Alarms;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,11 +119,8 @@ final class ReadAttempts {
   }
 
   /** Whether the tool may have rejected it only because it had the same request open. */
-  boolean mayBeForACopy(ReadAttempt rejected, Outcome.Rejected how) {
-    if (rejected.followsScout && how.grounds() != Outcome.Rejected.Grounds.MISSING) {
-      return true;
-    }
-    return how.conflict()
+  boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
+    return conflict
         ? rejected.doubled || rejected.sentAt < unseenUntil
         : rejected.doubled
             && all.stream().takeWhile(it -> !it.equals(rejected)).anyMatch(ReadAttempt::isAtTool);
@@ -132,8 +128,6 @@ final class ReadAttempts {
 
   /** By when that copy is gone, as far as is known. */
   long copyGoneBy(ReadAttempt rejected, long now) {
-    return rejected.doubled || rejected.followsScout
-        ? Alarms.NEVER
-        : Math.max(now + 1, unseenUntil);
+    return rejected.doubled ? Alarms.NEVER : Math.max(now + 1, unseenUntil);
   }
 }

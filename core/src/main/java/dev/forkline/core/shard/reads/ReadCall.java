@@ -1,6 +1,5 @@
 package dev.forkline.core.shard.reads;
 
-import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -57,7 +56,6 @@ public final class ReadCall implements Outlook.Call {
   private @Nullable ReadResult result;
   private @Nullable JsonNode view;
   private int unsent;
-  private boolean tried;
   private boolean inTurn;
   private boolean retired;
 
@@ -89,7 +87,6 @@ public final class ReadCall implements Outlook.Call {
    */
   public void takeTurn(long freshFrom, long endsBy) {
     if (!inTurn) {
-      invariant(version.glimpse() == null, "a scout or a hint has no turn", version);
       inTurn = true;
       attempts.requireFreshFrom(freshFrom);
       retries.takeTurn(endsBy, context.now());
@@ -167,9 +164,6 @@ public final class ReadCall implements Outlook.Call {
     if (now < retries.retryAt()) {
       leaveQueue();
       reads.wakeAt(retries.retryAt());
-      if (now < hold.until()) {
-        reads.watchPaused(version);
-      }
       return;
     }
     Sharer sharing = sharer;
@@ -296,12 +290,11 @@ public final class ReadCall implements Outlook.Call {
 
   /** Returns null if there is no worker. */
   @Nullable ReadAttempt send(ReadAttempt.Kind kind, boolean guessed, CallGate.Permit permit) {
-    WorkerId worker = tried ? workers().pickForRetry() : workers().pick();
+    WorkerId worker = workers().pick();
     if (worker == null) {
       permit.end(new Outcome.NotSent(), 0, context.now());
       return null;
     }
-    tried = true;
     CallId id = new Seals(context).nextRead(worker, version, limits.tool().source());
     var attempt = new ReadAttempt(id, worker, this, kind, guessed, context.now(), permit);
     add(attempt);
@@ -389,16 +382,15 @@ public final class ReadCall implements Outlook.Call {
   private void judge(ReadAttempt attempt, Outcome outcome, @Nullable Pause pause) {
     long now = context.now();
     switch (outcome) {
-      case Outcome.Succeeded(Json real, _, var cache) -> {
-        attempt.cacheable = cache != null;
+      case Outcome.Succeeded(Json real, _) -> {
         if (room.keeps(real, inTurn, !step.isForEach())) {
           end(ReadResult.of(attempt, real, null));
         }
       }
       case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
-      case Outcome.Rejected how when attempts.mayBeForACopy(attempt, how) ->
+      case Outcome.Rejected(_, boolean conflict) when attempts.mayBeForACopy(attempt, conflict) ->
           retries.awaitCopy(attempt.id, attempts.copyGoneBy(attempt, now), now);
-      case Outcome.Rejected(String reason, _, _) -> end(ReadResult.of(attempt, null, reason));
+      case Outcome.Rejected(String reason, _) -> end(ReadResult.of(attempt, null, reason));
       case Outcome.NotApplied(String reason, _, _) -> onFailed(attempt, reason, pause);
       case Outcome.Unknown(String reason, _) -> onFailed(attempt, reason, pause);
       case Outcome.NotSent() -> {
@@ -504,8 +496,6 @@ public final class ReadCall implements Outlook.Call {
   /** Its step is confirmed, on this call or on others. Returns the attempts to forget. */
   List<ReadAttempt> retire(boolean used) {
     retired = true;
-    // The collector takes an old object for live, and would copy whatever it still points to.
-    result = result == null ? null : result.withoutOutput();
     stopSeeking();
     account();
     // If a hedge won, the guess beside it was still needed: only one of the two is waste.
@@ -625,14 +615,6 @@ public final class ReadCall implements Outlook.Call {
     return retries.crowdedMillis(sentAt());
   }
 
-  @Override
-  public @Nullable Boolean cacheable() {
-    return (result == null || result.attempt() == null || result.output() == null)
-        ? null
-        : result.attempt().cacheable;
-  }
-
-  @Override
   public int tries() {
     return attempts.tries();
   }

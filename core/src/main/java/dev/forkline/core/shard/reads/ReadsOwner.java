@@ -1,7 +1,6 @@
 package dev.forkline.core.shard.reads;
 
 import dev.forkline.core.protocol.Version;
-import dev.forkline.runbook.Step;
 import org.jspecify.annotations.Nullable;
 
 /** Whoever a set of {@link WorkflowReads} works for. */
@@ -17,11 +16,6 @@ public interface ReadsOwner {
   /** Whether it is a workflow that has been submitted. */
   default boolean isSubmitted() {
     return true;
-  }
-
-  /** What its tool is told of the step that a call is for. */
-  default String nameOf(Step step) {
-    return step.id();
   }
 
   /** When the turn of its next step came. */

@@ -57,9 +57,7 @@ public final class RetryLog {
         retries.add(retry);
       }
     }
-    if (inherits()) {
-      retries.addAll(inherited.values());
-    }
+    retries.addAll(inherited.values());
     Progress.Round round = progressLog.progress().round();
     if (crowdedMillis > 0) {
       round =

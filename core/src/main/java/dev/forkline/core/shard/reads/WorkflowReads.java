@@ -23,7 +23,6 @@ import dev.forkline.core.sharing.Milestone;
 import dev.forkline.core.sharing.SharedReads;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.CallId;
-import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.PoolId;
@@ -32,8 +31,6 @@ import dev.forkline.core.state.RequestPause;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Invocation;
-import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
@@ -80,12 +77,6 @@ public final class WorkflowReads {
 
   /** In serial mode, the latest term whose reply a step has used. Older calls came before it. */
   private long serialTerm;
-
-  private @Nullable PausedVersions paused;
-  private @Nullable ScoutTraces scouts;
-
-  /** Whether its submission is known to be committed; null until a scout has asked. */
-  private @Nullable Boolean durable;
 
   private ReadsOwner owner;
   private Prefix prefix;
@@ -153,8 +144,6 @@ public final class WorkflowReads {
     SharedReads sharedReads = context.node.sharedReads();
     return sharedReads != null
             && prefix.shares(tool)
-            && call.version().glimpse() == null
-            && (scouts == null || !scouts.includes(tool.name()))
             && (!tool.sharesOnlyFresh() || owner.isSubmitted())
         ? new Sharer(call, this, context, parts.sharers(), sharedReads, tool)
         : null;
@@ -171,28 +160,9 @@ public final class WorkflowReads {
 
   /** A step that was not skipped has just been confirmed. */
   public void onStepRan(Step step) {
-    if (scouts == null && context.hasFormat(Formats.FOURTH) && wasPassed(step)) {
-      scouts = new ScoutTraces(); // To a cache, that guess was no different.
-    }
-    Step hint = step.hint();
-    if (hint != null) {
-      Version any = prefix.version(hint, Json.NULL, 0);
-      context.node.gate().creditHint(target(prefix.tool(hint), any), context.now());
-    }
     if (precedents != null) {
       precedents.confirmed(step, prefix);
     }
-  }
-
-  /** Whether a later read has left on the guess that this step, which has run, would be skipped. */
-  private boolean wasPassed(Step ran) {
-    return Ordering.isBarrier(prefix::tool, ran)
-        && calls.keySet().stream()
-            .anyMatch(
-                it ->
-                    it.step() > ran.index()
-                        && it.glimpse() == null
-                        && Ordering.holdsBack(prefix::tool, ran, stepOf(it)));
   }
 
   public void onRoundAnswered(Step poll) {
@@ -211,21 +181,16 @@ public final class WorkflowReads {
 
   /** Starts a read ahead of its turn, or hedges one. */
   public void start(Planner.Want want) {
-    Step step = stepOf(want.version());
+    Step step = prefix.runbook().steps().get(want.version().step());
     CallGate.Bid bid = want.bid();
     boolean early = step.index() > prefix.length();
     ToolEffect effect = prefix.tool(step).effect();
-    invariant(
-        want.version().glimpse() == null
-            || (!want.sure() && Ordering.mayStartEarly(prefix::tool, step)),
-        "a scout or a hint is a guess",
-        want.version());
     invariant(step.index() >= prefix.length(), "a confirmed step needs no call", want.version());
     invariant(
         effect == ToolEffect.READ || (effect == ToolEffect.LIVE_READ && !early),
         "only a plain read starts early",
         want.version());
-    if (!isCurrent(want.version()) || (want.version().glimpse() == Glimpse.SCOUT && !mayScout())) {
+    if (!isCurrent(want.version())) {
       return;
     }
     ReadCall call = call(step, want.version());
@@ -239,39 +204,14 @@ public final class WorkflowReads {
     }
   }
 
-  /** A submission that was lost and made again would not know of its scouts. */
-  private boolean mayScout() {
-    if (durable == null) {
-      durable = false;
-      context.pendingFacts.then(
-          prefix.submission().key().namespace(),
-          () -> {
-            durable = true;
-            wake();
-          });
-    }
-    return durable;
-  }
-
-  void watchPaused(Version version) {
-    if (paused == null) {
-      paused = new PausedVersions(this, context);
-    }
-    paused.watch(version);
-  }
-
   boolean isToCome(Version version) {
     return version.step() >= prefix.length();
   }
 
   /** A call must use the definition that its name says, and the catalog can change at any time. */
-  boolean isCurrent(Version version) {
-    return prefix.tool(stepOf(version)).digest().equals(version.tool());
-  }
-
-  private Step stepOf(Version version) {
+  private boolean isCurrent(Version version) {
     Step step = prefix.runbook().steps().get(version.step());
-    return version.glimpse() == Glimpse.HINT ? requireNonNull(step.hint()) : step;
+    return prefix.tool(step).digest().equals(version.tool());
   }
 
   /** A read is sent only after its barrier is committed, whoever asks for it. */
@@ -286,7 +226,7 @@ public final class WorkflowReads {
     if (!attempts.isAdoptingFromAPool()) {
       return false;
     }
-    Tool tool = prefix.tool(stepOf(version));
+    Tool tool = prefix.tool(prefix.runbook().steps().get(version.step()));
     boolean awaits = attempts.isAdopting(PoolId.of(version.workflow().namespace(), tool));
     if (awaits) {
       wakeAt(context.now() + ADOPTION_RECHECK_MILLIS);
@@ -323,7 +263,7 @@ public final class WorkflowReads {
         new ToolCall(
             attempt.id,
             submission.key(),
-            owner.nameOf(step),
+            step.id(),
             tool.source(),
             version.args(),
             attempt.guessed,
@@ -334,56 +274,13 @@ public final class WorkflowReads {
             null,
             null,
             submission.rules());
-    noteScouts(attempt, tool);
-    boolean ahead =
-        attempt.guessed && context.hasFormat(Formats.FOURTH) && isPostAheadOfABarrier(step, tool);
-    var order =
-        new ToWorker.Read(
-            (ahead || passesCaches(version)) ? call.pastCaches(ahead) : call, version, deadline);
+    var order = new ToWorker.Read(call, version, deadline);
     if (parts.allowances().allow(place, within)) {
       send(attempt, order, tool);
     } else {
       context.pendingFacts.then(
           submission.key().namespace(), () -> guarded(() -> sendLate(attempt, order, tool)));
     }
-  }
-
-  /** A GET or a job passes only a barrier that is surely skipped. */
-  private boolean isPostAheadOfABarrier(Step read, Tool tool) {
-    if (!tool.endpoint().method().equals("POST") || tool.endpoint().job() != null) {
-      return false;
-    }
-    List<Step> steps = prefix.runbook().steps();
-    for (int index = prefix.length(); index < read.index(); index++) {
-      Step earlier = steps.get(index);
-      if (!earlier.isEnd() && Ordering.holdsBack(prefix::tool, earlier, read)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void noteScouts(ReadAttempt attempt, Tool tool) {
-    Version version = attempt.call.version();
-    if (version.glimpse() == Glimpse.SCOUT) {
-      scouts = scouts == null ? new ScoutTraces() : scouts;
-      scouts.add(attempt, tool.name(), patientUntil());
-    } else if (scouts != null) {
-      attempt.followsScout =
-          scouts.copiesOf(version, context.now()).stream().anyMatch(attempts::isOpen);
-    }
-  }
-
-  /**
-   * A cache must not answer a real read with a scout's reply. Any tool may make the scout's
-   * request, and no log says what an earlier leader has scouted.
-   */
-  private boolean passesCaches(Version version) {
-    return scouts != null
-        || (version.after() >= 0
-            && prefix.hasAPast()
-            && prefix.submission().mode() == Mode.SPECULATIVE
-            && context.hasFormat(Formats.FOURTH));
   }
 
   /**
@@ -425,7 +322,7 @@ public final class WorkflowReads {
     if (!version.nonce().equals(prefix.submission().nonce()) || version.step() < prefix.length()) {
       return false;
     }
-    Step step = stepOf(version);
+    Step step = prefix.runbook().steps().get(version.step());
     Outcome outcome = held.outcome();
     long repliedBy = context.now() - held.ageMillis() + held.tookMillis();
     Pause pause = outcome == null ? null : Pause.in(outcome);
@@ -449,7 +346,6 @@ public final class WorkflowReads {
             sentAt,
             permit);
     call.add(attempt);
-    noteScouts(attempt, tool);
     if (outcome == null) {
       // The worker may have got to it as late as this, and its time-out runs from then.
       long within = context.now() - held.ageMillis() - sentAt;
@@ -476,9 +372,6 @@ public final class WorkflowReads {
   public void retire(int step, List<ReadCall> used) {
     offThreadEvals.forget(step);
     pauses.forgetBefore(prefix.length());
-    if (scouts != null) {
-      scouts.forgetUpTo(prefix.length() - 1);
-    }
     while (!rooms.isEmpty() && rooms.firstKey() <= step) {
       StepRoom room = rooms.pollFirstEntry().getValue();
       room.retire();
@@ -508,15 +401,13 @@ public final class WorkflowReads {
             spareAttempts.merge(call.version().step(), 1, Integer::sum);
           }
           if (wasted && discarded.size() < MAX_DISCARDS_KEPT) {
-            Glimpse glimpse = call.version().glimpse();
-            boolean refuted = attempt.guessed && glimpse == null && !needed.contains(call);
+            boolean refuted = attempt.guessed && !needed.contains(call);
             discarded.add(
                 new Phase.Discarded(
                     call.version().step(),
                     attempt.sentAt,
                     attempt.repliedAt,
-                    refuted ? owner.refuterOf(call.version()) : null,
-                    glimpse));
+                    refuted ? owner.refuterOf(call.version()) : null));
           }
         }
       }
@@ -536,7 +427,6 @@ public final class WorkflowReads {
       retire(
           call ->
               call.version().step() == step.index()
-                  && call.version().glimpse() != Glimpse.HINT
                   && call.output() == null
                   && !wanted.contains(call.version().args()),
           List.of());

@@ -27,10 +27,8 @@ import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -52,10 +50,6 @@ public final class Watchers implements ProgressListener {
   private final Function<WorkflowKey, @Nullable ParkedRun> aside;
   private final Map<WorkflowKey, List<Watcher>> parked = new HashMap<>();
   private final Writes writes;
-
-  /** The submissions that wait for a place at a lock, and whether each has made its workflow. */
-  private final Map<WorkflowKey, Map<Long, Boolean>> unplaced = new HashMap<>();
-
   private final Endings endings = new Endings();
 
   /** {@code latest} gives the leader's own progress, which may not be committed yet. */
@@ -115,11 +109,6 @@ public final class Watchers implements ProgressListener {
 
   @Override
   public void onChange(WorkflowKey key, Progress progress) {
-    Map<Long, Boolean> submissions =
-        progress.lock() == null || progress.awaitsPlace() ? null : unplaced.remove(key);
-    if (submissions != null) {
-      submissions.forEach((id, created) -> answer(id, key, 0, created));
-    }
     release(key, watcher -> isMet(watcher, progress));
   }
 
@@ -137,7 +126,6 @@ public final class Watchers implements ProgressListener {
   }
 
   public void drop(long id, WorkflowKey key) {
-    Optional.ofNullable(unplaced.get(key)).ifPresent(submissions -> submissions.remove(id));
     unpark(key, watcher -> watcher.id() == id);
   }
 
@@ -150,9 +138,9 @@ public final class Watchers implements ProgressListener {
     if (watchers == null || !Iterables.any(watchers, which::test)) {
       return List.of();
     }
-    var leaving = new ArrayList<Watcher>(1);
-    watchers.removeIf(watcher -> which.test(watcher) && leaving.add(watcher));
+    List<Watcher> leaving = watchers.stream().filter(which).toList();
     leaving.forEach(watcher -> watcher.alarm().clear());
+    watchers.removeIf(which);
     if (watchers.isEmpty()) {
       parked.remove(key);
     }
@@ -161,13 +149,7 @@ public final class Watchers implements ProgressListener {
 
   /** Answers with what the store holds once everything decided so far is committed. */
   void answer(long id, WorkflowKey key, int fromStep, boolean created) {
-    context.pendingFacts.acknowledge(
-        key.namespace(), () -> show(id, key, plan(key, fromStep, created)));
-  }
-
-  /** So that whoever is submitted after this answer comes after it in their lock's line. */
-  void answerOncePlaced(long id, WorkflowKey key, boolean created) {
-    unplaced.computeIfAbsent(key, _ -> new LinkedHashMap<>()).put(id, created);
+    context.pendingFacts.then(key.namespace(), () -> show(id, key, plan(key, fromStep, created)));
   }
 
   /** Even a refusal waits for a commit: a deposed leader could be wrong about it. */
@@ -197,7 +179,7 @@ public final class Watchers implements ProgressListener {
         endings.committedAt(key),
         retrying(key, committed),
         left == null ? null : requireNonNull(left.doubt()).withArgs(left.args()).onceCarriedOn(),
-        NextSteps.of(context, key, live.apply(key), committed),
+        NextSteps.of(context, live.apply(key), committed),
         left == null || !fourth ? null : describe(left),
         fourth ? noticesUnderWay(key, committed) : null);
   }
@@ -234,7 +216,7 @@ public final class Watchers implements ProgressListener {
       return setAside.why();
     }
     Run run = committed.status() == Status.RUNNING ? live.apply(key) : null;
-    return run != null && run.prefix().length() == committed.nextStep() ? run.retrying() : null;
+    return run != null && run.prefix().length() == committed.committed() ? run.retrying() : null;
   }
 
   @Override

@@ -9,7 +9,6 @@ import dev.forkline.core.state.Fact;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,11 +37,7 @@ public final class PendingFacts {
   private static final class Draft {
     final String namespace;
     final long number;
-
-    /** One that has been replaced leaves a null. */
-    final List<@Nullable Fact> facts = new ArrayList<>();
-
-    final Map<Object, Integer> placeOfSubject = new HashMap<>();
+    final Map<Object, Fact> facts = new LinkedHashMap<>();
     long bytes;
     boolean sealed;
     boolean committed;
@@ -64,9 +59,7 @@ public final class PendingFacts {
   private @Nullable List<Draft> inFlight;
   private long targetBytes = 4 << 20;
   private long drafts;
-  private boolean overflowing;
   private boolean urgent;
-  private int waiters;
 
   public void aimFor(long bytes) {
     targetBytes = bytes;
@@ -74,35 +67,22 @@ public final class PendingFacts {
 
   /** Adds a fact that nothing replaces. {@code payloadBytes} is the size of its JSON values. */
   public void record(String namespace, Fact fact, long payloadBytes) {
-    add(open(namespace), fact, payloadBytes);
+    record(namespace, new Object(), fact, payloadBytes);
   }
 
   /** Adds the latest fact about a subject. */
   public void record(String namespace, Object subject, Fact fact, long payloadBytes) {
     Draft open = open(namespace);
-    Integer replaced = open.placeOfSubject.put(subject, open.facts.size());
-    if (replaced != null) {
-      open.facts.set(replaced, null);
-    }
-    add(open, fact, payloadBytes);
-  }
-
-  private void add(Draft open, Fact fact, long payloadBytes) {
-    open.facts.add(fact);
+    open.facts.remove(subject);
+    open.facts.put(subject, fact);
     open.bytes += FACT_OVERHEAD_BYTES + payloadBytes;
-    if (open.bytes >= targetBytes && !open.namespace.equals(SHARD)) {
+    if (open.bytes >= targetBytes && !namespace.equals(SHARD)) {
       full.add(open);
     }
   }
 
   /** Runs the action once all that is decided so far in a namespace is committed, and hurries. */
   public void then(String namespace, Runnable action) {
-    waiters++;
-    acknowledge(namespace, action);
-  }
-
-  /** Like {@link #then}, for a receipt, which holds up no work. */
-  public void acknowledge(String namespace, Runnable action) {
     urgent = true;
     eventually(namespace, action);
   }
@@ -122,14 +102,8 @@ public final class PendingFacts {
   /** Marks a point at which the facts so far make sense without those that follow. */
   public void boundary() {
     full.forEach(draft -> draft.sealed = true);
-    overflowing |= !full.isEmpty();
-    urgent |= overflowing;
+    urgent |= !full.isEmpty();
     full.clear();
-  }
-
-  /** How many have asked for the next batch. */
-  public int waiters() {
-    return waiters;
   }
 
   public Urgency urgency() {
@@ -137,11 +111,6 @@ public final class PendingFacts {
       return Urgency.NONE;
     }
     return urgent ? Urgency.URGENT : Urgency.LAZY;
-  }
-
-  /** Whether a batch is full, or the last one has left some facts behind. */
-  public boolean isOverflowing() {
-    return overflowing;
   }
 
   /** Takes each namespace's first draft, but of the large ones only as many as fit a target. */
@@ -162,32 +131,23 @@ public final class PendingFacts {
         continue;
       }
       taken.add(queue.removeFirst());
-      for (Fact fact : first.facts) {
-        if (fact != null) {
-          facts.add(fact);
-        }
-      }
+      facts.addAll(first.facts.values());
       first.facts.clear();
-      first.placeOfSubject.clear();
       queues.remove(first.namespace);
       if (!queue.isEmpty()) {
         queues.put(first.namespace, queue);
       }
     }
     inFlight = taken;
-    overflowing = !queues.isEmpty();
-    urgent = overflowing;
-    waiters = 0;
+    urgent = !queues.isEmpty();
     return new Batch(List.copyOf(facts));
   }
 
   public void committed() {
     requireNonNull(inFlight, "no batch is in flight").forEach(draft -> draft.committed = true);
     inFlight = null;
-    long oldestLeft = drafts;
-    for (Deque<Draft> queue : queues.values()) {
-      oldestLeft = Math.min(oldestLeft, queue.getFirst().number);
-    }
+    long oldestLeft =
+        queues.values().stream().mapToLong(queue -> queue.getFirst().number).min().orElse(drafts);
     List<Action> waiting = actions;
     actions = new ArrayList<>();
     var due = new ArrayList<Action>();

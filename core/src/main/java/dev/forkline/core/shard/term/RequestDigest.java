@@ -25,7 +25,6 @@ public final class RequestDigest {
           "output",
           "replies",
           "retry_for",
-          "settle",
           "share_for",
           "timeout");
 

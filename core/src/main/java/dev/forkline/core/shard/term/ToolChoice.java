@@ -25,13 +25,8 @@ public final class ToolChoice {
       Catalog catalog, String namespace, String runbook, @Nullable String source, Tool pinned) {
     Tool beside =
         source == null ? null : catalog.toolBeside(namespace, runbook, source, pinned.name());
-    return of(pinned, beside, catalog.tool(namespace, pinned.name()));
-  }
-
-  /** The same, from the three definitions. */
-  public static Tool of(Tool pinned, @Nullable Tool beside, @Nullable Tool current) {
     Tool shape = withEffectOf(pinned, beside);
-    return RequestShape.keep(shape, withEffectOf(shape, current));
+    return RequestShape.keep(shape, withEffectOf(shape, catalog.tool(namespace, pinned.name())));
   }
 
   /** The digest of the runbook that a notice is from, while the store has that. */

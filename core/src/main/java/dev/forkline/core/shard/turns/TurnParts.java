@@ -15,7 +15,6 @@ record TurnParts(Context context, TurnHost host, Writes writes, ShardMail mail) 
     Prefix prefix = host.prefix();
     var tools =
         prefix.runbook().tools().stream().collect(Collectors.toMap(name -> name, prefix::tool));
-    var check = OutputCheck.of(step, scope, place, new TrialRequests(tools, prefix.dialect()));
-    return host.progress().wasCancelled() ? check.afterCancel(host.progress().asksUndo()) : check;
+    return OutputCheck.of(step, scope, place, new TrialRequests(tools, prefix.dialect()));
   }
 }

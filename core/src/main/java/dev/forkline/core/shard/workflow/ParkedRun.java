@@ -25,8 +25,6 @@ import dev.forkline.core.state.TurnState;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
-import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.Undo;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,8 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A live workflow that this leader has set aside, because it throws. It takes no step and releases
- * no step's write, and leaves that to a leader that can. A plain cancel ends it, and so does its
- * deadline, unless an undoing is under way or asked for.
+ * no step's write, and leaves that to a leader that can. A cancel or its deadline ends it.
  */
 public final class ParkedRun {
   private static final String ITEMS_UNSHOWN = "; its next step has made writes that are not shown";
@@ -47,13 +44,11 @@ public final class ParkedRun {
   private final WorkflowKey key;
   private final ProgressLog progressLog;
   private final boolean hasParkedWrite;
-  private final boolean mayHaveUndos;
   private final String step;
   private final String reason;
   private final long deadline;
   private final Alarms.Alarm alarm;
   private final @Nullable ParkedNotices notices;
-  private final @Nullable Runbook runbook;
   private final UnloadedProgram unloaded;
   private final String nonce;
   private final Runnable onEndCommitted;
@@ -72,14 +67,12 @@ public final class ParkedRun {
       Runnable onEndCommitted) {
     this.onEndCommitted = onEndCommitted;
     this.unloaded = unloaded;
-    runbook = prefix == null ? null : prefix.runbook();
     nonce = submission.nonce();
     context = parts.context();
     writes = parts.writes();
     mail = parts.mail();
     key = submission.key();
     hasParkedWrite = writes.whyParked(submission) != null;
-    mayHaveUndos = prefix != null && prefix.mayHaveUndos();
     progressLog = parts.progressLog(submission, progress, () -> {});
     step = prefix == null ? "" : prefix.isWhole() ? "output" : prefix.next().id();
     reason = "it is set aside, because it makes its leader meet a bug (" + cause + ")";
@@ -108,10 +101,10 @@ public final class ParkedRun {
     return !isEnded();
   }
 
-  public void cancel(String by, boolean undo) {
-    if (!progressLog.progress().wasCancelledPlainly() && !isEnded()) {
-      progressLog.stop(by, undo);
-      writes.halt(key, progressLog.progress());
+  public void cancel(String by) {
+    if (!progressLog.isCancelled() && !isEnded()) {
+      progressLog.stop(by);
+      writes.of(key).forEach(write -> write.halt(true));
       wake();
     }
   }
@@ -130,13 +123,12 @@ public final class ParkedRun {
     }
     List<WriteDriver> open =
         writes.of(key).stream().filter(write -> !write.state().detached()).toList();
-    Progress progress = progressLog.progress();
-    boolean late = context.now() >= deadline && progress.undoing() == null && !progress.asksUndo();
+    boolean late = context.now() >= deadline;
     if (late && !open.isEmpty() && progressLog.progress().stop() == null) {
-      progressLog.stop(null, false);
+      progressLog.stop(null);
       open.forEach(write -> write.halt(false));
     }
-    boolean cancelled = progress.wasCancelledPlainly();
+    boolean cancelled = progressLog.isCancelled();
     List<WriteDriver> doubted =
         open.stream()
             .filter(
@@ -157,14 +149,12 @@ public final class ParkedRun {
     if (owed == null) {
       return true;
     }
-    if (owed.ending() == null
-        && !progressLog.progress().silences(owed.step())
-        && !tell(false, owed.ofFailure(), owed.step(), owed.reason())) {
+    if (!progressLog.isCancelled() && !tell(false, owed.ofFailure(), owed.step(), owed.reason())) {
       return false;
     }
     progressLog.owe(null);
     if (owed.ofFailure()) {
-      end(owed.step(), owed.reason(), false);
+      end(owed.reason(), false);
     }
     return !isEnded();
   }
@@ -191,23 +181,9 @@ public final class ParkedRun {
     }
     WriteDriver write = doubted.getFirst();
     Doubt doubt = requireNonNull(write.doubt());
-    WriteId id = doubt.write();
-    if (isTold(id.step(), doubt)) {
-      progressLog.enter(
-          id.isUndo()
-              ? progressLog.doubtingUndo(indexOfUndo(id), doubt, write::args)
-              : progressLog.doubting(id.step(), doubt, write::args));
+    if (isTold(step, doubt)) {
+      progressLog.enter(progressLog.doubting(doubt.write().step(), doubt, write::args));
     }
-  }
-
-  /** Without its runbook, a list's first item cannot be told from a single write. */
-  private @Nullable Integer indexOfUndo(WriteId undo) {
-    boolean ofList =
-        runbook == null
-            ? undo.item() > 0
-            : runbook.steps().stream()
-                .anyMatch(it -> it.isForEach() && undo.step().equals(Undo.PREFIX + it.id()));
-    return ofList ? Integer.valueOf(undo.item()) : null;
   }
 
   private void showGroup(List<GroupMember> members, List<WriteDriver> doubted) {
@@ -230,7 +206,7 @@ public final class ParkedRun {
   /** A later leader takes a doubt that is shown for one that has had its notice. */
   private boolean isTold(String at, Doubt doubt) {
     boolean untold =
-        !progressLog.progress().silences(at)
+        !progressLog.isCancelled()
             && progressLog.progress().doubts().stream()
                 .noneMatch(shown -> Notices.isSame(shown.ofWrite(), doubt))
             && (doubt.restored() == null || progressLog.isCleared());
@@ -248,36 +224,24 @@ public final class ParkedRun {
             : progressLog.progress().items().isEmpty() ? "" : ITEMS_UNSHOWN;
     String error = reason + unshown;
     if (!progressLog.isCancelled()) {
-      error =
-          Run.DEADLINE_PASSED
-              + (mayHaveUndos ? ", and nothing was undone," : "")
-              + " while "
-              + error;
+      error = Run.DEADLINE_PASSED + " while " + error;
       if (!tell(false, true, step, error)) {
         return;
       }
     }
     open.forEach(WriteDriver::detach);
-    end(step, error, unrecorded);
+    end(error, unrecorded);
   }
 
-  private void end(String at, String error, boolean unrecorded) {
-    Progress progress = progressLog.progress();
-    boolean cancelled =
-        progress.undoing() == null ? progress.wasCancelled() : progress.wasCancelledPlainly();
+  private void end(String error, boolean unrecorded) {
     alarm.clear();
-    Status status = cancelled ? Status.CANCELLED : Status.FAILED;
-    var news = OwedNotice.ofEnd(status, at, error, progressLog.isCleared());
-    if (notices != null) {
-      notices.sendOfEnd(news);
-    } else if (unloaded.wants(news)) {
-      LostNotices.loseUnsent(
-          context,
-          new WriteId(key, nonce, WriteId.END_NOTICE, 0),
-          null,
-          "its workflow cannot be loaded");
-    }
-    progressLog.end(status, null, error, unrecorded, List.of(), 0);
+    progressLog.end(
+        progressLog.isCancelled() ? Status.CANCELLED : Status.FAILED,
+        null,
+        error,
+        unrecorded,
+        List.of(),
+        0);
     for (KeyMessage.Granted grant : grants) {
       mail.tellKeyShard(grant.key(), new KeyMessage.Settled(grant.key(), grant.holder(), null));
     }

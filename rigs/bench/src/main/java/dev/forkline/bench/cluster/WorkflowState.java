@@ -13,11 +13,7 @@ public record WorkflowState(
     List<Entry> steps,
     @Nullable Object output,
     @Nullable String startedAt,
-    @Nullable String preparedAt,
-    @Nullable List<Doubt> doubts) {
-
-  @JsonIgnoreProperties(ignoreUnknown = true)
-  public record Doubt(String step, @Nullable Object args) {}
+    @Nullable String preparedAt) {
 
   @JsonIgnoreProperties(ignoreUnknown = true)
   public record Entry(
@@ -27,8 +23,7 @@ public record WorkflowState(
       @Nullable Object output,
       @Nullable Object error,
       @Nullable String sharedFrom,
-      boolean shared,
-      @Nullable String settledBy) {
+      boolean shared) {
 
     /** Which of the tool's replies this entry claims to hold. */
     public String requestId() {

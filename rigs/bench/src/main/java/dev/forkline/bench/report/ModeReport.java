@@ -17,8 +17,7 @@ public record ModeReport(
     Figures high,
     Cost cost,
     List<Window> windows,
-    long[] speculativeCallsBySecond,
-    List<Slice> slices) {
+    long[] speculativeCallsBySecond) {
 
   /** The arrivals from {@code from} workload seconds after the warm-up; negative within it. */
   public record Window(double from, Figures figures) {}

@@ -21,11 +21,6 @@ public final class ToolServer implements AutoCloseable {
   private static final int EVENT_LOOPS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
 
-  /**
-   * A cold handshake takes milliseconds, and a caller whose time runs out in the queue adds one.
-   */
-  private static final int TLS_LOOPS = Runtime.getRuntime().availableProcessors();
-
   private static final String TLS_PATH = "/tls/";
 
   private final Vertx vertx = Vertx.vertx();
@@ -38,11 +33,10 @@ public final class ToolServer implements AutoCloseable {
   /** Port 0 takes any free port. */
   public ToolServer(String host, int port) {
     this.host = host;
-    this.port =
-        listen(new HttpServerOptions(), port, EVENT_LOOPS).onFailure(_ -> vertx.close()).await();
+    this.port = listen(new HttpServerOptions(), port).onFailure(_ -> vertx.close()).await();
   }
 
-  private Future<Integer> listen(HttpServerOptions options, int wanted, int loops) {
+  private Future<Integer> listen(HttpServerOptions options, int wanted) {
     options
         .setAcceptBacklog(8192)
         .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(10_000));
@@ -60,7 +54,7 @@ public final class ToolServer implements AutoCloseable {
                     .listen(shared, host)
                     .onSuccess(server -> actual.set(server.actualPort()));
     return vertx
-        .deployVerticle(listener, new DeploymentOptions().setInstances(loops))
+        .deployVerticle(listener, new DeploymentOptions().setInstances(EVENT_LOOPS))
         .map(_ -> actual.get());
   }
 
@@ -85,8 +79,7 @@ public final class ToolServer implements AutoCloseable {
                             .setSsl(true)
                             .setUseAlpn(true)
                             .setKeyCertOptions(own.key()),
-                        0,
-                        TLS_LOOPS)
+                        0)
                     .map(opened -> new TlsPort(opened, own.certificate())));
   }
 

@@ -95,8 +95,7 @@ public final class Checker {
     for (History history : cohort.histories()) {
       new AnswerRules(history, retention).check();
       var run = new SerialRun(history, cohort);
-      new LockRules(history, cohort).check();
-      if (history.runbook().equals(Runbook.DECLARE) || history.runbook().locks()) {
+      if (history.runbook().equals(Runbook.DECLARE)) {
         new GroupRules(history, cohort).check();
         new RetryAfterRule(history, cohort, faults).check();
         history.calls().forEach(new HoldRules(history, run, holds, faults)::checkWasOnItsWay);

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
-import java.util.stream.Stream;
 
 /** The person who sees one workflow through: submits, watches, approves, resolves and resumes. */
 final class Operator {
@@ -80,8 +79,7 @@ final class Operator {
     }
     if (chance(8)) {
       var reordered = Json.object();
-      Stream.of("input", "labels", "mode", "runbook")
-          .filter(field -> !field.equals("labels") || submission.has(field))
+      List.of("input", "mode", "runbook")
           .forEach(field -> reordered.set(field, submission.get(field)));
       later(() -> client.insist(id, Ask.REPEAT, reordered));
     }
@@ -96,15 +94,9 @@ final class Operator {
     if (chance(5)) {
       later(() -> client.read(id, Ask.TIMELINE));
     }
-    if (Runbook.named(submission.path("runbook").asText()).locks() && chance(40)) {
-      later(() -> client.insist(id, Ask.CANCEL, Json.object().put("undo", true)));
-    }
   }
 
-  /**
-   * Returns the status that the workflow ended with, "undone" if it undid anything, or nothing if
-   * it was not seen to end.
-   */
+  /** Returns the status that the workflow ended with, or nothing if it was not seen to end. */
   private String follow(String id) {
     boolean stepByStep = chance(15);
     int shown = 0;
@@ -117,7 +109,7 @@ final class Operator {
       }
       if (state.showsEnd()) {
         client.read(id, Ask.GET); // Most likely at another node, which must know as much.
-        return state.body().path("undone").isEmpty() ? state.workflowStatus() : "undone";
+        return state.workflowStatus();
       }
       idle = state.steps().size() > shown ? 0 : idle + 1;
       shown = state.steps().size();

@@ -3,7 +3,6 @@ package dev.forkline.faults.cluster;
 import dev.forkline.faults.record.Clock;
 import java.net.URI;
 import java.time.Duration;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -48,9 +47,7 @@ final class Firewall {
     var rules = new StringBuilder();
     if (cut != Cut.ACCEPTED) {
       var others = cluster.coordinators().stream().filter(other -> !other.equals(node));
-      Function<Node, String> ports =
-          node.isOfPool() ? it -> "" + URI.create(it.api()).getPort() : Ports.BOTH::of;
-      rules.append(dialled(node, others.map(ports).collect(Collectors.joining(","))));
+      rules.append(dialled(node, others.map(Ports.BOTH::of).collect(Collectors.joining(","))));
     }
     if (cut != Cut.DIALLED && node.isCoordinator()) {
       rules.append(

@@ -161,9 +161,7 @@ public final class Nemesis {
       if (node.isRunning()) {
         recorder.probe(Rule.NODES_STAY_UP, true, node.id());
       } else {
-        report(
-            Rule.NODES_STAY_UP,
-            node.id() + " exited by itself, with status " + node.exitStatus() + ", after " + fault);
+        report(Rule.NODES_STAY_UP, node.id() + " exited by itself after " + fault);
         node.start();
       }
     }

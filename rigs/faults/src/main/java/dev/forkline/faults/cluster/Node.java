@@ -23,7 +23,6 @@ final class Node {
   private final OptionalLong group;
   private volatile Optional<ProcessHandle> process = Optional.empty();
   private volatile boolean inGroup;
-  private volatile Optional<Process> child = Optional.empty();
 
   /** {@code group} is a Unix group to start it in, by which a firewall can tell its packets. */
   Node(JsonNode description, Path logs, OptionalLong group) {
@@ -75,7 +74,6 @@ final class Node {
   void adopt(long pid) {
     if (!isRunning()) {
       process = ProcessHandle.of(pid);
-      child = Optional.empty();
       inGroup = false;
     }
   }
@@ -87,13 +85,13 @@ final class Node {
     var builder = new ProcessBuilder(command);
     builder.environment().putAll(clock.environment());
     try {
-      child =
+      process =
           Optional.of(
               builder
                   .redirectErrorStream(true)
                   .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
-                  .start());
-      process = child.map(Process::toHandle);
+                  .start()
+                  .toHandle());
       inGroup = group.isPresent();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -144,11 +142,6 @@ final class Node {
     return !status.isEmpty() && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
   }
 
-  /** Of a node that has exited. 137 tells a kill from outside the run from a failure of its own. */
-  String exitStatus() {
-    return child.map(it -> "" + it.onExit().join().exitValue()).orElse("unknown");
-  }
-
   private void awaitExit(String signal) {
     if (!Clock.await(EXIT_LIMIT, () -> !isRunning())) {
       throw new IllegalStateException(id() + " outlived " + signal + ".");
@@ -174,10 +167,5 @@ final class Node {
     } catch (IOException gone) {
       return "";
     }
-  }
-
-  /** Such a worker has one link, to the API's port of any coordinator. */
-  boolean isOfPool() {
-    return id().startsWith("p");
   }
 }

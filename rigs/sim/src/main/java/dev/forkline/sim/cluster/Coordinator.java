@@ -1,7 +1,6 @@
 package dev.forkline.sim.cluster;
 
 import dev.forkline.core.growth.Growth;
-import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.guard.OpenGate;
 import dev.forkline.core.shard.Event;
 import dev.forkline.core.shard.ShardTerm;
@@ -54,21 +53,13 @@ final class Coordinator extends Host {
         world.dice().oneOf(2_000L, SharedReads.MAX_KEPT_BYTES, SharedReads.MAX_KEPT_BYTES);
     courier = new VirtualCourier(name, ++cluster.lives, keptBytes, new SharingLinks(cluster, this));
     gate =
-        new CountedGate(
-            world, cluster.setting.guarded() ? limiter.guard : new OpenGate(), this::onAdmitted);
+        cluster.setting.guarded()
+            ? new CountedGate(world, limiter.guard, () -> cluster.oracle.guardAdmittedSpeculation())
+            : new CountedGate(world, new OpenGate(), () -> {});
     speculator = new Speculator(catalog);
     Planner chosen =
         cluster.setting.hostilePlanner() ? new HostilePlanner(world.dice()) : speculator;
     planner = new CountedPlanner(chosen, this::gossipSoon);
-  }
-
-  private void onAdmitted(CallGate.Bid bid) {
-    if (cluster.setting.guarded()) {
-      cluster.oracle.guardAdmittedSpeculation();
-    }
-    if (bid.hedge()) {
-      planner.wantedBy(bid).forEach(cluster.oracle::hedgeAdmitted);
-    }
   }
 
   long clock() {

@@ -14,18 +14,17 @@ import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that leaders end each permit once, and settle each speculative one once. */
 final class CountedGate implements CallGate {
   private final World world;
   private final CallGate gate;
-  private final Consumer<Bid> onSpeculation;
+  private final Runnable onSpeculation;
   private final Set<Target> shed = new HashSet<>();
   private int outstanding;
 
-  CountedGate(World world, CallGate gate, Consumer<Bid> onSpeculation) {
+  CountedGate(World world, CallGate gate, Runnable onSpeculation) {
     this.onSpeculation = onSpeculation;
     this.world = world;
     this.gate = gate;
@@ -54,18 +53,13 @@ final class CountedGate implements CallGate {
       shed.add(target);
       return null;
     }
-    onSpeculation.accept(bid);
+    onSpeculation.run();
     return new Counted(target.tool().name(), permit, true);
   }
 
   @Override
   public boolean takesRetry(Target target, boolean rested, long now) {
     return gate.takesRetry(target, rested, now);
-  }
-
-  @Override
-  public void creditHint(Target target, long now) {
-    gate.creditHint(target, now);
   }
 
   @Override

@@ -6,7 +6,6 @@ import dev.forkline.core.growth.Growth;
 import dev.forkline.core.growth.Growth.GrowthStage;
 import dev.forkline.core.growth.Headway;
 import dev.forkline.core.state.EndedWorkflow;
-import dev.forkline.core.state.LockTicket;
 import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Store;
@@ -19,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -125,11 +125,6 @@ final class MetadataLog {
             parent.openKeys().stream().map(SharedKey::id), parent.appliedKeys(null, ALL).stream())
         .filter(id -> id.shard(done.from()) == shard)
         .forEach(id -> compare(parent, id.shard(to), id, store -> Arrays.asList(store.key(id))));
-    for (LockTicket ticket : parent.lockTickets()) {
-      WorkflowKey lock = ticket.bid().lock();
-      compare(parent, lock.shard(to), lock, store -> lineOf(lock, store));
-      world.reachedIf(!ticket.holds() && lock.shard(to) != shard, Race.GROWS_WITH_A_LINE);
-    }
     parent.alerts(null, ALL).stream()
         .filter(key -> key.shard(done.from()) == shard)
         .forEach(
@@ -145,18 +140,10 @@ final class MetadataLog {
   }
 
   private void compare(Store parent, int heir, Object subject, Function<Store, List<?>> reading) {
-    List<?> was = reading.apply(parent);
-    List<?> is = reading.apply(storeOf(heir));
     require(
-        was.equals(is), "a new shard holds exactly what its parent did", List.of(subject, was, is));
-  }
-
-  private static List<?> lineOf(WorkflowKey lock, Store store) {
-    return store.lockTickets().stream()
-        .filter(it -> it.bid().lock().equals(lock))
-        .map(LockTicket::toString)
-        .sorted()
-        .toList();
+        Objects.equals(reading.apply(parent), reading.apply(storeOf(heir))),
+        "a new shard holds exactly what its parent did",
+        subject);
   }
 
   private static List<?> allOf(WorkflowKey key, Store store) {

@@ -192,9 +192,7 @@ final class Term {
       case Effect.Send(var worker, var order) -> send(cluster.worker(worker), order);
       case Effect.Advise(var id, var advice) -> {
         Worker worker = cluster.worker(id);
-        if (worker.isLinkedTo(node)) {
-          cluster.network.send(node, worker, () -> worker.secretWrites.heed(advice));
-        }
+        cluster.network.send(node, worker, () -> worker.secretWrites.heed(advice));
       }
       case Effect.Tell(int shard, var message) ->
           cluster.toLeader(node, shard, term -> term.handle(new Event.Told(message)));
@@ -223,13 +221,11 @@ final class Term {
       cluster.oracle.dispatched(release.call(), worker.id);
       world.reachedIf(!tenure.leads(), Race.DEPOSED_LEADER_RELEASES);
     } else if (order instanceof ToWorker.Read(var call, var version, _)) {
-      cluster.oracle.ordered(call, version);
+      cluster.oracle.ordered(call, version.after());
     } else if (order instanceof ToWorker.Forget(var calls)) {
       cancelled.addAll(calls);
     }
-    if (node.links.reachOrSendFor(worker)) {
-      cluster.network.send(node, worker, () -> worker.obey(node.name, order));
-    }
+    cluster.network.send(node, worker, () -> worker.obey(node.name, order));
     cluster.liars.overhear(this, worker.id, order);
   }
 

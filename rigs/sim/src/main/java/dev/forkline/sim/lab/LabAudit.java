@@ -42,8 +42,7 @@ final class LabAudit {
             parse(step.output()),
             step.error(),
             step.sharedFrom(),
-            step.timing().isShared(),
-            step.settledBy());
+            step.timing().isShared());
     entries.computeIfAbsent(workflow, _ -> new ArrayList<>()).add(entry);
   }
 
@@ -61,8 +60,7 @@ final class LabAudit {
             requireNonNull(entries.remove(arrival.id())),
             parse(output),
             pinnedAt,
-            workflow.preparedAt() == null ? null : pinnedAt,
-            null);
+            workflow.preparedAt() == null ? null : pinnedAt);
     var verdict = auditor.audit(arrival, arrivedAt * 1_000, state, calls);
     if (!verdict.problems().isEmpty()) {
       throw new IllegalStateException(arrival.id() + ", " + verdict.problems().getFirst());

@@ -88,11 +88,6 @@ final class LabGuard implements CallGate, LeaseProtocol.Cluster {
   }
 
   @Override
-  public void creditHint(Target target, long now) {
-    guard.creditHint(target, now);
-  }
-
-  @Override
   public boolean expectsRoom(Target target) {
     return guard.expectsRoom(target);
   }

@@ -57,7 +57,7 @@ record RetryRules(World world, History history) {
       } else if (!sameLeader) {
         pause = SHORTEST_PAUSE_MILLIS; // A new leader always makes one attempt.
       } else if (!mayBeCrowdedOut(failed)) {
-        spent += chargedUntil(failed, next) - failed.sentAt;
+        spent += Math.min(failed.endedAt - failed.sentAt, patienceMillis(failed, course));
         world.reachedIf(true, Race.RETRY_JUDGED);
         require(
             spent < failed.tool.retryForMillis() + world.maxSkewMillis() + SHORTEST_PAUSE_MILLIS,
@@ -70,13 +70,15 @@ record RetryRules(World world, History history) {
   }
 
   /**
-   * After a step's own time-out, a retry can be ordered while the attempt is open, and wait for
-   * room at its worker until that has ended. That wait alone is not the tool's time.
+   * A retry that is ordered at its step's time-out can wait for room until the attempt has ended.
    */
-  private long chargedUntil(Exchange failed, Exchange next) {
-    return world.mix().has(Fault.SHORT_OF_ROOM)
-        ? Math.min(failed.endedAt, history.orders.getOrDefault(next.call.id(), failed.endedAt))
-        : failed.endedAt;
+  private long patienceMillis(Exchange attempt, Course course) {
+    return attempt.call.idempotencyKey() == null
+            && world.mix().has(Fault.SHORT_OF_ROOM)
+            && course.script.steps().get(attempt.step).action() instanceof ScriptStep.Use use
+            && use.timeoutMillis() > 0
+        ? use.timeoutMillis()
+        : Long.MAX_VALUE;
   }
 
   private boolean hasAny(Set<Fault> faults) {
@@ -105,7 +107,6 @@ record RetryRules(World world, History history) {
     return history.exchanges.stream()
         .filter(it -> it.call.workflow().equals(sent.call.workflow()) && it.step == sent.step)
         .filter(it -> it.call.args().equals(sent.call.args()) && it.sentAt > turnAt)
-        .filter(it -> it.glimpse == null)
         .toList();
   }
 

@@ -112,13 +112,13 @@ record WriteStepRules(World world, History history) {
         course);
   }
 
-  static boolean inherits(Course course, int step, int item) {
+  private static boolean inherits(Course course, int step, int item) {
     Course parent = course.parent;
     if (parent != null && course.script.groups().has(step)) {
       return parent.states.getLast().items().stream()
           .anyMatch(
               it ->
-                  it.id().equals(course.script.idOf(step))
+                  it.id().equals(ScriptStep.id(step))
                       && Objects.equals(it.item(), item)
                       && !it.endsWorkflow());
     }
@@ -147,10 +147,11 @@ record WriteStepRules(World world, History history) {
     if (deed == null && inherits(course, ScriptStep.indexOf(record.id()), item)) {
       // A resumed step keeps the rows of its failed items too.
       Course parent = requireNonNull(course.parent);
-      // It was judged when the parent committed it, by the times of that moment.
+      // A member was judged when the parent committed it, by the times of that moment.
       boolean judged =
           parent.steps.stream()
-              .anyMatch(it -> it.id().equals(record.id()) && carriesOnFrom(it, item, error));
+              .anyMatch(
+                  it -> it.id().equals(record.id()) && it.carriedOn() && error.equals(it.error()));
       if (judged || isRefused(parent, item, record, error)) {
         return true;
       }
@@ -161,16 +162,10 @@ record WriteStepRules(World world, History history) {
           "rule 5: a write with an unknown outcome never fails",
           deed);
     }
+    var use = (ScriptStep.Use) course.script.steps().get(ScriptStep.indexOf(record.id())).action();
     // One that fails unsent can begin and be forgotten within one batch.
     return (deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error)))
-        || new PoolRules(world, history)
-            .explains(course, ScriptStep.indexOf(record.id()), item, error);
-  }
-
-  private static boolean carriesOnFrom(StepRecord step, int item, String error) {
-    Json rows = step.output();
-    return (step.carriedOn() && error.equals(step.error()))
-        || (rows != null && error.equals(rows.tree().path(item).path("error").asText()));
+        || new PoolRules(world, history).explains(course, use, error);
   }
 
   private void checkFailure(Course course, int item, StepRecord record) {
