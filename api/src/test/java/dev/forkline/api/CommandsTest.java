@@ -3,16 +3,12 @@ package dev.forkline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.transport.config.NodeConfig;
-import dev.forkline.worker.Worker;
-import dev.forkline.worker.secret.Secrets;
+import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -24,8 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Commands, from a runbook to a real process and back. */
 @EnabledOnOs(OS.LINUX)
 class CommandsTest {
-  private static final Rig RIG = Rig.shared();
-
   /** It speaks the first revision, pings, and counts its starts. */
   private static final String MCP_SERVER =
       """
@@ -41,24 +35,23 @@ class CommandsTest {
       done
       """;
 
-  @TempDir Path directory;
-  private final Client team = RIG.namespace();
-  private final String token = team.put("/pools/site", "{}").expect(201).get("token").asText();
-  private @Nullable Worker worker;
-  private int runs;
+  private final Path directory;
+  @AutoClose private final Site site;
+  private final Client team;
 
-  @AfterEach
-  void stop() {
-    Optional.ofNullable(worker).ifPresent(Worker::close);
+  CommandsTest(@TempDir Path directory) {
+    this.directory = directory;
+    site = new Site(directory);
+    team = site.team;
   }
 
   @Test
   void aProgramGetsItsArgumentsAndHeadersInTheConfigsFolder() throws IOException {
-    start(
+    site.start(
         "cat >args; env | grep -E '^(FORKLINE_|MINE)' | sort",
         "effect: write, run: [./it], env: {MINE: '1'}");
 
-    JsonNode step = run("effect: write").at("/steps/0");
+    JsonNode step = site.run("effect: write").at("/steps/0");
 
     assertThat(step.get("output").asText())
         .matches("FORKLINE_IDEMPOTENCY_KEY=\\S+\nFORKLINE_STEP=a\nFORKLINE_WORKFLOW=w1\nMINE=1\n");
@@ -80,9 +73,9 @@ class CommandsTest {
           echo [9]; while sleep 0.1 && [ -e it ]; do :; done & | [9]
           """)
   void itsOutputIsJsonOrElseText(String script, String output) throws IOException {
-    start(script, "effect: read, run: [./it]");
+    site.start(script, "effect: read, run: [./it]");
 
-    assertThat(run("effect: read").at("/steps/0/output")).hasToString(output);
+    assertThat(site.run("effect: read").at("/steps/0/output")).hasToString(output);
   }
 
   @ParameterizedTest
@@ -104,9 +97,9 @@ class CommandsTest {
           """)
   void aStepFailsAndSaysWhy(String script, String command, String tool, String why)
       throws IOException {
-    start(script, command);
+    site.start(script, command);
 
-    JsonNode state = run(tool);
+    JsonNode state = site.run(tool);
 
     assertThat(state.get("status").asText()).isEqualTo("failed");
     assertThat(state.at("/steps/0/error").asText()).contains(why);
@@ -114,10 +107,54 @@ class CommandsTest {
   }
 
   @Test
-  void anyOtherExitRetriesARead() throws IOException {
-    start("[ -e tried ] && exit; touch tried; exit 127", "effect: read, run: [./it]");
+  @KnownBug("PO1")
+  void aWriteThatRanIsNotTakenForUnstartedWhateverItSays() throws IOException {
+    site.start("cd /; setsid ./it; exit $?", "effect: write, run: [./it]");
 
-    assertThat(run("effect: read").get("status").asText()).isEqualTo("completed");
+    assertThat(site.run("effect: write").get("status").asText()).isEqualTo("in_doubt");
+  }
+
+  @Test
+  @KnownBug(value = "SI2", race = true)
+  void noPartOfAScriptSeesAnotherPartKilled() throws IOException {
+    site.start(
+        """
+        for i in {1..10}; do
+          (echo >>ready; sleep 600 || echo fallback >>woken) &
+          sleep 600 | (echo >>ready; read -r; echo end of input >>woken) &
+          bash -c 'set -m; (trap "echo hung up >>woken" HUP; echo >>ready; sleep 600 & wait)
+            echo job stopped >>woken' &
+        done
+        until [ "$(wc -l <ready)" = 30 ]; do sleep 0.05; done
+        exit 1""",
+        "effect: write, run: [./it]");
+
+    site.awaitSenderStopped(site.submit("effect: write, timeout: 1m"));
+
+    assertThat(directory.resolve("woken")).doesNotExist();
+  }
+
+  @Test
+  @KnownBug("SI1")
+  void aProcessThatASuccessLeavesMayGoOnPrinting() throws IOException {
+    site.start(
+        """
+        echo {}
+        (until [ -e go ] || [ ! -e it ]; do sleep 0.05; done
+          seq 100000 && seq 100000 >&2; echo $? >printed) &""",
+        "effect: write, run: [./it]");
+    assertThat(site.run("effect: write").get("status").asText()).isEqualTo("completed");
+
+    Files.createFile(directory.resolve("go"));
+
+    assertThat(site.awaitLine("printed")).isEqualTo("0");
+  }
+
+  @Test
+  void anyOtherExitRetriesARead() throws IOException {
+    site.start("[ -e tried ] && exit; touch tried; exit 127", "effect: read, run: [./it]");
+
+    assertThat(site.run("effect: read").get("status").asText()).isEqualTo("completed");
   }
 
   @ParameterizedTest
@@ -128,9 +165,9 @@ class CommandsTest {
         "setsid sleep 600 & echo $! >pid; wait"
       })
   void aWriteIsUnknownAndItsSenderStoppedOnlyWithAllItsChildren(String script) throws IOException {
-    start("echo once >>runs; " + script, "effect: write, run: [./it]");
+    site.start("echo once >>runs; " + script, "effect: write, run: [./it]");
 
-    assertThat(run("effect: write, timeout: 2s").get("status").asText()).isEqualTo("in_doubt");
+    assertThat(site.run("effect: write, timeout: 2s").get("status").asText()).isEqualTo("in_doubt");
 
     assertStoppedWithItsSender();
     assertThat(directory.resolve("runs")).hasContent("once");
@@ -138,7 +175,7 @@ class CommandsTest {
 
   @Test
   void noMoreRunAtOnceThanTheOwnerAllows() throws IOException {
-    start(
+    site.start(
         "mkdir busy || exit 9; sleep 0.05; rmdir busy",
         "effect: read, run: [./it], failed: [9], at_once: 1");
     team.put("/tools/t", "{pool: site, command: c, effect: read}").expect(201);
@@ -153,15 +190,15 @@ class CommandsTest {
   /** Or a worker that died at that moment would leave a write running with none. */
   @Test
   void itsArgumentsAreWholeBeforeItStarts() throws IOException {
-    start("stat -Lc '%F, %s, %a' /dev/stdin", "effect: write, run: [./it]");
+    site.start("stat -Lc '%F, %s, %a' /dev/stdin", "effect: write, run: [./it]");
 
-    assertThat(run("effect: write").at("/steps/0/output").asText())
+    assertThat(site.run("effect: write").at("/steps/0/output").asText())
         .isEqualTo("regular file, 23, 600\n");
   }
 
   @Test
   void aWriteThatWaitsForAPlaceIsStoppedByACancel() throws IOException {
-    start(
+    site.start(
         "echo $FORKLINE_WORKFLOW >>ran; until [ -e go ]; do sleep 0.05; done",
         "effect: write, run: [./it], at_once: 1");
     team.put("/tools/t", "{pool: site, command: c, effect: write}").expect(201);
@@ -182,10 +219,10 @@ class CommandsTest {
 
   @Test
   void anMcpServerIsKeptBetweenCalls() throws IOException {
-    start(MCP_SERVER, "effect: read, mcp: [./it], tools: [look]");
+    site.start(MCP_SERVER, "effect: read, mcp: [./it], tools: [look]");
 
     for (int i = 0; i < 3; i++) {
-      assertThat(run("effect: live-read, mcp: {tool: look}").at("/steps/0/output").asText())
+      assertThat(site.run("effect: live-read, mcp: {tool: look}").at("/steps/0/output").asText())
           .isEqualTo("seen");
     }
 
@@ -194,9 +231,9 @@ class CommandsTest {
 
   @Test
   void butKilledWhenAWriteTimesOut() throws IOException {
-    start(MCP_SERVER, "effect: write, mcp: [./it], tools: [hang]");
+    site.start(MCP_SERVER, "effect: write, mcp: [./it], tools: [hang]");
 
-    assertThat(run("effect: write, timeout: 2s, mcp: {tool: hang}").get("status").asText())
+    assertThat(site.run("effect: write, timeout: 2s, mcp: {tool: hang}").get("status").asText())
         .isEqualTo("in_doubt");
 
     assertStoppedWithItsSender();
@@ -210,31 +247,8 @@ class CommandsTest {
         .contains("does not apply to a command");
   }
 
-  private void assertStoppedWithItsSender() throws IOException {
-    Rig.until(
-        () -> team.get("/workflows/w1").expect(200).at("/in_doubt/sender_stopped").asBoolean());
-    long pid = Long.parseLong(Files.readString(directory.resolve("pid")).strip());
-    assertThat(ProcessHandle.of(pid).flatMap(process -> process.info().command())).isEmpty();
-  }
-
-  private JsonNode run(String tool) {
-    team.put("/tools/t", "{pool: site, command: c, " + tool + "}");
-    team.put("/runbooks/r", "steps: [{id: a, tool: t, args: {q: '$(touch no); x'}}]");
-    team.put("/workflows/w" + ++runs, "{'runbook': 'r', 'mode': 'serial'}").expect(201);
-    return team.settled("w" + runs);
-  }
-
-  private void start(String script, String command) throws IOException {
-    Path program = Files.writeString(directory.resolve("it"), "#!/bin/bash\n" + script + "\n");
-    assertThat(program.toFile().setExecutable(true)).isTrue();
-    String config =
-        "{role: worker, id: w0, connect: ['http://127.0.0.1:%d'], token: %s, commands: {c: {%s}}}"
-            .formatted(RIG.port, token, command);
-    worker =
-        Worker.start(
-            "w0",
-            NodeConfig.read(Files.writeString(directory.resolve("w.yaml"), config)),
-            Secrets.ofPool(null));
-    Rig.until(() -> team.get("/pools/site").text().contains("w0"));
+  private void assertStoppedWithItsSender() {
+    site.awaitSenderStopped("w1");
+    assertThat(site.runs("pid")).isFalse();
   }
 }

@@ -14,6 +14,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -36,8 +37,7 @@ class PoolRosterTest {
 
   PoolRosterTest() throws IOException {
     pass(Pulse.MILLIS);
-    var create = new Change.CreateToken(HASH, POOL.tokenName(), "default", Role.WORKER);
-    catalog.update(catalog.state().apply(Command.of("root", 0, create)).state());
+    apply(new Change.CreateToken(HASH, POOL.tokenName(), "default", Role.WORKER));
   }
 
   @Test
@@ -117,6 +117,25 @@ class PoolRosterTest {
     pass(600);
 
     assertThat(leaders.comings).containsExactly("+w0", "-w0", "+w0");
+  }
+
+  @Test
+  @KnownBug("RS1")
+  void aRestoredPoolIsExcusedUntilItsWorkersCanBeBack() {
+    catalog.update(catalog.state().withTokensSuspended());
+    pass(2 * PoolRoster.RETURN_MILLIS);
+    assertThat(pool.isCutOff()).isTrue();
+
+    apply(new Change.KeepRestoredTokens());
+    assertThat(pool.isCutOff()).isTrue();
+    pass(PoolRoster.RETURN_MILLIS - 1_000);
+    assertThat(pool.isCutOff()).isTrue();
+    pass(2_000);
+    assertThat(pool.isCutOff()).isFalse();
+  }
+
+  private void apply(Change change) {
+    catalog.update(catalog.state().apply(Command.of("root", now, change)).state());
   }
 
   private static Member member(String name, long linkedAt) {

@@ -1,0 +1,81 @@
+package dev.forkline.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.testkit.KnownBug;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How MCP servers on standard input start and end, and what ends with them. */
+@EnabledOnOs(OS.LINUX)
+class StdioServersTest {
+  static final String COMMAND = "effect: write, mcp: [./it], tools: [first, second]";
+  static final String FIRST = "effect: write, mcp: {tool: first}";
+  private static final String SECOND = "effect: write, mcp: {tool: second}";
+
+  private final Path directory;
+  @AutoClose private final Site site;
+
+  StdioServersTest(@TempDir Path directory) {
+    this.directory = directory;
+    site = new Site(directory);
+  }
+
+  /** A server that runs these as it starts, and for its two tools. */
+  static String server(String start, String first, String second) {
+    return """
+        answer() { echo '{"id":'$id',"result":{"content":[],"isError":'${1:-false}'}}'; }
+        %s
+        while read -r line; do
+          id=$(sed -nE 's/.*"id":([0-9]+).*/\\1/p' <<<"$line")
+          case $line in
+            *'"initialize"'*) echo '{"id":'$id',"result":{}}' ;;
+            *'"first"'*) %s ;;
+            *'"second"'*) %s ;;
+          esac
+        done
+        """
+        .formatted(start, first, second);
+  }
+
+  @Test
+  @KnownBug("SI3")
+  void anErrorEndsWhatItsCallStartedAndNothingOfAnEarlierWrite() throws IOException {
+    site.start(
+        server(
+            "echo $$ >server",
+            "setsid sleep 600 & echo $! >apart; sleep 600 & echo $! >child; answer",
+            "setsid sleep 600 & echo $! >failed; answer true"),
+        COMMAND);
+    assertThat(site.run(FIRST).get("status").asText()).isEqualTo("completed");
+
+    site.awaitSenderStopped(site.submit(SECOND));
+
+    assertThat(site.runs("apart")).isTrue();
+    assertThat(site.runs("child")).isTrue();
+    assertThat(site.runs("failed")).isFalse();
+    assertThat(site.runs("server")).isFalse();
+  }
+
+  @Test
+  @KnownBug("SI8")
+  void aSlowStartTakesNothingOfAWritesTime() throws IOException {
+    // The start is under half of the time-out, and only the two together pass it.
+    site.start(server("sleep 3", "sleep 5; answer", ":"), COMMAND);
+
+    assertThat(site.run(FIRST + ", timeout: 8s").get("status").asText()).isEqualTo("completed");
+  }
+
+  @Test
+  @KnownBug("PO2")
+  void aServerThatDiesAsItStartsIsStartedAgain() throws IOException {
+    site.start(server("mkdir once && exit 1", "answer", ":"), COMMAND);
+
+    assertThat(site.run(FIRST).get("status").asText()).isEqualTo("completed");
+  }
+}
