@@ -186,7 +186,11 @@ final class Cluster implements AutoCloseable {
 
   /** A private part of a running replica, found by the names of the fields that lead to it. */
   Object inside(String node, String... fields) throws ReflectiveOperationException {
-    Object part = requireNonNull(host(node).log(GROUP));
+    return partOf(requireNonNull(host(node).log(GROUP)), fields);
+  }
+
+  static Object partOf(Object whole, String... fields) throws ReflectiveOperationException {
+    Object part = whole;
     for (String name : fields) {
       var field = part.getClass().getDeclaredField(name);
       field.setAccessible(true);

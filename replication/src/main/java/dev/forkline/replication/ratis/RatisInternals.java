@@ -21,6 +21,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MemoizedSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** All that we do to the private parts of Ratis 3.3.0. Each has a story test that needs it. */
@@ -168,6 +169,20 @@ final class RatisInternals {
       return true;
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Ratis has changed: see how it closes a segment", e);
+    }
+  }
+
+  /**
+   * Has the applier end after the entry that it is at. Ratis would wait for it to apply all that is
+   * committed, and for ever if it throws meanwhile. It needs no lock.
+   */
+  static void stopApplying(RaftServer.Division division) throws IOException {
+    var applier = (MemoizedSupplier<?>) get(get(division, "state"), "stateMachineUpdater");
+    if (applier.isInitialized()) {
+      @SuppressWarnings("unchecked")
+      var stopIndex = (AtomicReference<Long>) get(applier.get(), "stopIndex");
+      stopIndex.set(RaftLog.INVALID_LOG_INDEX);
+      call(applier.get(), "notifyUpdater");
     }
   }
 

@@ -103,8 +103,6 @@ final class RatisMachine extends BaseStateMachine {
         snapshotIfDue(new Position(logged.getTerm(), logged.getIndex()), entry.length);
       }
     } catch (IOException | RuntimeException e) {
-      // If we threw while Ratis was closing, it would wait for ever for this entry to be applied.
-
       halt();
       owner.failed(e);
       return CompletableFuture.completedFuture(Message.EMPTY);
