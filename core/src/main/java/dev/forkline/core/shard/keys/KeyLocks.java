@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -35,7 +36,8 @@ public final class KeyLocks {
   /** How long a sharer's shard may be out of touch, and still get a receipt that came late. */
   private static final long LATE_RECEIPT_MILLIS = 24 * 3_600_000L;
 
-  private record Waiter(KeyMessage.Claim claim, long since) {}
+  /** {@code echo} is the number of the first that can follow its claim. */
+  private record Waiter(KeyMessage.Claim claim, long since, long echo) {}
 
   private final Context context;
   private final ShardMail mail;
@@ -187,6 +189,8 @@ public final class KeyLocks {
     Slot slot = slots.get(settled.key());
     if (slot != null && slot.isOpenFor(settled.holder())) {
       slot.settle(settled.receipt());
+    } else if (slot != null) {
+      slot.hearEcho(settled);
     }
     if (settled.receipt() != null) {
       tell(
@@ -217,6 +221,9 @@ public final class KeyLocks {
       slot.waiters.keySet().removeIf(waiter -> shardOf(waiter) == shard);
       if (slot.key != null && shardOf(slot.key.holder()) == shard) {
         slot.askHolder();
+        if (slot.echoes.giveUp()) {
+          slot.echoes.send(shard);
+        }
       }
     }
   }
@@ -245,7 +252,8 @@ public final class KeyLocks {
   /** One key. Who waits for it is not logged, since they ask each new leader again. */
   private final class Slot {
     private final KeyId id;
-    private final Map<WriteId, Waiter> waiters = new LinkedHashMap<>();
+    private final SequencedMap<WriteId, Waiter> waiters = new LinkedHashMap<>();
+    private final Echoes echoes;
     private @Nullable SharedKey key;
     private KeyMessage.@Nullable Unsettled news;
     private int changes;
@@ -257,6 +265,7 @@ public final class KeyLocks {
 
     Slot(KeyId id) {
       this.id = id;
+      echoes = new Echoes(context, mail, id);
       key = context.store.key(id);
     }
 
@@ -288,8 +297,9 @@ public final class KeyLocks {
         Waiter known = waiters.get(claimant);
         long since =
             known == null ? requireNonNullElse(claim.since(), context.now()) : known.since();
-        waiters.put(claimant, new Waiter(claim, since));
-        tellTaken(claim);
+        var waiter = new Waiter(claim, since, known == null ? echoes.next() : known.echo());
+        waiters.put(claimant, waiter);
+        tellTaken(waiter);
       }
     }
 
@@ -349,13 +359,28 @@ public final class KeyLocks {
         if (someUntold || !Objects.equals(latest.doubt(), told)) {
           someUntold = false;
           told = latest.doubt();
-          waiters.values().forEach(waiter -> tellTaken(waiter.claim()));
+          waiters.values().forEach(this::tellTaken);
         }
       }
     }
 
-    private void tellTaken(KeyMessage.Claim claim) {
-      if (news != null) {
+    void hearEcho(KeyMessage.Settled answer) {
+      long before = echoes.returned();
+      if (echoes.receive(answer)) {
+        waiters.sequencedValues().reversed().stream()
+            .takeWhile(waiter -> waiter.echo() > before)
+            .toList()
+            .reversed()
+            .forEach(this::tellTaken);
+      }
+    }
+
+    private void tellTaken(Waiter waiter) {
+      if (news != null && news.doubt() != null && waiter.echo() > echoes.returned()) {
+        // It may have been settled before this claim was made, and a step may carry on past it.
+        echoes.send(shardOf(news.holder()));
+      } else if (news != null) {
+        KeyMessage.Claim claim = waiter.claim();
         Doubt doubt = news.doubt();
         if (doubt != null && claim.spelling() != null && requireNonNull(key).isOlder()) {
           doubt = doubt.ofLookalike();
@@ -419,6 +444,7 @@ public final class KeyLocks {
     private void change(@Nullable SharedKey changed) {
       key = changed;
       news = null;
+      echoes.giveUp();
       changes++;
       SharedKey.Receipt receipt = changed == null ? null : changed.receipt();
       if (changed != null && receipt != null) {

@@ -690,7 +690,8 @@ public final class WriteDriver {
         namespace(),
         () -> {
           // A later state may have replaced this one in its batch, and has a report of its own.
-          if (revision == state.revision() || report instanceof KeyMessage.Settled) {
+          // The end of a doubt cannot wait for that one, which an echo might overtake.
+          if (revision == state.revision() || doubt == null) {
             parts.mail().send(key.shard(context.seat.shards()), report);
           }
         });
