@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -270,5 +271,16 @@ class ReroutedFiringTest {
 
   private List<String> runbooksRun() {
     return team.get("/workflows").expect(200).findValuesAsText("runbook");
+  }
+
+  @Test
+  @KnownBug("ON9")
+  void aResolvedNoticeEndsItsFiringThoughNoRouteMatches() {
+    deliverTo("usual", PAGES);
+    team.put("/alert-routes", "{'routes': []}").expect(200);
+    resultOf(DELIVERY.replace("'firing'", "'resolved'"));
+    routeTo("usual", PAGES);
+
+    team.post("/alertmanager", DELIVERY).expect(503);
   }
 }

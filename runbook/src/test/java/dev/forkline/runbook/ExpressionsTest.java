@@ -6,6 +6,7 @@ import static dev.forkline.runbook.Fixtures.scope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.testkit.KnownBug;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -193,5 +194,11 @@ class ExpressionsTest {
   void endlessDurationIsRefusedBeforeItIsParsed() {
     assertThat(evaluateOnText("duration(steps.a.s)", "1s".repeat(1_000_000))).contains("more work");
     assertThat(evaluateOnText("duration(steps.a.s)", "1m30s")).isEqualTo("\"90s\"");
+  }
+
+  @Test
+  @KnownBug("WI14")
+  void aLoopOverAnObjectThatAnExpressionBuildsIsSorted() {
+    assertThat(evaluate("${{ {'b': 1, 'a': 2}.map(k, k) }}", "{}")).isEqualTo("[\"a\",\"b\"]");
   }
 }

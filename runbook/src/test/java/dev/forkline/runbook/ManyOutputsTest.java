@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Usage;
+import dev.forkline.testkit.KnownBug;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -54,5 +55,13 @@ class ManyOutputsTest {
 
   private static String each(IntFunction<String> text, String between) {
     return IntStream.range(0, STEPS).mapToObj(text).collect(joining(between));
+  }
+
+  @Test
+  @KnownBug("HE1")
+  void aTemplateStopsAtTheFirstValueThatTakesItPastItsLimit() {
+    assertThat(evaluate("[" + each("'${{ steps.s%d }}'"::formatted, ", ") + "]").error())
+        .isNotNull();
+    assertThat(fetched.get()).isEqualTo(2);
   }
 }

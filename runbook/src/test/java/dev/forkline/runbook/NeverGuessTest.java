@@ -4,6 +4,7 @@ import static dev.forkline.runbook.Fixtures.tool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.json.Usage;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class NeverGuessTest {
@@ -14,5 +15,15 @@ class NeverGuessTest {
 
     assertThat(login.allowsGuessAt(user)).isTrue();
     assertThat(login.allowsGuessAt(user.and(Usage.size()))).isFalse();
+  }
+
+  @Test
+  @KnownBug("SE6")
+  void aStarStandsForEveryItemOrMember() {
+    Tool list = tool("effect: read\nurl: http://a.example\nnever_guess: {output: [items.*.id]}");
+
+    assertThat(list.allowsGuessAt(Usage.whole().under("id").under("3").under("items"))).isFalse();
+    assertThat(list.allowsGuessAt(Usage.whole().under("id").under("ann").under("items"))).isFalse();
+    assertThat(list.allowsGuessAt(Usage.whole().under("name").under("3").under("items"))).isTrue();
   }
 }

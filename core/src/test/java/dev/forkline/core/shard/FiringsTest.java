@@ -11,6 +11,7 @@ import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -319,5 +320,49 @@ class FiringsTest {
 
   private static Firing firingIn(Reply reply) {
     return requireNonNull(((Reply.Heard) reply).firing());
+  }
+
+  @Test
+  @KnownBug("ON1")
+  void aPeerThatRepeatsItsOldEndBeforeItSeesTheRelapseDoesNotPageAgain() {
+    fires(START, START);
+    story.pass(10_000);
+    resolves(START - 10 * MINUTE, START - 5 * MINUTE);
+    story.failOver();
+    story.pass(MINUTE);
+    long peers = START + 70_000;
+    assertThat(fires(peers, peers)).isEqualTo(Answer.ASK_AGAIN);
+
+    story.pass(50_000);
+    assertThat(fires(START, START + 2 * MINUTE)).isEqualTo(Answer.REPEAT);
+    assertThat(fires(peers, peers)).isEqualTo(Answer.REPEAT);
+  }
+
+  @Test
+  @KnownBug("ON3")
+  void aPeerThatEvaluatesAScrapeFromBeforeTheEndHasTimeForItsNextEvaluation() {
+    long lag = 59_000;
+    long end = seenForFiveMinutesAndResolved();
+    story.pass(lag + MINUTE + 10_000);
+    assertThat(fires(START, end + lag)).isEqualTo(Answer.ASK_AGAIN);
+
+    story.pass(5_000);
+    assertThat(fires(START, end + lag)).as("it has not resolved").isEqualTo(Answer.PAGE);
+  }
+
+  @Test
+  @KnownBug("ON10")
+  void aCopyOfAnyEarlierEndDoesNotEndAFiringThatWasSeenAfterIt() {
+    long end = seenForFiveMinutesAndResolved();
+    story.pass(MINUTE);
+    fires(START, end + MINUTE);
+    resolves(START, end + MINUTE);
+    story.pass(MINUTE);
+    fires(START, end + 2 * MINUTE);
+
+    resolves(START, end);
+    story.pass(MINUTE);
+
+    assertThat(fires(START, end + 3 * MINUTE)).isEqualTo(Answer.REPEAT);
   }
 }

@@ -10,11 +10,13 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.Version;
 import dev.forkline.core.shard.prepare.PreparationShelf;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.testkit.KnownBug;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -418,5 +420,81 @@ class PreparationTest {
         .isInstanceOf(Reply.Refused.class);
     assertThat(story.reads).hasSize(2);
     assertThat(story.census()).isEqualTo(NOTHING);
+  }
+
+  private static Story freshStory(String args) {
+    Story story =
+        story(
+            "prepare: true\nsteps: [{id: who, tool: logs}, {id: load, tool: metrics, args: "
+                + args
+                + "}]");
+    story.stage.redefine("metrics", "share_for", "fresh");
+    return story;
+  }
+
+  @Test
+  @KnownBug("SE1")
+  void aReadThatMustFollowTheSubmissionIsNotPrepared() {
+    Story story = freshStory("{}");
+    story.ask(preparation("a"));
+    List.copyOf(story.reads).forEach(read -> story.end(read, Story.success("500")));
+    story.pass(3_000);
+
+    assertThat(submit(story).preparedAt()).isNotNull();
+    story.pass(30);
+    story.reply("load", "0");
+
+    assertThat(story.get("a").steps())
+        .map(step -> String.valueOf(step.output()))
+        .containsExactly("500", "0");
+  }
+
+  @Test
+  @KnownBug("SE1")
+  void norIsItTakenFromAnOlderReleasesHandover() {
+    Story story = freshStory("{}");
+    story.ask(pending(0));
+    story.reply("who", "1");
+    Handover own = requireNonNull(claim(story, LABELS, "a"));
+    Handover.Read who = own.reads().getFirst();
+    String metrics = requireNonNull(story.stage.tool("default", "metrics")).digest();
+    Version of = who.version();
+    var load = new Version(of.workflow(), of.nonce(), 1, 0, metrics, of.args(), -1);
+    var old = new Handover.Read(load, Story.json("500"), who.sentAt(), 1, false);
+
+    submit(
+        story,
+        Story.submission("a", INPUT)
+            .withHandover(new Handover(own.request(), own.preparedAt(), List.of(who, old))));
+
+    assertThat(story.get("a").steps()).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("SE1")
+  void norFromAWorkerThatHoldsItForAnOlderLeader() {
+    Story story = freshStory("{}");
+    story.ask(preparation("a"));
+    story.reply("who", "1");
+    story.pass(3_000);
+    submit(story);
+    story.pass(30);
+    ToWorker.Read load = story.readsOf("load").getFirst();
+
+    story.failOver(
+        new FromWorker.HeldRead(
+            load.call().id(), load.version(), true, 3_000, Story.success("500"), 1));
+
+    assertThat(story.get("a").steps()).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("SE1")
+  void norDoesItAskAboutThePreparationsTime() {
+    Story story = freshStory("{at: '${{ workflow.started_at }}'}");
+    story.ask(preparation("a"));
+    story.pass(3_000);
+
+    assertThat(submit(story).preparedAt()).isNull();
   }
 }

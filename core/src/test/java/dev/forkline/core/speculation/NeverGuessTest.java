@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.speculation.Drill.Sent;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,5 +91,46 @@ class NeverGuessTest {
               - {id: login, tool: users}
               - {id: find, tool: logs, if: "size(steps.login) > 1 && steps.login.name == 'ann'"}
             """));
+  }
+
+  @Test
+  @KnownBug("SE3")
+  void aReplyThatMayEchoAMarkedArgumentIsMarked() {
+    assertNothingOfAnn(
+        new Drill(
+                """
+              steps:
+                - {id: login, tool: users}
+                - {id: once, tool: logs, args: {with: "${{ steps.login.token }}"}}
+                - {id: twice, tool: logs, args: {with: "Bearer ${{ steps.once.with }}"}}
+                - {id: find, tool: logs, args: {of: "${{ steps.twice.with }}"}}
+              """)
+            .answers("once", args -> args)
+            .answers("twice", args -> args));
+  }
+
+  @Test
+  @KnownBug("SE5")
+  void aMarkedValueThatAWrongGuessFetchedGoesNoFurther() {
+    var drill =
+        new Drill(
+                """
+              steps:
+                - {id: who, tool: logs}
+                - {id: login, tool: users, args: {name: "${{ steps.who.name }}"}}
+                - {id: find, tool: logs, args: {of: "${{ steps.login.token }}"}}
+              """)
+            .takes("who", () -> 5_000)
+            .answers(
+                "login",
+                args -> args.contains("ann") ? "{'token':'of-ann'}" : "{'token':'of-bob'}");
+    drill.answers("who", "{'name':'ann'}").train(10);
+
+    List<Sent> calls = drill.answers("who", "{'name':'bob'}").run().calls();
+
+    assertThat(calls)
+        .extracting(Sent::args)
+        .contains("{'name':'ann'}")
+        .noneMatch(args -> args.contains("of-ann"));
   }
 }
