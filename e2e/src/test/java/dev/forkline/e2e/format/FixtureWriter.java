@@ -49,6 +49,8 @@ class FixtureWriter {
 
   private static final int FILLER_BYTES = 2_000_000;
 
+  private static final int SHARDS = 2;
+
   private final Fixture fixture =
       new Fixture(Fixture.ALL.resolve(System.getProperty("format", "")));
   private final ToolServer tools = Fixture.serveTools();
@@ -78,9 +80,11 @@ class FixtureWriter {
     Files.createDirectories(fixture.directory());
     listShapes();
     defineTools();
+    new FourthFormatWorkflows(api, tools).start();
     startEnded();
     startOpen();
     startHalfDone();
+    growAndThenAbandonAGrowth();
     ObjectNode seen = (ObjectNode) json("{tokens: %s}", makeTokens());
     seen.set("workflows", states());
     for (String tool : List.of("resent", "unsure")) {
@@ -182,6 +186,18 @@ class FixtureWriter {
     startWith("standing-in", json(runbook, LARGE_CHARS - 1));
   }
 
+  private void growAndThenAbandonAGrowth() {
+    cluster.forkline("grow", "--shards", SHARDS).exits(0);
+    api.ask("PUT", "/v1/cluster/growth", json("{shards: %s}", 2 * SHARDS)).is(200, 201, 202);
+    await("the copy has begun").until(() -> !growthStage().equals("founding"));
+    api.ask("DELETE", "/v1/cluster/growth", "").is(200, 204);
+    assertThat(growthStage()).isEqualTo("abandoned");
+  }
+
+  private String growthStage() {
+    return api.ask("GET", "/v1/cluster", "").is(200).json().at("/growth/stage").asText();
+  }
+
   private static String shared(String tool) {
     return fill("tool: '%s', idempotency_key: 'k', idempotency_window: '%s'", tool, AGES);
   }
@@ -240,7 +256,7 @@ class FixtureWriter {
   /** A group takes a snapshot after so many bytes, and these compress to nearly nothing. */
   private void fillUntilSnapshots() throws IOException {
     String filler = "x".repeat(FILLER_BYTES);
-    for (int round = 0; snapshots() < 2; round++) {
+    for (int round = 0; snapshots() < 1 + SHARDS; round++) {
       api.put(
               "/runbooks/filler",
               json("{description: '%s', steps: [{id: 'a', wait: '1ms'}]}", filler + round))

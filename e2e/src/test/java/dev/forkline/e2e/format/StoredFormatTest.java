@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.e2e.rig.Api;
 import dev.forkline.e2e.rig.Call;
 import dev.forkline.e2e.rig.Command;
@@ -17,9 +18,12 @@ import dev.forkline.e2e.rig.Workflow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +31,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Opens each fixture with today's code, and finishes what it left open. */
@@ -46,6 +51,7 @@ class StoredFormatTest {
     cluster = Fixture.clusterIn(directory);
     List.of("read", "slow", "page", "held", "busy", "broken", "unsure", "resent", "each", "large")
         .forEach(tools::tool);
+    FourthFormatWorkflows.TOOLS.forEach(tools::tool);
   }
 
   @AfterEach
@@ -58,14 +64,14 @@ class StoredFormatTest {
   @MethodSource("fixtures")
   void aLogOpens(Fixture fixture) throws IOException {
     fixture.unpack("log", cluster);
-    carryOn(fixture.seen());
+    carryOn(fixture, false);
   }
 
   @ParameterizedTest
   @MethodSource("fixtures")
   void aSnapshotOpens(Fixture fixture) throws IOException {
     fixture.unpack("snapshot", cluster);
-    carryOn(fixture.seen());
+    carryOn(fixture, false);
   }
 
   @ParameterizedTest
@@ -97,7 +103,38 @@ class StoredFormatTest {
           .until(() -> workflow.state().at("/in_doubt/args/item").asInt() == 4);
       workflow.resolve("outcome: 'not_applied'").is(200);
     }
-    carryOn(fixture.seen(), true);
+    carryOn(fixture, true);
+  }
+
+  /** Alerts are forgotten after 30 days, so the nodes' clocks are set back to the data's day. */
+  @ParameterizedTest
+  @MethodSource("formsWithAlerts")
+  @Tag("long")
+  void aFiringIsRemembered(Fixture fixture, String form) throws IOException {
+    fixture.unpack(form, cluster);
+    var written = Instant.parse(fixture.seen().at("/workflows/completed/ended_at").asText());
+    long shift = Duration.between(Instant.now(), written).plusMinutes(10).toSeconds();
+    Command.run(
+            "env",
+            "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
+            "FAKETIME=%+d".formatted(shift),
+            "FAKETIME_DONT_FAKE_MONOTONIC=1",
+            "FAKETIME_FORCE_MONOTONIC_FIX=0",
+            "NO_FAKE_STAT=1",
+            Command.LAUNCHER,
+            "up",
+            "--dir",
+            cluster.directory())
+        .exits(0);
+    cluster.up();
+
+    new FourthFormatWorkflows(cluster.api(), tools).assertTheFiringIsKnown();
+  }
+
+  static Stream<Arguments> formsWithAlerts() throws IOException {
+    return Fixture.all().stream()
+        .filter(fixture -> fixture.format() >= Formats.FOURTH)
+        .flatMap(it -> Stream.of(Arguments.of(it, "log"), Arguments.of(it, "snapshot")));
   }
 
   @Test
@@ -115,7 +152,8 @@ class StoredFormatTest {
   void aSnapshotOfANewerFormatIsNotSetAsideAsDamaged() throws IOException {
     Fixture.all().getLast().unpack("snapshot", cluster);
     Path data = cluster.directory().resolve("c0");
-    Path label = Path.of(Command.run("find", data, "-name", "FORKLINE").exits(0).strip());
+    Path label =
+        Path.of(Command.run("find", data, "-name", "FORKLINE", "-print", "-quit").exits(0).strip());
     String older = Files.readString(label);
     String newer = older.replaceAll("format=\\d", "format=9");
     Files.writeString(label, newer);
@@ -143,11 +181,8 @@ class StoredFormatTest {
     return Command.run("find", data, "-type", "f", "-exec", "cksum", "{}", "+").exits(0);
   }
 
-  private void carryOn(JsonNode seen) {
-    carryOn(seen, false);
-  }
-
-  private void carryOn(JsonNode seen, boolean restored) {
+  private void carryOn(Fixture fixture, boolean restored) throws IOException {
+    JsonNode seen = fixture.seen();
     cluster.up();
     Api api = cluster.api();
     Api reader = api.withToken(seen.at("/tokens/reader").asText());
@@ -177,6 +212,9 @@ class StoredFormatTest {
       assertThat(tools.tool(tool).calls())
           .extracting(Call::key)
           .containsExactly(seen.path("keys").path(tool).asText());
+    }
+    if (fixture.format() >= Formats.FOURTH) {
+      new FourthFormatWorkflows(api, tools).finish(restored);
     }
   }
 
