@@ -33,6 +33,15 @@ class ShortRunTest {
         "--upgrade-from=../../target/servers/forkline-467f7b0b/bin/forkline");
   }
 
+  @Test
+  void anUpgradeFromTheFourthFormatsReleaseUnderLoadBreaksNoPromise(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    passes(
+        directory,
+        "--seconds=180",
+        "--upgrade-from=../../target/servers/forkline-76b0e516/bin/forkline");
+  }
+
   static void passes(Path directory, String... options) throws Exception {
     Path output = directory.resolve("output");
     var command =
