@@ -6,6 +6,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
@@ -26,9 +27,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that are made with the test's own clock and environment. */
 @Timeout(120)
@@ -142,5 +145,57 @@ class CallerTest {
 
     assertThat(ended.get()).isInstanceOf(Outcome.Succeeded.class);
     assertThat(server.seen.getFirst().headers()).containsEntry("Cache-Control", sent);
+  }
+
+  @ParameterizedTest
+  @KnownBug("WI2")
+  @ValueSource(strings = {"DELETE", "PUT", "GET"})
+  void aWriteThatAProxyMightRepeatGoesThroughATunnel(String method) throws Exception {
+    assertThat(writeThroughProxy(method, 200, 404)).isInstanceOf(Outcome.Rejected.class);
+
+    assertThat(server.seen)
+        .extracting(ScriptedTool.Seen::line)
+        .containsExactly("CONNECT tool.test:80 HTTP/1.1", method + " / HTTP/1.1");
+    assertThat(server.seen.getLast().headers()).doesNotContainKey("Proxy-Authorization");
+  }
+
+  @ParameterizedTest
+  @KnownBug("WI2")
+  @ValueSource(ints = {404, 409, 429})
+  void withoutATunnelItsRefusalMayBeThatOfASecondCopy(int status) throws Exception {
+    assertThat(writeThroughProxy("DELETE", 403, status)).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DELETE, 200, Succeeded", "DELETE, 407, Rejected", "POST, 404, Rejected"})
+  void aProxyThatGivesNoTunnelStillCarriesWrites(String method, int status, String outcome)
+      throws Exception {
+    assertThat(writeThroughProxy(method, 403, status)).asString().startsWith(outcome);
+    assertThat(server.seen).filteredOn(seen -> seen.line().startsWith(method)).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("WI15")
+  void aProxysPasswordIsMaskedInErrorsButSpoilsNoOutput() throws Exception {
+    assertThat(writeThroughProxy("POST", 403, 407))
+        .isEqualTo(new Outcome.Rejected("HTTP 407: \"[secret]\"", false));
+    assertThat(writeThroughProxy("POST", 403, 200)).isEqualTo(Rig.success("\"checkout\""));
+  }
+
+  private Outcome writeThroughProxy(String method, int toConnect, int toWrite) throws Exception {
+    server.script =
+        request -> {
+          if (request.line().startsWith("CONNECT")) {
+            request.reply(toConnect, "");
+          } else {
+            request.reply(toWrite, "\"checkout\"");
+          }
+        };
+    Json tool =
+        StandInLeader.tool("write", "http://tool.test", "method: " + method, "timeout: 10m");
+    var ended = new CompletableFuture<Outcome>();
+    caller(Map.of("HTTP_PROXY", "http://worker:checkout@127.0.0.1:" + server.port()))
+        .write(call(tool, "k"), SEND_BY, ReplyRoom.unlimited(), new Sending(null), ended::complete);
+    return ended.get();
   }
 }

@@ -7,10 +7,14 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobCallsTest extends Rig {
   private static final String SUBMIT = "POST /tool";
@@ -212,5 +216,45 @@ class JobCallsTest extends Rig {
     assertThat(server.seen.get(1).body())
         .isEqualTo(server.seen.get(0).body())
         .isNotEqualTo(server.seen.get(3).body());
+  }
+
+  @ParameterizedTest
+  @KnownBug("CA2")
+  @CsvSource({"301, /tool", "302, /tool", "303, /tool", "307, /tool", "308, /tool/j%3D12"})
+  void aCancelIsNotRedirectedAwayFromItsJob(int status, String location) throws Exception {
+    assertThat(deletesAfterRedirect(status, location)).containsExactly(CANCEL);
+  }
+
+  @Test
+  void aCancelFollowsItsJobToAnotherAddress() throws Exception {
+    assertThat(deletesAfterRedirect(308, "/v2/j%3D1/"))
+        .containsExactly(CANCEL, "DELETE /v2/j%3D1/");
+  }
+
+  private List<String> deletesAfterRedirect(int status, String location) throws Exception {
+    server.script =
+        request -> {
+          switch (name(request)) {
+            case SUBMIT -> request.reply(201, "{\"sid\": \"j=1\"}");
+            case CANCEL -> request.reply(status, "", "Location: " + location);
+            case POLL -> request.reply(403, "");
+            default -> request.reply(200, "");
+          }
+        };
+    leader.read(tool("read", JOB), "{}");
+    return requests().stream().filter(request -> request.startsWith("DELETE")).toList();
+  }
+
+  @ParameterizedTest
+  @KnownBug("CA5")
+  @ValueSource(strings = {"null", "\"\""})
+  void aCancelLosesNoFilter(String owner) throws Exception {
+    server.script =
+        request -> request.reply(name(request).equals(POLL) ? 403 : 200, "{\"sid\": \"j=1\"}");
+    String job = JOB.replace("DELETE,", "DELETE, query: {owner: '${{ args.owner }}'},");
+
+    leader.read(tool("read", job), "{\"owner\":" + owner + "}");
+
+    assertThat(requests()).noneMatch(request -> request.startsWith("DELETE"));
   }
 }

@@ -14,6 +14,7 @@ import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.SourceFile;
 import dev.forkline.testkit.FreePorts;
+import dev.forkline.testkit.KnownBug;
 import dev.forkline.worker.mcp.McpListing;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -140,6 +141,55 @@ class McpCallsTest extends Rig {
     onCall(call -> call.reply(400, "{\"id\":null,\"error\":{\"message\":\"" + words + "\"}}"));
 
     assertThat(leader.read(tool("read", MCP), "{}")).asString().startsWith(outcome);
+  }
+
+  @ParameterizedTest
+  @KnownBug("WI1")
+  @ValueSource(
+      strings = {"end_session gave a misfit", "database not initialized", "No valid session ID"})
+  void noWordsProveThatAWriteMayBeSentAgain(String words) throws Exception {
+    onCall(call -> call.reply(400, words));
+
+    assertThat(leader.write(tool("write", MCP), "{}"))
+        .isEqualTo(new Outcome.Rejected("HTTP 400: " + words, false));
+  }
+
+  @Test
+  @KnownBug("WI12")
+  void logLinesDoNotCountAgainstTheSizeOfAResult() throws Exception {
+    String log =
+        "data: {\"method\":\"notifications/message\",\"x\":\"%s\"}\n\n"
+            .formatted("x".repeat(1_000))
+            .repeat(5_000);
+    onCall(
+        call ->
+            call.reply(
+                200,
+                log + event(call, "\"result\":{\"content\":[]}"),
+                "Content-Type: text/event-stream"));
+
+    assertThat(leader.write(tool("write", MCP), "{}")).isEqualTo(success("[]"));
+    assertThat(leader.read(tool("read", MCP), "{}")).isEqualTo(success("[]"));
+  }
+
+  @Test
+  void oneEventIsBoundedLikeAnyReply() throws Exception {
+    onCall(call -> answer(call, "\"result\":{\"content\":[\"" + "x".repeat(4 << 20) + "\"]}"));
+
+    assertThat(leader.write(tool("write", MCP), "{}"))
+        .isEqualTo(new Outcome.Unknown("the reply is too large to read", 0));
+    assertThat(leader.read(tool("read", MCP), "{}"))
+        .isEqualTo(new Outcome.Rejected("the reply is larger than 4 MiB", false));
+  }
+
+  @Test
+  @KnownBug("WI13")
+  void anOutcomeJudgesAToolsErrorWhateverNotAppliedLists() throws Exception {
+    onCall(call -> answer(call, "\"result\":{\"isError\":true,\"content\":[]}"));
+
+    assertThat(
+            leader.write(tool("write", MCP, "not_applied: [500]", "outcome: \"'applied'\""), "{}"))
+        .isEqualTo(success("[]"));
   }
 
   @Test

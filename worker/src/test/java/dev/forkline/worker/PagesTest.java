@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -218,5 +219,17 @@ class PagesTest extends Rig {
                 "{}"))
         .isEqualTo(success("[\"Jürgen\",\"Jürgen\"]"));
     assertThat(server.seen.getLast().line()).contains("?at=e%CC%81 ");
+  }
+
+  @Test
+  @KnownBug("CA1")
+  void noCacheMayAnswerOrKeepAnyRequestOfARead() throws Exception {
+    firstPageLinks("<?p=2>; rel=next", 200);
+
+    leader.read(tool("read", PAGED), "{}");
+
+    assertThat(server.seen)
+        .extracting(seen -> seen.headers().get("Cache-Control"))
+        .containsExactly("no-cache, no-store", "no-cache, no-store");
   }
 }

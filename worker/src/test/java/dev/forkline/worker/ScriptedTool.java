@@ -2,7 +2,9 @@ package dev.forkline.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +26,16 @@ final class ScriptedTool implements AutoCloseable {
 
   record Seen(String line, Map<String, String> headers, String body, Socket socket) {
     void reply(int status, String body, String... headers) throws IOException {
-      byte[] bytes = body.getBytes(UTF_8);
+      reply(status, body.getBytes(UTF_8), headers);
+    }
+
+    void reply(int status, byte[] body, String... headers) throws IOException {
       var head = new StringBuilder("HTTP/1.1 " + status + " X\r\n");
       for (String header : headers) {
         head.append(header).append("\r\n");
       }
-      write(head + "Content-Length: " + bytes.length + "\r\n\r\n" + body);
+      head.append("Content-Length: " + body.length + "\r\n\r\n");
+      socket.getOutputStream().write(Bytes.concat(head.toString().getBytes(UTF_8), body));
     }
 
     void write(String raw) throws IOException {
@@ -40,6 +47,7 @@ final class ScriptedTool implements AutoCloseable {
   final List<Socket> connections = new CopyOnWriteArrayList<>();
   volatile Script script = request -> request.reply(200, "{}");
   volatile long handshakeDelayMillis;
+  volatile int ignoredConnections;
   private final ServerSocket server;
 
   ScriptedTool() throws IOException {
@@ -49,6 +57,14 @@ final class ScriptedTool implements AutoCloseable {
   ScriptedTool(ServerSocket server) {
     this.server = server;
     Thread.startVirtualThread(this::accept);
+  }
+
+  static byte[] gzip(String plain) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(bytes)) {
+      out.write(plain.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
   }
 
   int port() {
@@ -72,7 +88,9 @@ final class ScriptedTool implements AutoCloseable {
       while (true) {
         Socket socket = server.accept();
         connections.add(socket);
-        Thread.startVirtualThread(() -> serve(socket));
+        if (connections.size() > ignoredConnections) {
+          Thread.startVirtualThread(() -> serve(socket));
+        }
       }
     } catch (IOException closed) {
       // The test is over.

@@ -6,6 +6,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.TlsFiles;
 import dev.forkline.transport.certs.CertificateAuthority;
 import io.netty.handler.ssl.JdkSslContext;
@@ -45,6 +46,17 @@ class TlsCallsTest extends Rig {
 
     assertThat(server.seen).hasSize(2);
     assertThat(server.connections).hasSize(connections);
+  }
+
+  @Test
+  @KnownBug("CA3")
+  void soDoesOneThatNeverAnswersItsHello() throws Exception {
+    tls = ONE_WAY;
+    Json tool = StandInLeader.tool("write", serveTls("127.0.0.1"), tls, "timeout: 8s");
+    server.ignoredConnections = 1;
+
+    assertThat(leader.write(tool, "{}")).isEqualTo(success("{}"));
+    assertThat(server.seen).hasSize(1);
   }
 
   @Test

@@ -7,9 +7,11 @@ import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.ToolCredentials;
 import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.testkit.KnownBug;
 import dev.forkline.worker.auth.AwsSigner;
 import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.AutoClose;
@@ -108,5 +110,18 @@ class TokensTest extends Rig {
     } while (!Objects.equals(one.get("X-Amz-Date"), other.get("X-Amz-Date")));
 
     assertThat(one).isEqualTo(other);
+  }
+
+  @ParameterizedTest
+  @KnownBug("LE9")
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+  void aTokensReplyMayBeginWithAByteOrderMark(Charset charset) throws Exception {
+    issuer.script =
+        request ->
+            request.reply(200, "\uFEFF{\"access_token\":\"a-long-token\"}".getBytes(charset));
+
+    assertThat(leader.read(guarded("read"), "{}")).isEqualTo(success("{}"));
+    assertThat(server.seen.getFirst().headers())
+        .containsEntry("Authorization", "Bearer a-long-token");
   }
 }

@@ -1,9 +1,11 @@
 package dev.forkline.worker;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.testkit.KnownBug;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -132,5 +134,80 @@ class UnusualRepliesTest extends Rig {
                 "{\"match\":\"cart\\ud83d\"}"))
         .isInstanceOf(Outcome.Rejected.class);
     assertThat(server.seen).isEmpty();
+  }
+
+  @ParameterizedTest
+  @KnownBug("WI5")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          text/plain | <!DOCTYPE html><title>Sign in</title>
+          text/plain | <h1>Sign in</h1>
+          text/plain | Notice: no cookie <html><body>Sign in</body></html>
+                     | <title>Sign in</title>
+                     | <body onload="go()">
+                     | <FORM method=post>
+                     | <div class="sso"><a href="/in">Sign in</a></div>
+          text/xml   | <!-- sso --><body onload="go()"><form></form></body>
+          """)
+  void norDoesAPageUnderAnotherType(@Nullable String type, String body) throws Exception {
+    server.script =
+        request -> request.reply(200, body, type == null ? "A: b" : "Content-Type: " + type);
+
+    assertThat(leader.write(tool("write"), "{}")).isInstanceOf(Outcome.Unknown.class);
+    assertThat(leader.write(tool("write", "replies: text"), "{}"))
+        .isInstanceOf(Outcome.Succeeded.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"text/plain, <html></html>", "application/xml, <table><title>a</title></table>"})
+  void aReadStillGetsItsTextAndItsXml(String type, String body) throws Exception {
+    server.script = request -> request.reply(200, body, "Content-Type: " + type);
+
+    assertThat(leader.read(tool("read", "output: body"), "{}"))
+        .isEqualTo(success('"' + body + '"'));
+  }
+
+  @ParameterizedTest
+  @KnownBug("WI8")
+  @CsvSource({"us-ascii, \u0081", "windows-1252, \u0081", "utf8mb4, \u0081", "utf-8, ÿþ"})
+  void aStrayByteHidesNoTextUnderAnyCharset(String charset, String stray) throws Exception {
+    byte[] body = (stray + " is down.").getBytes(ISO_8859_1);
+    server.script =
+        request -> request.reply(200, body, "Content-Type: text/plain; charset=" + charset);
+
+    assertThat(leader.read(tool("read", "replies: text"), "{}"))
+        .isEqualTo(success('"' + "\uFFFD".repeat(stray.length()) + " is down.\""));
+  }
+
+  @ParameterizedTest
+  @KnownBug("WI9")
+  @ValueSource(strings = {"Retry-After: ", "Retry-After: Thu, 01 Jan 2015 00:00:00 GMT\r\nDate: "})
+  void aDateThatCannotBeReadAsksForNoPause(String header) throws Exception {
+    String date = "Thu Jan 01 2015 00:00:00 GMT+0000 (Western European Standard Time)";
+    server.script = request -> request.reply(429, "", header + date);
+
+    assertThat(leader.write(tool("write"), "{}"))
+        .isEqualTo(new Outcome.NotApplied("HTTP 429", 0, true));
+  }
+
+  @ParameterizedTest
+  @KnownBug("WI10")
+  @ValueSource(
+      strings = {
+        "HTTP/1.1 200 OK\r\nContent-Length: 1",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked",
+        "HTTP/1.0 200 OK\r\nConnection: keep-alive\r\nContent-Length: 1"
+      })
+  void chunksCountUnderAnUntidyHeadButTheirConnectionIsNotUsedAgain(String head) throws Exception {
+    server.script =
+        request ->
+            request.write(head + "\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n12\r\n0\r\n\r\n");
+
+    assertThat(leader.read(tool("read"), "{}")).isEqualTo(success("12"));
+    assertThat(leader.read(tool("read"), "{}")).isEqualTo(success("12"));
+    assertThat(server.connections).hasSize(2);
+    assertThat(leader.write(tool("write"), "{}")).isEqualTo(success("12"));
   }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OmissionsTest {
   private static final Json ARGS =
       json("{'empty':{},'none':null,'all':true,'filter':{'app':null},'names':['a',null]}");
+
+  private static final Json EMPTIES =
+      json("{'text':'','blank':' ','list':[],'texts':[''],'all':true,'filter':{'app':''}}");
 
   private static Tool of(String effect, String fields) {
     return tool("url: http://h\neffect: " + effect + "\n" + fields);
@@ -92,5 +96,47 @@ class OmissionsTest {
 
     assertThatThrownBy(() -> RequestBuilder.build(write, Dialect.REVISED, ARGS, "k", _ -> null))
         .hasMessageContaining("is empty");
+  }
+
+  @ParameterizedTest
+  @KnownBug("CA5")
+  @ValueSource(
+      strings = {
+        "{app: '${{ args.text }}'}",
+        "{app: '${{ args.blank }}'}",
+        "{app: '${{ args.?text }}'}",
+        "{app: '${{ args.texts }}'}",
+        "{app: [a, '${{ args.text }}']}",
+        "{app: '${{ args.text }}${{ args.text }}'}",
+        "{app: \"${{ args.list.join(',') }}\"}",
+        "{app: \"${{ ['a'].filter(it, !args.all).join(',') }}\"}",
+        "{app: \"${{ args.all ? args.list.join(',') : '' }}\"}",
+        "{app: \"${{ args.?text.orValue('') }}\"}",
+        "${{ args.filter }}",
+        "\"${{ {'app': args.text, 'force': ''} }}\""
+      })
+  void emptyTextFromTheArgumentsStopsOnlyADelete(String query) throws RequestException {
+    Tool delete = of("write", "method: DELETE\nquery: " + query);
+    Tool post = of("write", "query: " + query);
+
+    assertThatThrownBy(() -> RequestBuilder.build(delete, Dialect.REVISED, EMPTIES, "k", _ -> null))
+        .hasMessageContaining("\"app\" in \"query\" is empty");
+    assertThat(RequestBuilder.build(post, Dialect.REVISED, EMPTIES, "k", _ -> null).target())
+        .contains("app=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{app: ''}",
+        "{app: \"${{ args.?absent.orValue('') }}\"}",
+        "{app: \"${{ args.all ? '' : args.text }}\"}",
+        "\"${{ {'app': args.all ? '' : args.text} }}\""
+      })
+  void emptyTextThatTheToolWroteIsSent(String query) throws RequestException {
+    Tool delete = of("write", "method: DELETE\nquery: " + query);
+
+    assertThat(RequestBuilder.build(delete, Dialect.REVISED, EMPTIES, "k", _ -> null).target())
+        .isEqualTo("/?app=");
   }
 }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyringTest {
@@ -35,5 +37,32 @@ class KeyringTest {
       masked += keyring.scrub(reply).equals(reply) ? 0 : 1;
     }
     assertThat(masked).isGreaterThan(500);
+  }
+
+  @ParameterizedTest
+  @KnownBug("WI7")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          key_a.b/c+d= | key&lowbar;a&period;b&sol;c&plus;d&equals;
+          key/abc      | key&#x0002f;abc
+          key/abc      | key&#0000047;abc
+          key/xyz      | key&#47xyz
+          key/abc      | key&amp;#x2F;abc
+          keyAbc       | key&amp;#65;bc
+          key/abc      | key\\u0026#47;abc
+          key+abc      | key abc
+          clé-😀-abc   | cl&eacute;-&#x1F600;-abc
+          a&b;c/def    | a&amp;b;c&sol;def
+          a%25b/def    | a%25b&sol;def
+          """)
+  void aSecretIsFoundUnderAnyReferenceOfHtml(String secret, String echo) {
+    var keyring = new Keyring(_ -> null);
+    keyring.remember(secret);
+
+    assertThat(keyring.scrub("bad " + echo + "!")).isEqualTo("bad [secret]!");
+    assertThat(keyring.scrub(Json.of(TextNode.valueOf(echo))).tree().asText())
+        .isEqualTo("[secret]");
   }
 }

@@ -1,0 +1,97 @@
+package dev.forkline.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A worker with a small heap outlives replies that would take many times their size there. */
+@Tag("long")
+@Timeout(300)
+class CostlyRepliesTest {
+  private static final String CHUNKED = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n";
+
+  @TempDir Path directory;
+  @AutoClose private final StandInLeader leader = new StandInLeader("c0");
+  @AutoClose private final ScriptedTool server = new ScriptedTool();
+
+  CostlyRepliesTest() throws IOException {}
+
+  @Test
+  @KnownBug("WI3")
+  void chunksOfOneByte() throws Exception {
+    byte[] reply =
+        (CHUNKED + "\r\n" + "1\r\nx\r\n".repeat(5_000_000) + "0\r\n\r\n").getBytes(UTF_8);
+    server.script = request -> request.socket().getOutputStream().write(reply);
+
+    assertThat(read(2, "output: size(body)")).containsOnly(Rig.success("5000000"));
+  }
+
+  @Test
+  @KnownBug("HE4")
+  void manyShortHeaders() throws Exception {
+    answerTogether(200, CHUNKED + "a:b\r\n".repeat(24_000), "\r\n0\r\n\r\n");
+
+    assertThat(read(200, "")).allMatch(it -> it.toString().contains("more than 256 headers"));
+  }
+
+  /** No reply ends before all have begun. */
+  private void answerTogether(int calls, String start, String end) {
+    var begun = new CountDownLatch(calls);
+    server.script =
+        request -> {
+          try {
+            request.write(start);
+          } finally {
+            begun.countDown();
+          }
+          begun.await();
+          request.write(end);
+        };
+  }
+
+  private List<Outcome> read(int calls, String fields) throws Exception {
+    var flags = new ArrayList<>(WorkerMain.JVM_FLAGS);
+    flags.add("-Xmx128m");
+    Json tool = StandInLeader.tool("read", server.url(), "timeout: 4m", fields);
+    Process worker = leader.startProcess(directory, flags);
+    var outcomes = new FutureTask<>(() -> outcomes(tool, calls));
+    try {
+      Thread.startVirtualThread(outcomes);
+      Rig.until(() -> outcomes.isDone() || !worker.isAlive());
+      assertThat(worker.isAlive()).as("the worker lives").isTrue();
+      return outcomes.get();
+    } finally {
+      outcomes.cancel(true);
+      worker.destroyForcibly().waitFor();
+    }
+  }
+
+  private List<Outcome> outcomes(Json tool, int calls) throws Exception {
+    for (int i = 0; i < calls; i++) {
+      leader.startRead(tool, "{}");
+    }
+    var outcomes = new ArrayList<Outcome>();
+    while (outcomes.size() < calls) {
+      var ended = leader.report(FromWorker.ReadEnded.class, _ -> true);
+      outcomes.add(ended.outcome());
+      leader.order(new ToWorker.Forget(List.of(ended.call())));
+    }
+    return outcomes;
+  }
+}
