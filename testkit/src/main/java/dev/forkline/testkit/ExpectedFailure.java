@@ -20,6 +20,16 @@ final class ExpectedFailure implements InvocationInterceptor {
     judge(call.getExecutable().getAnnotation(KnownBug.class), test);
   }
 
+  /** Each set of arguments is judged by itself. */
+  @Override
+  public void interceptTestTemplateMethod(
+      Invocation<@Nullable Void> test,
+      ReflectiveInvocationContext<Method> call,
+      ExtensionContext context)
+      throws Throwable {
+    interceptTestMethod(test, call, context);
+  }
+
   static void judge(KnownBug bug, Invocation<@Nullable Void> test) throws Throwable {
     try {
       test.proceed();
