@@ -5,6 +5,7 @@ import static dev.forkline.core.Invariants.invariant;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.catalog.Hold;
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.clock.Jumps;
@@ -66,7 +67,10 @@ public record Manifest(
             .formatted(Instant.ofEpochMilli(takenAt), earlierHold());
     var hold =
         new Command(
-            topology.clusterId(), "restore", takenAt, new Change.HoldWrites(Level.CLUSTER, reason));
+            topology.clusterId(),
+            Hold.BY_RESTORE,
+            takenAt,
+            new Change.HoldWrites(Level.CLUSTER, reason));
     var restore = Restore.undated(Token.hash(topology.clusterId()).substring(0, ID_CHARS), takenAt);
     CatalogState catalog =
         metadata.catalog().apply(hold).state().restoredBy(restore).withTokensSuspended();

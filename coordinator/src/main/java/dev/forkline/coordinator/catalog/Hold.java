@@ -13,6 +13,8 @@ public record Hold(
     long at,
     @Since(Formats.SECOND) @Nullable Boolean byTenant)
     implements Control {
+  /** Who holds the writes of a cluster that has just been restored. */
+  public static final String BY_RESTORE = "restore";
 
   /** How a level's hold differs from a {@link Command#expectedHold}; null if it does not. */
   public static @Nullable String unlike(@Nullable Long expected, Level level, List<Hold> holds) {

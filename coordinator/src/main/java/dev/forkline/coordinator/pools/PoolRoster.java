@@ -2,7 +2,9 @@ package dev.forkline.coordinator.pools;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
+import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.TokenTable;
 import dev.forkline.coordinator.pools.GatewayMail.Member;
 import dev.forkline.coordinator.workers.WorkerPool;
@@ -59,6 +61,10 @@ public final class PoolRoster {
   /** The pools that there were when this node last began to hear of any, for a while after. */
   private volatile @Nullable TokenTable unheardOf;
 
+  /** Those whose workers are refused until the backup's tokens are kept. */
+  private volatile Set<PoolId> suspended = Set.of();
+
+  private @Nullable TokenTable suspendedBy;
   private long deafAt;
   private volatile boolean deaf = true;
 
@@ -103,7 +109,22 @@ public final class PoolRoster {
     } else if (now - deafAt >= RETURN_MILLIS) {
       unheardOf = null;
     }
+    noteSuspended(now);
     deaf = !current;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A change makes another table.
+  private void noteSuspended(long now) {
+    TokenTable tokens = trust.tokens();
+    if (tokens != suspendedBy) {
+      suspendedBy = tokens;
+      suspended.forEach(pool -> excusedUntil.merge(pool, now + RETURN_MILLIS, Math::max));
+      suspended =
+          tokens.awaitingKeeping().stream()
+              .map(Token::pool)
+              .filter(Objects::nonNull)
+              .collect(toSet());
+    }
   }
 
   synchronized void put(RollReader.Source gateway, Member member) {
@@ -204,7 +225,7 @@ public final class PoolRoster {
 
     @Override
     public boolean isCutOff() {
-      if (deaf || !trust.isCurrent()) {
+      if (deaf || !trust.isCurrent() || suspended.contains(pool) || trust.isRestoredWithout(pool)) {
         return true;
       }
       TokenTable older = unheardOf;

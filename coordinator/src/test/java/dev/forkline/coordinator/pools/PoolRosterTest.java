@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.catalog.Hold;
+import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Role;
 import dev.forkline.coordinator.clock.Pulse;
@@ -13,8 +15,8 @@ import dev.forkline.coordinator.workers.Leaders;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.state.PoolId;
+import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.WorkerId;
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -120,7 +122,6 @@ class PoolRosterTest {
   }
 
   @Test
-  @KnownBug("RS1")
   void aRestoredPoolIsExcusedUntilItsWorkersCanBeBack() {
     catalog.update(catalog.state().withTokensSuspended());
     pass(2 * PoolRoster.RETURN_MILLIS);
@@ -131,6 +132,28 @@ class PoolRosterTest {
     pass(PoolRoster.RETURN_MILLIS - 1_000);
     assertThat(pool.isCutOff()).isTrue();
     pass(2_000);
+    assertThat(pool.isCutOff()).isFalse();
+  }
+
+  @Test
+  void andOneWhoseTokenIsDroppedUntilTheClusterIsReleased() {
+    var hold = Command.of(Hold.BY_RESTORE, now, new Change.HoldWrites(Level.CLUSTER, ""));
+    catalog.update(
+        catalog
+            .state()
+            .apply(hold)
+            .state()
+            .restoredBy(Restore.undated("r", now))
+            .withTokensSuspended());
+    apply(new Change.DropRestoredTokens());
+    pass(2 * PoolRoster.RETURN_MILLIS);
+    assertThat(pool.isCutOff()).isTrue();
+
+    apply(new Change.CreateToken("1".repeat(64), POOL.tokenName(), "default", Role.WORKER));
+    pass(2 * PoolRoster.RETURN_MILLIS);
+    assertThat(pool.isCutOff()).isTrue();
+
+    apply(new Change.ReleaseWrites(Level.CLUSTER));
     assertThat(pool.isCutOff()).isFalse();
   }
 
