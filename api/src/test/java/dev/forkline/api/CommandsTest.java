@@ -3,7 +3,6 @@ package dev.forkline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,7 +106,6 @@ class CommandsTest {
   }
 
   @Test
-  @KnownBug("PO1")
   void aWriteThatRanIsNotTakenForUnstartedWhateverItSays() throws IOException {
     site.start("cd /; setsid ./it; exit $?", "effect: write, run: [./it]");
 
@@ -115,17 +113,16 @@ class CommandsTest {
   }
 
   @Test
-  @KnownBug(value = "SI2", race = true)
   void noPartOfAScriptSeesAnotherPartKilled() throws IOException {
     site.start(
         """
-        for i in {1..10}; do
+        for i in {1..40}; do
           (echo >>ready; sleep 600 || echo fallback >>woken) &
           sleep 600 | (echo >>ready; read -r; echo end of input >>woken) &
           bash -c 'set -m; (trap "echo hung up >>woken" HUP; echo >>ready; sleep 600 & wait)
             echo job stopped >>woken' &
         done
-        until [ "$(wc -l <ready)" = 30 ]; do sleep 0.05; done
+        until [ "$(wc -l <ready)" = 120 ]; do sleep 0.05; done
         exit 1""",
         "effect: write, run: [./it]");
 
@@ -135,7 +132,6 @@ class CommandsTest {
   }
 
   @Test
-  @KnownBug("SI1")
   void aProcessThatASuccessLeavesMayGoOnPrinting() throws IOException {
     site.start(
         """
@@ -148,6 +144,15 @@ class CommandsTest {
     Files.createFile(directory.resolve("go"));
 
     assertThat(site.awaitLine("printed")).isEqualTo("0");
+  }
+
+  @Test
+  void aScriptWithWindowsLineEndsFailsUnsent() throws IOException {
+    site.start("", "effect: write, run: [./it]");
+    Files.writeString(directory.resolve("it"), "#!/bin/sh\r\ntouch ran\r\n");
+
+    assertThat(site.run("effect: write").at("/steps/0/error").asText())
+        .contains("cannot be started", "Windows line ends");
   }
 
   @Test

@@ -2,10 +2,10 @@ package dev.forkline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -29,7 +29,6 @@ class SignalledWorkerTest {
   }
 
   @Test
-  @KnownBug("SI1")
   void aScriptCanStillPrintOnceItsWorkerIsKilled() throws IOException {
     site.startApart(
         KILL_WORKER + "seq 100000 && seq 100000 >&2; echo $? >printed",
@@ -41,7 +40,6 @@ class SignalledWorkerTest {
   }
 
   @Test
-  @KnownBug("SI1")
   void andItsTimeOutStillHolds() throws IOException {
     site.startApart(
         KILL_WORKER + "setsid sleep 600 & echo $! >child; wait; touch woken",
@@ -54,7 +52,6 @@ class SignalledWorkerTest {
   }
 
   @Test
-  @KnownBug("SI1")
   void anMcpServersInputEndsOnlyOnceItHasAnswered() throws IOException {
     String call =
         "sleep 600 & echo $! >service; read -r -t 1; echo $(($? > 128)) >still-open; answer";
@@ -72,7 +69,27 @@ class SignalledWorkerTest {
   }
 
   @Test
-  @KnownBug(value = "SI5", race = true)
+  void aKeeperThatIsKilledHarmsNoCallAndIsReplaced() throws IOException {
+    Process worker =
+        site.startApart(
+            "echo >began; until [ -e go ]; do sleep 0.05; done; echo whole",
+            "effect: write, run: [./it]");
+    String id = site.submit("effect: write, timeout: 1m");
+    site.awaitLine("began");
+    ProcessHandle first = keepersOf(worker).findFirst().orElseThrow();
+
+    first.destroyForcibly();
+    Rig.until(() -> keepersOf(worker).anyMatch(it -> !it.equals(first)));
+    Files.createFile(directory.resolve("go"));
+
+    assertThat(site.team.settled(id).at("/steps/0/output").asText()).isEqualTo("whole\n");
+  }
+
+  private static Stream<ProcessHandle> keepersOf(Process worker) {
+    return worker.children().filter(it -> it.info().command().orElse("").endsWith("/java"));
+  }
+
+  @Test
   void aSignalToEveryProcessCutsNoReplyShort() throws IOException {
     Process worker =
         site.startApart(
@@ -91,7 +108,6 @@ class SignalledWorkerTest {
   }
 
   @Test
-  @KnownBug("SI5")
   void theShippedUnitSignalsOnlyTheWorker() throws IOException {
     assertThat(Files.readAllLines(Path.of("../deploy/systemd/forkline-worker@.service")))
         .contains("KillMode=process");

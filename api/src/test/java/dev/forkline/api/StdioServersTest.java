@@ -2,9 +2,9 @@ package dev.forkline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -18,11 +18,9 @@ class StdioServersTest {
   static final String FIRST = "effect: write, mcp: {tool: first}";
   private static final String SECOND = "effect: write, mcp: {tool: second}";
 
-  private final Path directory;
   @AutoClose private final Site site;
 
   StdioServersTest(@TempDir Path directory) {
-    this.directory = directory;
     site = new Site(directory);
   }
 
@@ -44,7 +42,6 @@ class StdioServersTest {
   }
 
   @Test
-  @KnownBug("SI3")
   void anErrorEndsWhatItsCallStartedAndNothingOfAnEarlierWrite() throws IOException {
     site.start(
         server(
@@ -63,7 +60,37 @@ class StdioServersTest {
   }
 
   @Test
-  @KnownBug("SI8")
+  void aWriteWithNoAnswerAlsoEndsTheOlderProcessesThatMayBeMakingIt() throws IOException {
+    String first =
+        """
+        setsid bash -c 'echo $$ >apart; exec sleep 600' >/dev/null &
+        (sleep 600 >/dev/null & echo $! >orphan)
+        sleep 600 >/dev/null & echo $! >child
+        : | setsid bash -c 'echo $$ >fed; exec sleep 600' >/dev/null &
+        answer""";
+    site.start(server("", first, "exit 1"), COMMAND);
+    assertThat(site.run(FIRST).get("status").asText()).isEqualTo("completed");
+    List<String> all = List.of("apart", "orphan", "child", "fed");
+    assertThat(all).allMatch(site::runs);
+
+    site.awaitSenderStopped(site.submit(SECOND));
+
+    assertThat(all).filteredOn(site::runs).containsExactly("apart", "orphan");
+  }
+
+  @Test
+  void aServerThatExitsLeavesWhatItsWriteHasStarted() throws IOException {
+    String first = "sleep 600 &>/dev/null & echo $! >service; echo $$ >server; answer; exit";
+    site.start(server("", first, "answer"), COMMAND);
+    assertThat(site.run(FIRST).get("status").asText()).isEqualTo("completed");
+    Rig.until(() -> !site.runs("server"));
+
+    site.run(SECOND);
+
+    assertThat(site.runs("service")).isTrue();
+  }
+
+  @Test
   void aSlowStartTakesNothingOfAWritesTime() throws IOException {
     // The start is under half of the time-out, and only the two together pass it.
     site.start(server("sleep 3", "sleep 5; answer", ":"), COMMAND);
@@ -72,7 +99,6 @@ class StdioServersTest {
   }
 
   @Test
-  @KnownBug("PO2")
   void aServerThatDiesAsItStartsIsStartedAgain() throws IOException {
     site.start(server("mkdir once && exit 1", "answer", ":"), COMMAND);
 

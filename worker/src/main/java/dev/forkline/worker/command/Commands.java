@@ -8,6 +8,7 @@ import dev.forkline.worker.call.CommandOrder;
 import dev.forkline.worker.call.Verdicts;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,13 +17,13 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
-import java.util.regex.Pattern;
 
 /** Runs a worker's commands, each at most as many times at once as its owner says. */
-public final class Commands {
+public final class Commands implements AutoCloseable {
   private static final int SHOWN_ERROR_CHARS = 380;
 
   private final LongSupplier clock;
+  private final Keeper keeper = new Keeper();
   private final Map<String, Runner> runners = new HashMap<>();
 
   /** No program inherits a variable of Forkline's, or one that holds the {@code token}. */
@@ -37,27 +38,35 @@ public final class Commands {
         .entrySet()
         .removeIf(it -> it.getKey().startsWith("FORKLINE_") || it.getValue().contains(token));
     commands.forEach((name, command) -> runners.put(name, new Runner(name, command, inherited)));
+    if (!commands.isEmpty()) {
+      keeper.warm();
+    }
   }
 
   public void run(CommandOrder order) {
     requireNonNull(runners.get(order.verdicts().tool().command())).submit(order);
   }
 
-  /** A pipeline's first process may have run, if it was the second that failed. */
+  /** Leaves the programs that run to their keeper, as the worker's death would. */
+  @Override
+  public void close() {
+    keeper.close();
+  }
+
+  /** Nothing has run. All but a missing program is this worker's trouble, which may pass. */
   static Outcome unstarted(Verdicts verdicts, IOException cause) {
     String why =
         "the command cannot be started: " + verdicts.quote(String.valueOf(cause.getMessage()));
-    boolean missing = Pattern.compile("error[=:] ?(2|13)\\b").matcher(why).find();
-    return missing ? new Outcome.Rejected(why, false) : new Outcome.Unknown(why, 0);
+    return cause instanceof NoSuchFileException
+        ? new Outcome.Rejected(why, false)
+        : new Outcome.NotApplied(why, 0, false);
   }
 
   static String describeExit(Verdicts verdicts, ProcessSession session, int code) {
     String errors = session.lastErrors();
     String said =
         verdicts.quote(errors.substring(Math.max(0, errors.length() - SHOWN_ERROR_CHARS)));
-    return session.neverStarted(code)
-        ? "the command cannot be started: " + said.replaceFirst("^setsid: ", "")
-        : "the command exited with " + code + (said.isEmpty() ? "" : ": " + said);
+    return "the command exited with " + code + (said.isEmpty() ? "" : ": " + said);
   }
 
   /** Waits until the worker has room for so much more of the call's reply. */
@@ -79,7 +88,7 @@ public final class Commands {
       this.command = command;
       environment = new HashMap<>(inherited);
       environment.putAll(command.environment());
-      servers = new StdioServers(command, environment);
+      servers = new StdioServers(command, environment, keeper);
       threads =
           new ThreadPoolExecutor(
               command.atOnce(),
@@ -114,6 +123,7 @@ public final class Commands {
     }
 
     private Outcome make(CommandOrder order) {
+      keeper.awaitStart();
       order.room().endWait();
       var time = new CommandTime(order, clock);
       try {
@@ -122,7 +132,7 @@ public final class Commands {
         }
         return command.mcpTools() != null
             ? servers.call(order, time)
-            : new ProgramCall(command, order, time).make(environment);
+            : new ProgramCall(command, order, time).make(environment, keeper);
       } catch (InterruptedException | RuntimeException | StackOverflowError bug) {
         return Verdicts.unreadable(bug);
       } finally {

@@ -3,31 +3,60 @@ package dev.forkline.worker.command;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
 
 /** What {@code /proc} says of a process that runs. */
-record ProcessEntry(ProcessHandle handle, long parent, long session) {
-  static List<ProcessEntry> allRunning() {
-    return ProcessHandle.allProcesses().flatMap(ProcessEntry::read).toList();
+record ProcessEntry(Identity id, int parent, int session, boolean stopped) {
+  /** A number is used again, but not with the same time. */
+  record Identity(int pid, long startedAt) implements Serializable {
+    /** If that process has ended already, this names none. */
+    static Identity of(Process process) {
+      int pid = Math.toIntExact(process.pid());
+      return read(pid).map(ProcessEntry::id).orElse(new Identity(pid, -1));
+    }
+
+    boolean runs() {
+      return read(pid).filter(it -> it.id.equals(this)).isPresent();
+    }
   }
 
-  private static Stream<ProcessEntry> read(ProcessHandle handle) {
+  static List<ProcessEntry> allRunning() {
+    return ProcessHandle.allProcesses()
+        .flatMap(it -> read(Math.toIntExact(it.pid())).stream())
+        .toList();
+  }
+
+  /** What it has open under this number, such as {@code pipe:[7]}; empty if that is not known. */
+  String opened(int descriptor) {
     try {
-      String line = Files.readString(Path.of("/proc/" + handle.pid() + "/stat"), ISO_8859_1);
+      return Files.readSymbolicLink(Path.of("/proc/" + id.pid + "/fd/" + descriptor)).toString();
+    } catch (IOException unknown) {
+      return "";
+    }
+  }
+
+  private static Optional<ProcessEntry> read(int pid) {
+    try {
+      String line = Files.readString(Path.of("/proc/" + pid + "/stat"), ISO_8859_1);
       // The program's name comes before these, and may itself hold spaces and brackets.
       String[] fields = line.substring(line.lastIndexOf(')') + 1).strip().split(" ", -1);
       // A process is shown as a zombie once its first thread ends, while others may still run.
       boolean ended =
-          fields.length < 18 || (fields[0].matches("[ZX]") && Integer.parseInt(fields[17]) <= 1);
+          fields.length < 20 || ("ZX".contains(fields[0]) && Integer.parseInt(fields[17]) <= 1);
       return ended
-          ? Stream.empty()
-          : Stream.of(
-              new ProcessEntry(handle, Long.parseLong(fields[1]), Long.parseLong(fields[3])));
+          ? Optional.empty()
+          : Optional.of(
+              new ProcessEntry(
+                  new Identity(pid, Long.parseLong(fields[19])),
+                  Integer.parseInt(fields[1]),
+                  Integer.parseInt(fields[3]),
+                  fields[0].equalsIgnoreCase("T")));
     } catch (IOException gone) {
-      return Stream.empty();
+      return Optional.empty();
     }
   }
 }

@@ -19,6 +19,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,7 +31,6 @@ final class ProgramCall {
   private static final String HELD_OPEN =
       "the command has exited, but a process that it started kept its output open until the time-out";
   private static final long LAST_OUTPUT_MILLIS = 1_000;
-  private static final long LOOK_MILLIS = 100;
 
   private final CommandConfig command;
   private final CommandOrder order;
@@ -47,7 +47,7 @@ final class ProgramCall {
     verdicts = order.verdicts();
   }
 
-  Outcome make(Map<String, String> environment) throws InterruptedException {
+  Outcome make(Map<String, String> environment, Keeper keeper) throws InterruptedException {
     // From a pipe, the program would get too few of them, or none, if this worker died just now.
     File args = null;
     ProcessSession session;
@@ -58,11 +58,12 @@ final class ProgramCall {
       } catch (IOException e) {
         return new Outcome.NotApplied("its worker cannot write a temporary file: " + e, 0, false);
       }
+      var pipes = new KeptPipes(keeper, false, new Will.AwaitExit(time.dueAtNanos()));
       if (!time.mayBegin()) {
+        pipes.close();
         return new Outcome.NotSent();
       }
-      session =
-          new ProcessSession(command, withHeaders(environment), ProcessBuilder.Redirect.from(args));
+      session = new ProcessSession(command, withHeaders(environment), pipes, args);
     } catch (IOException e) {
       return Commands.unstarted(verdicts, e);
     } finally {
@@ -77,13 +78,16 @@ final class ProgramCall {
     order.sending().leftForProgram();
     Integer code = null;
     try {
-      ProcessSession.PIPES.execute(() -> read(session.output()));
+      ProcessSession.PIPES.execute(() -> read(session.pipes.output));
       while (code == null && time.leftMillis() > 0 && (verdicts.write() || unreadable == null)) {
-        code = session.awaitExit(Math.min(time.leftMillis(), LOOK_MILLIS));
+        if (time.hasMoved()) {
+          session.pipes.bequeath(session.tree, new Will.AwaitExit(time.dueAtNanos()));
+        }
+        code = session.awaitExit(time.lookMillis());
       }
     } finally {
       if (code == null || code != 0) {
-        session.kill();
+        session.kill(session.tree);
       }
     }
     if (code != null) {
@@ -111,12 +115,12 @@ final class ProgramCall {
   private Outcome success(ProcessSession session) throws InterruptedException {
     if (!awaitWholeOutput()) {
       if (!verdicts.write()) {
-        session.kill();
+        session.kill(session.tree);
         return new Outcome.Unknown(HELD_OPEN, 0);
       }
       unreadable = HELD_OPEN;
     }
-    session.letGo();
+    session.pipes.letGo();
     byte[] bytes = output.toByteArray();
     Payload body =
         unreadable != null
@@ -124,7 +128,7 @@ final class ProgramCall {
             : Payload.ofCommand(verdicts.tool(), bytes);
     Outcome outcome = verdicts.of(new ToolReply(200, _ -> null, body, bytes));
     if (!(outcome instanceof Outcome.Succeeded)) {
-      session.kill();
+      session.kill(session.tree);
     }
     return outcome;
   }
@@ -147,7 +151,7 @@ final class ProgramCall {
 
   private Outcome failure(ProcessSession session, int code) {
     String why = Commands.describeExit(verdicts, session, code);
-    return command.failed().contains(code) || session.neverStarted(code)
+    return command.failed().contains(code)
         ? new Outcome.Rejected(why, false)
         : new Outcome.Unknown(why, 0);
   }
@@ -166,6 +170,8 @@ final class ProgramCall {
           output.write(chunk, 0, count);
         }
       }
+    } catch (ClosedChannelException letGo) {
+      // The call has all that it wants.
     } catch (IOException e) {
       unreadable = "the output could not be read: " + e.getMessage();
     } finally {

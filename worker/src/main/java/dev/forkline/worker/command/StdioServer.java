@@ -3,159 +3,129 @@ package dev.forkline.worker.command;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.util.concurrent.MoreExecutors;
-import dev.forkline.core.room.ByteBudget;
-import dev.forkline.runbook.Limits;
 import dev.forkline.worker.call.CommandOrder;
-import dev.forkline.worker.mcp.McpJson;
+import dev.forkline.worker.command.StdioWire.Ending;
 import io.modelcontextprotocol.spec.McpSchema;
-import io.modelcontextprotocol.spec.McpSchema.JSONRPCMessage;
-import io.modelcontextprotocol.spec.McpSchema.JSONRPCRequest;
-import io.modelcontextprotocol.spec.McpSchema.JSONRPCResponse;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An MCP server on standard input and output. One call at a time uses it. */
+/**
+ * An MCP server on standard input and output. One call at a time uses it. What its writes have
+ * started is their effect, so that outlives it.
+ */
 final class StdioServer {
   /** Whichever revision a server answers with, a call of a tool is the same. */
   private static final String REVISION = "2025-06-18";
 
-  /** A text is escaped in its line, and often repeated as structured content. */
-  private static final int MAX_LINE_BYTES = 2 * Limits.MAX_OUTPUT_BYTES;
-
-  /** How a request ended. */
-  sealed interface Ending {
-    record Answered(JSONRPCResponse response) implements Ending {}
-
-    record TooLarge() implements Ending {}
-
-    record Exited() implements Ending {}
-
-    record TimedOut() implements Ending {}
-  }
-
-  private record Asked(String id, CommandOrder order, CompletableFuture<Ending> ending) {}
-
   final ProcessSession session;
-  private final Executor writer = MoreExecutors.newSequentialExecutor(ProcessSession.PIPES);
-  private volatile @Nullable Asked asked;
-  private volatile boolean over;
+  private final StdioWire wire;
+  private ProcessTree whole;
+
+  /** What ends with it, if its last request has failed. */
+  private ProcessTree ofLastRequest;
+
+  private boolean hasWritten;
   private int requests;
 
-  StdioServer(ProcessSession session) {
+  /** {@code whenOver} hears that its output has ended. */
+  StdioServer(ProcessSession session, Consumer<StdioServer> whenOver) {
     this.session = session;
-    ProcessSession.PIPES.execute(this::readLines);
+    whole = session.tree;
+    ofLastRequest = whole;
+    wire = new StdioWire(session.pipes.output, session.pipes.input);
+    wire.listen(() -> whenOver.accept(this));
   }
 
   boolean isUsable() {
-    return !over && session.isAlive();
+    return !wire.isOver() && session.isAlive();
   }
 
   Ending initialize(CommandOrder order, CommandTime time) throws InterruptedException {
     var client = Map.of("name", "forkline", "version", "1");
     var hello = Map.of("protocolVersion", REVISION, "capabilities", Map.of(), "clientInfo", client);
-    Ending ending = ask(McpSchema.METHOD_INITIALIZE, hello, order, time);
-    send(Map.of("jsonrpc", "2.0", "method", McpSchema.METHOD_NOTIFICATION_INITIALIZED));
+    Ending ending = ask(++requests, McpSchema.METHOD_INITIALIZE, hello, order, time, () -> {});
+    whole = whole.started();
+    wire.send(Map.of("jsonrpc", "2.0", "method", McpSchema.METHOD_NOTIFICATION_INITIALIZED));
     return ending;
   }
 
-  Ending call(CommandOrder order, CommandTime time) throws InterruptedException {
+  /** Null if it has become too late to send it. */
+  @Nullable Ending call(CommandOrder order, CommandTime time) throws InterruptedException {
+    boolean write = order.verdicts().write();
+    var reach = hasWritten ? whole.beforeCall() : new ProcessTree.NextCall(whole, whole);
+    // A write with no answer must not run on, since its doubt will say that its sender has stopped.
+    ofLastRequest = write ? reach.withHelpers() : reach.alone();
+    hasWritten |= write;
+    int id = ++requests;
+    Runnable tellKeeper =
+        () ->
+            session.pipes.bequeath(
+                ofLastRequest,
+                new Will.AwaitAnswer(Integer.toString(id), time.dueAtNanos(), atRest()));
+    tellKeeper.run();
+    if (!time.mayBegin()) {
+      return null;
+    }
+    order.sending().leftForProgram();
     String tool = requireNonNull(order.verdicts().tool().mcpTool());
-    return ask(
-        McpSchema.METHOD_TOOLS_CALL,
-        Map.of("name", tool, "arguments", order.call().args()),
-        order,
-        time);
+    var params = Map.of("name", tool, "arguments", order.call().args());
+    Ending ending = ask(id, McpSchema.METHOD_TOOLS_CALL, params, order, time, tellKeeper);
+    if (ending instanceof Ending.Answered) {
+      ofLastRequest = reach.alone();
+    }
+    return ending;
   }
 
-  private Ending ask(String method, Object params, CommandOrder order, CommandTime time)
-      throws InterruptedException {
-    var open = new Asked(Integer.toString(++requests), order, new CompletableFuture<>());
-    asked = open;
-    if (over) {
-      return new Ending.Exited();
-    }
-    send(Map.of("jsonrpc", "2.0", "id", requests, "method", method, "params", params));
-    while (!open.ending.isDone() && time.leftMillis() > 0) {
-      try {
-        open.ending.get(time.leftMillis(), MILLISECONDS);
-      } catch (ExecutionException | TimeoutException notYet) {
-        // A wait for room may have moved the time-out.
-      }
-    }
-    asked = null;
-    return open.ending.getNow(new Ending.TimedOut());
+  /** Its call is over, and it waits for another. */
+  void rest() {
+    session.pipes.bequeath(atRest(), new Will.Close());
   }
 
-  /** A server that reads nothing must not keep its caller past the time-out. */
-  private void send(Map<String, ?> message) {
-    writer.execute(
+  /** Returns once nothing runs that could act on its last request. */
+  void kill() throws InterruptedException {
+    session.kill(ofLastRequest);
+  }
+
+  /** Ends its input, and kills it later if that is not enough. */
+  void close() {
+    rest();
+    ProcessTree doomed = atRest();
+    ProcessSession.PIPES.execute(
         () -> {
           try {
-            session.input().write(McpJson.encode(message));
-            session.input().write('\n');
-            session.input().flush();
-          } catch (IOException exited) {
-            // Its output ends too.
+            session.pipes.endInput();
+            doomed.killOnceClosed();
+            session.pipes.letGo();
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
           }
         });
   }
 
-  private void readLines() {
-    Ending ending = new Ending.Exited();
-    try (InputStream in = session.output()) {
-      var line = new ByteArrayOutputStream();
-      for (int next = in.read(); next >= 0; next = in.read()) {
-        Asked open = asked;
-        if (next == '\n') {
-          McpJson.decode(line.toByteArray()).forEach(this::take);
-          line = new ByteArrayOutputStream();
-        } else if (line.size() == MAX_LINE_BYTES) {
-          ending = new Ending.TooLarge();
-          break;
-        } else {
-          line.write(next);
-          if (open != null && line.size() % ByteBudget.SMALL_BYTES == 0) {
-            Commands.takeRoom(open.order, ByteBudget.SMALL_BYTES);
-          }
-        }
-      }
-    } catch (IOException closed) {
-      // It has been killed.
-    }
-    over = true;
-    Asked open = asked;
-    if (open != null) {
-      open.ending.complete(ending);
-    }
-    session.killSoon();
+  private ProcessTree atRest() {
+    return hasWritten ? whole.onlyOwn() : whole;
   }
 
-  private void take(JSONRPCMessage message) {
-    Asked open = asked;
-    if (message instanceof JSONRPCRequest request) {
-      var unknown =
-          Map.of("code", McpSchema.ErrorCodes.METHOD_NOT_FOUND, "message", "Not supported");
-      boolean ping = McpSchema.METHOD_PING.equals(request.method());
-      send(
-          Map.of(
-              "jsonrpc",
-              "2.0",
-              "id",
-              request.id(),
-              ping ? "result" : "error",
-              ping ? Map.of() : unknown));
-    } else if (message instanceof JSONRPCResponse response
-        && open != null
-        && open.id.equals(String.valueOf(response.id()))) {
-      open.ending.complete(new Ending.Answered(response));
+  private Ending ask(
+      int id, String method, Object params, CommandOrder order, CommandTime time, Runnable onMoved)
+      throws InterruptedException {
+    var ending = wire.expect(Integer.toString(id), bytes -> Commands.takeRoom(order, bytes));
+    if (!ending.isDone()) {
+      wire.send(Map.of("jsonrpc", "2.0", "id", id, "method", method, "params", params));
     }
+    while (!ending.isDone() && time.leftMillis() > 0) {
+      try {
+        ending.get(time.lookMillis(), MILLISECONDS);
+      } catch (ExecutionException | TimeoutException notYet) {
+        if (time.hasMoved()) {
+          onMoved.run();
+        }
+      }
+    }
+    wire.expectNothing();
+    return ending.getNow(new Ending.TimedOut());
   }
 }

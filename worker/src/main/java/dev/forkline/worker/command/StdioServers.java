@@ -25,6 +25,7 @@ final class StdioServers {
   private static final long EXIT_MILLIS = 1_000;
 
   private final CommandConfig command;
+  private final Keeper keeper;
   private final Map<String, String> environment;
 
   /** From the least lately used. */
@@ -33,7 +34,8 @@ final class StdioServers {
   /** How many of those no call has needed since the last sweep; negative if none is due. */
   private int unneeded = -1;
 
-  StdioServers(CommandConfig command, Map<String, String> environment) {
+  StdioServers(CommandConfig command, Map<String, String> environment, Keeper keeper) {
+    this.keeper = keeper;
     this.command = command;
     this.environment = environment;
   }
@@ -41,38 +43,41 @@ final class StdioServers {
   Outcome call(CommandOrder order, CommandTime time) throws InterruptedException {
     StdioServer kept = takeIdle();
     for (; kept != null && !kept.isUsable(); kept = takeIdle()) {
-      kept.session.kill();
+      kept.close();
     }
     StdioServer server;
     try {
-      server =
-          kept != null
-              ? kept
-              : new StdioServer(
-                  new ProcessSession(command, environment, ProcessBuilder.Redirect.PIPE));
+      server = kept != null ? kept : start();
     } catch (IOException e) {
       return Commands.unstarted(order.verdicts(), e);
     }
-    boolean reusable = false;
+    boolean failed = true;
     try {
       Outcome refusal = kept != null ? null : shakeHands(server, order, time);
       if (refusal != null) {
         return refusal;
       }
       Outcome outcome = new Outcome.NotSent();
-      if (time.mayBegin()) {
-        order.sending().leftForProgram();
+      if (time.mayBegin() && (kept != null || time.excuseStart())) {
         outcome = judge(server.call(order, time), server, order.verdicts());
       }
-      reusable = !(outcome instanceof Outcome.Unknown) && server.isUsable();
+      failed = outcome instanceof Outcome.Unknown;
       return outcome;
     } finally {
-      if (reusable) {
+      if (failed) {
+        server.kill();
+      } else if (server.isUsable()) {
+        server.rest();
         keep(server);
       } else {
-        server.session.kill();
+        server.close();
       }
     }
+  }
+
+  private StdioServer start() throws IOException {
+    var pipes = new KeptPipes(keeper, true, new Will.Close());
+    return new StdioServer(new ProcessSession(command, environment, pipes, null), this::dropIfIdle);
   }
 
   /** Null if that works. The tool has not been called, so the outcome is never unknown. */
@@ -80,34 +85,36 @@ final class StdioServers {
       StdioServer server, CommandOrder order, CommandTime time) throws InterruptedException {
     Verdicts verdicts = order.verdicts();
     return switch (server.initialize(order, time)) {
-      case StdioServer.Ending.Answered(var response) when response.error() == null -> null;
-      case StdioServer.Ending.Answered(var response) ->
-          new Outcome.Rejected(
-              "no MCP handshake: " + verdicts.quote(response.error().message()), false);
-      case StdioServer.Ending.Exited _ ->
-          new Outcome.Rejected("no MCP handshake: " + exitOf(server, verdicts), false);
-      case StdioServer.Ending.TimedOut _, StdioServer.Ending.TooLarge _ ->
+      case StdioWire.Ending.Answered(var response) when response.error() == null -> null;
+      case StdioWire.Ending.Answered(var response) ->
+          new Outcome.NotApplied(
+              "no MCP handshake: " + verdicts.quote(response.error().message()), 0, false);
+      case StdioWire.Ending.Exited _ ->
+          new Outcome.NotApplied("no MCP handshake: " + exitOf(server, verdicts), 0, false);
+      case StdioWire.Ending.TimedOut _, StdioWire.Ending.TooLarge _ ->
           new Outcome.NotApplied("no MCP handshake within the time-out", 0, false);
     };
   }
 
-  private static Outcome judge(StdioServer.Ending ending, StdioServer server, Verdicts verdicts)
+  private static Outcome judge(
+      StdioWire.@Nullable Ending ending, StdioServer server, Verdicts verdicts)
       throws InterruptedException {
     return switch (ending) {
-      case StdioServer.Ending.Answered(var response) when response.error() != null ->
+      case null -> new Outcome.NotSent();
+      case StdioWire.Ending.Answered(var response) when response.error() != null ->
           failure(
               verdicts,
               "MCP: " + verdicts.quote(response.error().message()),
               McpResults.REFUSALS.contains(response.error().code()));
-      case StdioServer.Ending.Answered(var response) ->
+      case StdioWire.Ending.Answered(var response) ->
           response.result() instanceof Map<?, ?> result
                   && (result.containsKey("content") || result.containsKey("structuredContent"))
               ? new McpResults(verdicts).of(result)
               : failure(verdicts, "MCP: the result has no content", false);
-      case StdioServer.Ending.TooLarge _ ->
+      case StdioWire.Ending.TooLarge _ ->
           failure(verdicts, ReplyReader.tooLarge(Limits.MAX_OUTPUT_BYTES), true);
-      case StdioServer.Ending.Exited _ -> failure(verdicts, exitOf(server, verdicts), false);
-      case StdioServer.Ending.TimedOut _ -> verdicts.of(new RequestEnding.TimedOut());
+      case StdioWire.Ending.Exited _ -> failure(verdicts, exitOf(server, verdicts), false);
+      case StdioWire.Ending.TimedOut _ -> verdicts.of(new RequestEnding.TimedOut());
     };
   }
 
@@ -138,6 +145,13 @@ final class StdioServers {
     }
   }
 
+  private synchronized void dropIfIdle(StdioServer server) {
+    if (idle.remove(server)) {
+      unneeded = Math.min(unneeded, idle.size());
+      server.close();
+    }
+  }
+
   private void sweepLater() {
     unneeded = idle.isEmpty() ? -1 : idle.size();
     if (unneeded > 0) {
@@ -147,7 +161,7 @@ final class StdioServers {
 
   private synchronized void sweep() {
     for (int i = 0; i < unneeded; i++) {
-      idle.removeFirst().session.killSoon();
+      idle.removeFirst().close();
     }
     sweepLater();
   }

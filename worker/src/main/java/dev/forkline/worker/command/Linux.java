@@ -1,0 +1,95 @@
+package dev.forkline.worker.command;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The system calls that Java has no method for. */
+final class Linux {
+  static final int SIGKILL = 9;
+  static final int SIGSTOP = 19;
+
+  private static final int O_WRONLY = 1;
+  private static final int O_CLOEXEC = 0x80000;
+
+  private static final MethodHandle KILL = function("kill", List.of(JAVA_INT, JAVA_INT));
+  private static final MethodHandle PIPE = function("pipe2", List.of(ADDRESS, JAVA_INT));
+  private static final MethodHandle POLL = function("poll", List.of(ADDRESS, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle CLOSE = function("close", List.of(JAVA_INT));
+  private static final MethodHandle OPEN =
+      function("open", List.of(ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
+
+  private Linux() {}
+
+  /** Links the functions now, which is slow. */
+  static void load() {}
+
+  /** Returns false if the process has gone, or is another user's. */
+  static boolean signal(int pid, int signal) {
+    return call(KILL, pid, signal) == 0;
+  }
+
+  /** The descriptors to read from and to write to. */
+  static int[] pipe() throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment ends = arena.allocate(JAVA_INT, 2);
+      if (call(PIPE, ends, O_CLOEXEC) != 0) {
+        throw new IOException("too many files are open for another pipe");
+      }
+      return ends.toArray(JAVA_INT);
+    }
+  }
+
+  static int open(Path path, boolean toWrite) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      int flags = O_CLOEXEC | (toWrite ? O_WRONLY : 0);
+      int descriptor = call(OPEN, arena.allocateFrom(path.toString()), flags);
+      if (descriptor < 0) {
+        throw new IOException("cannot open " + path);
+      }
+      return descriptor;
+    }
+  }
+
+  /** Whether no process has the other end of this pipe. */
+  static boolean isHungUp(int descriptor) {
+    try (Arena arena = Arena.ofConfined()) {
+      // A poll that asks for no event still hears of this one.
+      return call(POLL, arena.allocateFrom(JAVA_INT, descriptor, 0), 1L, 0) > 0;
+    }
+  }
+
+  static void close(int descriptor) {
+    call(CLOSE, descriptor);
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle function(
+      String name, List<MemoryLayout> arguments, Linker.Option... options) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name),
+        FunctionDescriptor.of(JAVA_INT, arguments.toArray(MemoryLayout[]::new)),
+        options);
+  }
+
+  private static int call(MethodHandle function, Object... arguments) {
+    try {
+      return (int) function.invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      Throwables.throwIfUnchecked(e);
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.forkline.worker.command;
+
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
+import dev.forkline.worker.command.ProcessEntry.Identity;
+import java.io.Serializable;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The processes that end with a program: its session, and all that descend from that.
+ *
+ * @param leader the program, whose number the session has
+ * @param own it, and those that it had started before its first call
+ * @param spared these go on, with their descendants; null for all but its own
+ */
+record ProcessTree(Identity leader, Set<Identity> own, @Nullable Set<Identity> spared)
+    implements Serializable {
+  private static final long LONGEST_PAUSE_MILLIS = 1_000;
+  private static final long LOOK_MILLIS = 20;
+  private static final long CLOSING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A process that waits for a disk cannot stop, but does nothing more before it has. */
+  private static final long LAST_STOPPING_PAUSE_MILLIS = 128;
+
+  /**
+   * What a server's next call would take with it. Neither has a service that an earlier one
+   * started.
+   *
+   * @param withHelpers also the older processes to which the server may have handed that call
+   */
+  record NextCall(ProcessTree alone, ProcessTree withHelpers) {}
+
+  static ProcessTree of(Identity leader) {
+    return new ProcessTree(leader, Set.of(leader), Set.of());
+  }
+
+  /** Counts all that runs now as its own, such as the real server under a wrapper. */
+  ProcessTree started() {
+    return new ProcessTree(leader, idsOf(members(new ProcessTable(), own)), spared);
+  }
+
+  ProcessTree onlyOwn() {
+    return new ProcessTree(leader, own, null);
+  }
+
+  NextCall beforeCall() {
+    var table = new ProcessTable();
+    Set<Identity> all = idsOf(members(table, own));
+    Set<Identity> helpers =
+        idsOf(table.from(table.where(it -> own.contains(it.id())), ProcessTree::mayWorkFor));
+    return new NextCall(
+        new ProcessTree(leader, own, Set.copyOf(Sets.difference(all, own))),
+        new ProcessTree(leader, helpers, Set.copyOf(Sets.difference(all, helpers))));
+  }
+
+  private static boolean mayWorkFor(ProcessEntry parent, ProcessEntry child) {
+    String input = child.opened(0);
+    return child.session() == parent.session()
+        || (input.matches("(pipe|socket):.*") && !input.equals(parent.opened(0)));
+  }
+
+  /** Whether the program has exited by this {@link System#nanoTime}. */
+  boolean exitsBy(long nanos) throws InterruptedException {
+    while (own.stream().anyMatch(Identity::runs)) {
+      if (System.nanoTime() - nanos >= 0) {
+        return false;
+      }
+      Thread.sleep(LOOK_MILLIS);
+    }
+    return true;
+  }
+
+  /** For a server whose input has ended, and which may have something to save. */
+  void killOnceClosed() throws InterruptedException {
+    exitsBy(System.nanoTime() + CLOSING_NANOS);
+    kill();
+  }
+
+  /**
+   * Returns once none of it runs. For a process that it may not kill, that can take long.
+   *
+   * <p>A script that saw a child die, or a pipe end, would go on to its fallback. So all are
+   * stopped first, from the top, since a shell can see a child stop too. They die from the bottom,
+   * since Linux wakes a stopped job that loses its parent.
+   */
+  void kill() throws InterruptedException {
+    Set<Identity> known = new HashSet<>(own);
+    for (long pause = 1; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
+      List<ProcessEntry> members = members(new ProcessTable(), known);
+      if (members.isEmpty() && pause > 1) { // One look can miss a child that is just being made.
+        return;
+      }
+      boolean still = !known.addAll(idsOf(members));
+      for (ProcessEntry each : members) {
+        if (!each.stopped() && Linux.signal(each.id().pid(), Linux.SIGSTOP)) {
+          still &= pause > LAST_STOPPING_PAUSE_MILLIS;
+        }
+      }
+      // One that it may not stop can make others for ever.
+      if (still || pause == LONGEST_PAUSE_MILLIS) {
+        members.reversed().forEach(each -> Linux.signal(each.id().pid(), Linux.SIGKILL));
+      }
+      Thread.sleep(pause);
+    }
+  }
+
+  /** Parents come before their children, and those that have lost theirs come last. */
+  private List<ProcessEntry> members(ProcessTable table, Set<Identity> known) {
+    Set<ProcessEntry> members =
+        spared == null
+            ? Set.copyOf(table.where(it -> known.contains(it.id())))
+            : Sets.difference(
+                kin(table, known), table.from(table.where(it -> spared.contains(it.id()))));
+    Set<Integer> numbers = members.stream().map(it -> it.id().pid()).collect(toSet());
+    List<ProcessEntry> roots =
+        members.stream()
+            .filter(it -> !numbers.contains(it.parent()))
+            .sorted(comparing(it -> !it.id().equals(leader)))
+            .toList();
+    return List.copyOf(table.from(roots, (_, child) -> members.contains(child)));
+  }
+
+  /** A child that has made a session of its own is found only through its parent. */
+  private Set<ProcessEntry> kin(ProcessTable table, Set<Identity> known) {
+    // No process gets the number of a session until all of that has ended.
+    boolean reused =
+        !table.where(it -> it.id().pid() == leader.pid() && !it.id().equals(leader)).isEmpty();
+    return table.from(
+        table.where(it -> known.contains(it.id()) || (it.session() == leader.pid() && !reused)));
+  }
+
+  private static Set<Identity> idsOf(Collection<ProcessEntry> processes) {
+    return processes.stream().map(ProcessEntry::id).collect(toSet());
+  }
+}
