@@ -144,7 +144,6 @@ class McpCallsTest extends Rig {
   }
 
   @ParameterizedTest
-  @KnownBug("WI1")
   @ValueSource(
       strings = {"end_session gave a misfit", "database not initialized", "No valid session ID"})
   void noWordsProveThatAWriteMayBeSentAgain(String words) throws Exception {

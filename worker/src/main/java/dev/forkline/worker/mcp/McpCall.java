@@ -103,8 +103,9 @@ final class McpCall {
           verdicts.write()
               ? new Outcome.Unknown("the reply is too large to read", 0)
               : new Outcome.Rejected(ReplyReader.tooLarge(Limits.MAX_OUTPUT_BYTES), false);
-      case RequestEnding.Replied reply when isLost(reply) ->
-          new Outcome.NotApplied("the MCP server lost the session before the call", 0, false);
+      case RequestEnding.Replied reply when verdicts.write() ? isLost(reply) : seemsLost(reply) ->
+          new Outcome.NotApplied(
+              "the MCP server lost the session before the call" + quoted(reply), 0, false);
       case RequestEnding.Replied reply -> verdicts.ofCarrier(reply);
       case RequestEnding.TooLate _ when elapsedMillis.getAsLong() > LONGEST_HANDSHAKE_MILLIS ->
           new Outcome.NotApplied("the MCP handshake took over a minute", 0, false);
@@ -130,17 +131,23 @@ final class McpCall {
         describe(cause), under == null ? 0 : RetryAfter.millis(under::header));
   }
 
-  /**
-   * MCP gives a 404 this meaning, but only for a request that names a session. Many servers say it
-   * in words, with a 400.
-   */
+  /** MCP gives a 404 this meaning, but only for a request that names a session. */
   private boolean isLost(RequestEnding.Replied reply) {
-    return session.hasId()
-        && (reply.status() == 404 || (reply.status() == 400 && LOST.matcher(said(reply)).find()));
+    return session.hasId() && reply.status() == 404;
   }
 
-  private String said(RequestEnding.Replied reply) {
-    return verdicts.said(verdicts.read(reply));
+  /**
+   * Many servers say it in words, with a 400. But a tool that has acted may use the same words, so
+   * they count only where another try does no harm.
+   */
+  private boolean seemsLost(RequestEnding.Replied reply) {
+    return isLost(reply)
+        || (session.hasId() && reply.status() == 400 && LOST.matcher(quoted(reply)).find());
+  }
+
+  private String quoted(RequestEnding.Replied reply) {
+    String said = verdicts.said(verdicts.read(reply));
+    return said.isEmpty() ? "" : ": " + said;
   }
 
   /** The tool has not been called, so the outcome is never unknown. */
@@ -150,13 +157,12 @@ final class McpCall {
       case RequestEnding.Replied reply -> {
         int status = reply.status();
         String location = reply.header("Location");
-        String said = said(reply);
         String why =
             "the MCP server answers its handshake with HTTP "
                 + status
                 + (location == null ? "" : ", to " + verdicts.quote(location))
-                + (said.isEmpty() ? "" : ": " + said);
-        yield reply.isPassingTrouble() || isLost(reply) || verdicts.tool().notApplied(status)
+                + quoted(reply);
+        yield reply.isPassingTrouble() || seemsLost(reply) || verdicts.tool().notApplied(status)
             ? new Outcome.NotApplied(why, RetryAfter.millis(reply::header), status == 429)
             : new Outcome.Rejected(why, false);
       }
