@@ -219,7 +219,6 @@ class JobCallsTest extends Rig {
   }
 
   @ParameterizedTest
-  @KnownBug("CA2")
   @CsvSource({"301, /tool", "302, /tool", "303, /tool", "307, /tool", "308, /tool/j%3D12"})
   void aCancelIsNotRedirectedAwayFromItsJob(int status, String location) throws Exception {
     assertThat(deletesAfterRedirect(status, location)).containsExactly(CANCEL);

@@ -19,6 +19,7 @@ record CallPart(
     BarredReads.Pass pass,
     Verdicts verdicts,
     HttpCall.Maker maker,
+    Redirects redirects,
     Verdicts.AnswerReader reader,
     LongConsumer askedToWait,
     long sendBy,

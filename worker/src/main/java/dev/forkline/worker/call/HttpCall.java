@@ -21,7 +21,6 @@ import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.RequestEnding;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -33,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * pages, one request after another, within the one time-out.
  */
 final class HttpCall {
-  private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
   private static final int MAX_REDIRECTS = 5;
   private static final long MIN_PAUSE_MILLIS = 500;
 
@@ -52,7 +50,8 @@ final class HttpCall {
   private final Consumer<Outcome> report;
   private final LongConsumer askedToWait;
   private final Paging paging;
-  private int redirects;
+  private final Redirects redirects;
+  private int redirectsInARow;
   private boolean timedOut;
 
   HttpCall(
@@ -66,6 +65,7 @@ final class HttpCall {
     this.http = http;
     this.first = first;
     this.paging = new Paging(part.verdicts());
+    this.redirects = part.redirects();
     this.pass = part.pass();
     this.signer = signer;
     this.maker = maker;
@@ -111,7 +111,7 @@ final class HttpCall {
     ReplyRoom room = first.room();
     Executor reading = CallThreads.forReply(reply, room.line(), thread);
     // Only a redirect has an effect, since a tool with pages is never read inline.
-    if (reading.equals(INLINE) && !REDIRECTS.contains(reply.status())) {
+    if (reading.equals(INLINE) && !Redirects.STATUSES.contains(reply.status())) {
       Outcome quick = CallThreads.ifQuick(() -> requireNonNull(read(request, reply)));
       if (quick != null && (quick.bytes() <= ByteBudget.SMALL_BYTES || room.isAmple())) {
         told.accept(quick);
@@ -156,11 +156,12 @@ final class HttpCall {
   }
 
   private @Nullable Outcome next(ToolRequest request, ToolReply reply) {
-    String location = REDIRECTS.contains(reply.status()) ? reply.headers().apply("Location") : null;
+    String location =
+        Redirects.STATUSES.contains(reply.status()) ? reply.headers().apply("Location") : null;
     if (location != null && !first.write() && !paging.verdicts().isJudged(reply)) {
       return redirect(request, reply.status(), location);
     }
-    redirects = 0;
+    redirectsInARow = 0;
     Outcome whole = paging.endedBy(reply.status());
     if (whole != null) {
       return whole;
@@ -186,16 +187,11 @@ final class HttpCall {
   }
 
   private @Nullable Outcome redirect(ToolRequest request, int status, String location) {
-    if (++redirects > MAX_REDIRECTS) {
+    if (++redirectsInARow > MAX_REDIRECTS) {
       return failure("the tool redirects more than " + MAX_REDIRECTS + " times");
     }
     try {
-      ToolRequest there = Links.follow(request, Links.inHeader(location), home());
-      // Only a 303 says that the answer is ready. A GET in any other case would drop the arguments.
-      if (status == 303 && there.method().equals("POST")) {
-        there = new ToolRequest("GET", there.target(), there.headers(), new byte[0]);
-      }
-      send(there, Long.MAX_VALUE, INLINE);
+      send(redirects.follow(request, status, location, home()), Long.MAX_VALUE, INLINE);
       return null;
     } catch (IllegalArgumentException e) {
       return failure("HTTP " + status + " is not followed: " + e.getMessage());

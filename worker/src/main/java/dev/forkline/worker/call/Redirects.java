@@ -1,0 +1,59 @@
+package dev.forkline.worker.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.forkline.runbook.Destination;
+import dev.forkline.runbook.tool.Links;
+import dev.forkline.runbook.tool.ToolRequest;
+import java.net.URLDecoder;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which request follows a redirect.
+ *
+ * @param cancelledJob the id of the job that the request cancels, or null if it only reads
+ */
+record Redirects(@Nullable String cancelledJob) {
+  static final Redirects OF_A_READ = new Redirects(null);
+  static final Set<Integer> STATUSES = Set.of(301, 302, 303, 307, 308);
+
+  /**
+   * @throws IllegalArgumentException if none may
+   */
+  ToolRequest follow(ToolRequest request, int status, String location, Destination home) {
+    ToolRequest there = Links.follow(request, Links.inHeader(location), home);
+    // A cancel changes something, and tools answer it with the address of their list of jobs.
+    if (cancelledJob != null && !(status >= 307 && isAsNarrow(there, request, cancelledJob))) {
+      throw new IllegalArgumentException("a cancel follows only a 307 or 308 to the same job");
+    }
+    // Only a 303 says that the answer is ready. A GET in any other case would drop the arguments.
+    return status == 303 && !there.method().equals("HEAD")
+        ? new ToolRequest("GET", there.target(), there.headers(), new byte[0])
+        : there;
+  }
+
+  /** Whether it keeps each parameter, and each segment that holds the id. */
+  private static boolean isAsNarrow(ToolRequest there, ToolRequest request, String id) {
+    return parameters(there).containsAll(parameters(request))
+        && segments(there)
+            .containsAll(segments(request).stream().filter(it -> it.contains(id)).toList());
+  }
+
+  private static List<String> segments(ToolRequest request) {
+    return decoded(request.target().replaceFirst("\\?.*", ""), "/");
+  }
+
+  private static List<String> parameters(ToolRequest request) {
+    return decoded(request.target().replaceFirst("[^?]*\\??", ""), "&");
+  }
+
+  private static List<String> decoded(String text, String separator) {
+    return Stream.of(text.split(separator))
+        .filter(part -> !part.isEmpty())
+        .map(part -> URLDecoder.decode(part, UTF_8))
+        .toList();
+  }
+}
