@@ -7,7 +7,6 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -245,7 +244,6 @@ class JobCallsTest extends Rig {
   }
 
   @ParameterizedTest
-  @KnownBug("CA5")
   @ValueSource(strings = {"null", "\"\""})
   void aCancelLosesNoFilter(String owner) throws Exception {
     server.script =

@@ -26,11 +26,17 @@ public final class Optionality {
 
   /** The same for a member of an object that it spells out. */
   public boolean ofMember(String name) {
-    return Stream.ofNullable(expression.tree())
-        .flatMap(Optionality::results)
-        .flatMap(Optionality::entries)
-        .filter(entry -> name.equals(nameOf(entry)))
-        .anyMatch(entry -> entry.optionalEntry() || isOptional(entry.value()));
+    return entriesNamed(name).anyMatch(entry -> entry.optionalEntry() || isOptional(entry.value()));
+  }
+
+  /** Whether the author has written a blank text that the value, or an item of it, can be. */
+  public boolean spellsBlank() {
+    return Stream.ofNullable(expression.tree()).anyMatch(Optionality::mayBeBlank);
+  }
+
+  /** The same for a member of an object that it spells out. */
+  public boolean spellsBlank(String name) {
+    return entriesNamed(name).anyMatch(entry -> mayBeBlank(entry.value()));
   }
 
   /** The names of the members, if it is nothing but an object that is spelt out. */
@@ -47,6 +53,26 @@ public final class Optionality {
     return Stream.ofNullable(expression.tree())
         .flatMap(Optionality::results)
         .anyMatch(result -> result.getKind() == Kind.MAP);
+  }
+
+  private Stream<CelExpr.CelMap.Entry> entriesNamed(String name) {
+    return Stream.ofNullable(expression.tree())
+        .flatMap(Optionality::results)
+        .flatMap(Optionality::entries)
+        .filter(entry -> name.equals(nameOf(entry)));
+  }
+
+  private static boolean mayBeBlank(CelExpr node) {
+    return results(node)
+        .anyMatch(
+            result ->
+                switch (result.getKind()) {
+                  case CONSTANT ->
+                      result.constant().getKind() == CelConstant.Kind.STRING_VALUE
+                          && result.constant().stringValue().isBlank();
+                  case LIST -> result.list().elements().stream().anyMatch(Optionality::mayBeBlank);
+                  default -> false;
+                });
   }
 
   private boolean isOptional(CelExpr node) {

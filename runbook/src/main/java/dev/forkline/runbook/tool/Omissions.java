@@ -1,5 +1,7 @@
 package dev.forkline.runbook.tool;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -45,6 +47,63 @@ final class Omissions {
     }
   }
 
+  /**
+   * For a DELETE's query, where servers take an empty filter for none. Elsewhere empty text is a
+   * value like any other. By the same two tests, it must be the author's own.
+   */
+  static void checkBlanks(Template query, JsonNode parameters, Bindings bindings) {
+    parameters.forEachEntry(
+        (name, value) -> {
+          if (blanksIn(value) > 0
+              && !(spellsBlank(query, name, bindings)
+                  && blanksIn(value) <= blanksIn(meant(query, name, bindings)))) {
+            throw new IllegalArgumentException(
+                place(name, "query")
+                    + " is empty, which a DELETE's server may take for no filter. Skip the step"
+                    + " then. If that is meant, let the tool say so, as in args.?NAME.orValue('')");
+          }
+        });
+  }
+
+  private static boolean spellsBlank(Template query, String name, Bindings bindings) {
+    return switch (query) {
+      case Template.Members(var members) ->
+          spellsBlank(requireNonNull(members.get(name)), bindings);
+      case Template.Value(var expression) -> new Optionality(expression).spellsBlank(name);
+      default -> true;
+    };
+  }
+
+  private static boolean spellsBlank(Template value, Bindings bindings) {
+    return switch (value) {
+      case Template.Items(var items) ->
+          items.stream()
+              .allMatch(it -> blanksIn(it.render(bindings)) == 0 || spellsBlank(it, bindings));
+      case Template.Value(var expression) -> new Optionality(expression).spellsBlank();
+      case Template.Text(_, var expressions) ->
+          expressions.stream().allMatch(it -> new Optionality(it).spellsBlank());
+      default -> true;
+    };
+  }
+
+  private static JsonNode meant(Template query, String name, Bindings bindings) {
+    var filled = new Filled(bindings, true);
+    return query instanceof Template.Members(var members)
+        ? requireNonNull(members.get(name)).render(filled)
+        : query.render(filled).path(name);
+  }
+
+  private static long blanksIn(JsonNode value) {
+    if (value.isArray()) {
+      return value.valueStream().filter(Omissions::isBlank).count();
+    }
+    return isBlank(value) ? 1 : 0;
+  }
+
+  private static boolean isBlank(JsonNode value) {
+    return value.isTextual() && value.textValue().isBlank();
+  }
+
   /** For one parameter or header. */
   static void check(String place, Template template, Bindings bindings) {
     if (template instanceof Template.Items(var items)) {
@@ -53,7 +112,7 @@ final class Omissions {
       long absent = absentIn(expression.evaluate(bindings));
       if (absent > 0
           && !(new Optionality(expression).ofValue()
-              && absent <= absentIn(expression.evaluate(new Filled(bindings))))) {
+              && absent <= absentIn(expression.evaluate(new Filled(bindings, false))))) {
         throw lost(place);
       }
     }
@@ -67,7 +126,8 @@ final class Omissions {
           "\"query\" is empty. If the write may leave without one, let the tool say so, as in"
               + " args.?params.orValue({})");
     }
-    Supplier<JsonNode> meant = Suppliers.memoize(() -> expression.evaluate(new Filled(bindings)));
+    Supplier<JsonNode> meant =
+        Suppliers.memoize(() -> expression.evaluate(new Filled(bindings, false)));
     var names = new ArrayList<>(declared.members());
     parameters.fieldNames().forEachRemaining(names::add);
     for (String name : names) {
@@ -96,8 +156,11 @@ final class Omissions {
     return value.isNull() || value.isMissingNode() ? 1 : 0;
   }
 
-  /** The same values, but for the nulls that the tool has not allowed for. */
-  private record Filled(Bindings real) implements Bindings {
+  /**
+   * The same values, but for the nulls that the tool has not allowed for, and with {@code
+   * blanksToo} for empty texts and lists.
+   */
+  private record Filled(Bindings real, boolean blanksToo) implements Bindings {
     @Override
     public JsonNode get(Variable variable) {
       return real.get(variable);
@@ -118,7 +181,7 @@ final class Omissions {
       return optional && value.isNull() ? MissingNode.getInstance() : filled(value);
     }
 
-    private static JsonNode filled(JsonNode value) {
+    private JsonNode filled(JsonNode value) {
       JsonNodeFactory make = JsonNodeFactory.instance;
       if (value.isObject()) {
         ObjectNode copy = make.objectNode();
@@ -126,9 +189,11 @@ final class Omissions {
         return copy;
       }
       if (value.isArray()) {
-        return make.arrayNode().addAll(value.valueStream().map(Filled::filled).toList());
+        return blanksToo && value.isEmpty()
+            ? make.arrayNode().add(FILLER)
+            : make.arrayNode().addAll(value.valueStream().map(this::filled).toList());
       }
-      return value.isNull() ? FILLER : value;
+      return value.isNull() || (blanksToo && isBlank(value)) ? FILLER : value;
     }
   }
 }

@@ -23,6 +23,7 @@ import dev.forkline.runbook.json.Usage;
 import java.nio.charset.Charset;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestBuilder {
   private static final String CONTENT_TYPE = "Content-Type";
   private static final String JSON_TYPE = "application/json";
+  private static final Set<String> CHANGING = Set.of("PUT", "PATCH", "DELETE");
 
   private RequestBuilder() {}
 
@@ -74,7 +76,10 @@ public final class RequestBuilder {
       Function<String, @Nullable String> secrets)
       throws RequestException {
     var values = values(tool.endpoint(), args, idempotencyKey, jobId, secrets);
-    return render(tool, args, Bindings.of(dialect, values), tool.effect() == ToolEffect.WRITE);
+    // A job's cancel changes something too, though its tool is a read.
+    boolean changes =
+        tool.effect() == ToolEffect.WRITE || CHANGING.contains(tool.endpoint().method());
+    return render(tool, args, Bindings.of(dialect, values), changes);
   }
 
   private static ToolRequest render(Tool tool, Json args, Bindings bindings, boolean keepsFilters)
@@ -134,7 +139,12 @@ public final class RequestBuilder {
                 Objects.toString(endpoint.url().getRawQuery(), ""),
                 endpoint.query() == null
                     ? ""
-                    : parameters("query", endpoint.query(), bindings, keepsFilters))
+                    : parameters(
+                        "query",
+                        endpoint.query(),
+                        bindings,
+                        keepsFilters,
+                        endpoint.method().equals("DELETE")))
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining("&"));
     return Escaping.bounded(
@@ -142,10 +152,13 @@ public final class RequestBuilder {
   }
 
   private static String parameters(
-      String field, Template template, Bindings bindings, boolean keepsFilters) {
+      String field, Template template, Bindings bindings, boolean keepsFilters, boolean deletes) {
     JsonNode parameters = template.render(bindings);
     if (keepsFilters) {
       Omissions.checkParameters(field, template, parameters, bindings);
+    }
+    if (deletes) {
+      Omissions.checkBlanks(template, parameters, bindings);
     }
     return Escaping.parameters(field, parameters, bindings.dialect());
   }
@@ -185,7 +198,7 @@ public final class RequestBuilder {
       }
       case Body.AsForm(var fields) -> {
         headers.putIfAbsent(CONTENT_TYPE, "application/x-www-form-urlencoded");
-        yield parameters("form", fields, bindings, keepsFilters).getBytes(UTF_8);
+        yield parameters("form", fields, bindings, keepsFilters, false).getBytes(UTF_8);
       }
     };
   }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.Dialect;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,7 +98,6 @@ class OmissionsTest {
   }
 
   @ParameterizedTest
-  @KnownBug("CA5")
   @ValueSource(
       strings = {
         "{app: '${{ args.text }}'}",
