@@ -148,7 +148,6 @@ class CallerTest {
   }
 
   @ParameterizedTest
-  @KnownBug("WI2")
   @ValueSource(strings = {"DELETE", "PUT", "GET"})
   void aWriteThatAProxyMightRepeatGoesThroughATunnel(String method) throws Exception {
     assertThat(writeThroughProxy(method, 200, 404)).isInstanceOf(Outcome.Rejected.class);
@@ -160,7 +159,6 @@ class CallerTest {
   }
 
   @ParameterizedTest
-  @KnownBug("WI2")
   @ValueSource(ints = {404, 409, 429})
   void withoutATunnelItsRefusalMayBeThatOfASecondCopy(int status) throws Exception {
     assertThat(writeThroughProxy("DELETE", 403, status)).isInstanceOf(Outcome.Unknown.class);

@@ -107,7 +107,9 @@ final class HttpCall {
       return;
     }
     Consumer<Outcome> told =
-        outcome -> report.accept(late ? Verdicts.afterTimeOut(outcome) : outcome);
+        outcome ->
+            report.accept(
+                late ? Verdicts.afterTimeOut(outcome) : Verdicts.unlessOfACopy(outcome, reply));
     ReplyRoom room = first.room();
     Executor reading = CallThreads.forReply(reply, room.line(), thread);
     // Only a redirect has an effect, since a tool with pages is never read inline.

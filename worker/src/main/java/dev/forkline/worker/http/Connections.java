@@ -1,5 +1,7 @@
 package dev.forkline.worker.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -88,6 +90,11 @@ final class Connections {
     return spare != null ? spare : open(origin, addresses);
   }
 
+  /** A new one that leads through the proxy to the tool itself, even without TLS. */
+  ToolConnection tunnel(Origin origin, List<InetSocketAddress> addresses) {
+    return open(origin, addresses, true);
+  }
+
   void giveBack(Origin origin, ToolConnection connection) {
     idle.computeIfAbsent(origin, _ -> new ArrayDeque<>())
         .addLast(new Parked(connection, clock.getAsLong() + MAX_IDLE_MILLIS));
@@ -116,9 +123,17 @@ final class Connections {
     }
   }
 
+  /** TLS goes through a proxy in a tunnel. Plain HTTP is addressed to the proxy itself. */
   private ToolConnection open(Origin origin, List<InetSocketAddress> addresses) {
+    return open(origin, addresses, origin.proxy() != null && origin.tls() != null);
+  }
+
+  private ToolConnection open(Origin origin, List<InetSocketAddress> addresses, boolean tunnel) {
     Future<Channel> connecting =
-        AddressRace.run(loop, addresses, address -> connect(origin, address));
+        AddressRace.run(
+            loop,
+            addresses,
+            address -> tunnel ? connectTunnel(origin, address) : bootstrap.connect(address));
     if (addresses.size() > 1) {
       connecting.addListener(
           _ -> {
@@ -127,16 +142,12 @@ final class Connections {
             }
           });
     }
-    return new ToolConnection(origin, addresses, connecting);
+    return new ToolConnection(origin, addresses, tunnel, connecting);
   }
 
-  /** TLS goes through a proxy in a tunnel. Plain HTTP is addressed to the proxy itself. */
-  private ChannelFuture connect(Origin origin, InetSocketAddress address) {
-    if (origin.proxy() == null || origin.tls() == null) {
-      return bootstrap.connect(address);
-    }
+  private ChannelFuture connectTunnel(Origin origin, InetSocketAddress address) {
     var headers = new DefaultHttpHeaders();
-    origin.proxy().authorize(headers);
+    requireNonNull(origin.proxy()).authorize(headers);
     return bootstrap
         .clone()
         .disableResolver()

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -81,10 +82,7 @@ public final class Http {
     onLoop(
         () -> {
           var found = resolutions.find(order.origin().firstHop(), order.dueAt());
-          Runnable start =
-              () ->
-                  startWithEitherTls(
-                      order, heard -> start(order, found.getNow(), halfTime, tap, heard), listener);
+          Runnable start = () -> start(order, found.getNow(), halfTime, tap, listener);
           found.addListener(
               _ -> {
                 if (!found.isSuccess()) {
@@ -100,25 +98,6 @@ public final class Http {
         });
   }
 
-  /** No byte of the request has left when a handshake fails, so even a write may start again. */
-  private static void startWithEitherTls(
-      Order order, Consumer<Consumer<RequestEnding>> start, Consumer<RequestEnding> listener) {
-    ToolTls tls = order.origin().tls();
-    Address to = order.origin().address();
-    if (tls == null || tls.needsGeneral(to)) {
-      start.accept(listener);
-      return;
-    }
-    start.accept(
-        ending -> {
-          if (ending instanceof RequestEnding.NoConnection && tls.needsGeneral(to)) {
-            start.accept(listener);
-          } else {
-            listener.accept(ending);
-          }
-        });
-  }
-
   private void start(
       Order order,
       List<InetSocketAddress> found,
@@ -130,12 +109,40 @@ public final class Http {
       listener.accept(new RequestEnding.Barred(LinkLocal.refusal(order.origin())));
       return;
     }
-    ToolConnection connection =
-        order.write()
-            ? connections.forWrite(order.origin(), addresses)
-            : connections.forRead(order.origin(), addresses);
-    new HttpExchange(order, halfTime, connection, tap, listener, connections, backlogs, loop, clock)
-        .start();
+    BiConsumer<ToolConnection, Consumer<RequestEnding>> exchange =
+        (connection, heard) ->
+            new HttpExchange(
+                    order, halfTime, connection, tap, heard, connections, backlogs, loop, clock)
+                .start();
+    ToolTls tls = order.origin().tls();
+    Address to = order.origin().address();
+    boolean tunnels = order.isWriteThatAProxyMayRepeat();
+    if (!tunnels && (tls == null || tls.needsGeneral(to))) {
+      exchange.accept(connection(order, addresses), listener);
+      return;
+    }
+    ToolConnection first =
+        tunnels ? connections.tunnel(order.origin(), addresses) : connection(order, addresses);
+    if (tunnels) {
+      first.loseHopeAfter((order.dueAt() - now()) / 4, loop);
+    }
+    // No byte has left when a tunnel or a handshake fails, so even a write may go the other way.
+    exchange.accept(
+        first,
+        ending -> {
+          if (ending instanceof RequestEnding.NoConnection
+              && (tls == null || tls.needsGeneral(to))) {
+            exchange.accept(connection(order, addresses), listener);
+          } else {
+            listener.accept(ending);
+          }
+        });
+  }
+
+  private ToolConnection connection(Order order, List<InetSocketAddress> addresses) {
+    return order.write()
+        ? connections.forWrite(order.origin(), addresses)
+        : connections.forRead(order.origin(), addresses);
   }
 
   /**

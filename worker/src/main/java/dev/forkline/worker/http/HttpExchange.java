@@ -51,6 +51,7 @@ final class HttpExchange {
 
   private final Origin origin;
   private final boolean write;
+  private final boolean mayBeRepeated;
   private final long sendBy;
   private final long halfTime;
   private final Consumer<RequestEnding> listener;
@@ -91,6 +92,7 @@ final class HttpExchange {
       LongSupplier clock) {
     this.origin = order.origin();
     this.write = order.write();
+    this.mayBeRepeated = order.isWriteThatAProxyMayRepeat() && connection.endsAtProxy();
     this.sendBy = order.sendBy();
     this.halfTime = halfTime;
     this.timeoutAt = order.timeoutAt();
@@ -169,7 +171,9 @@ final class HttpExchange {
       // An unwanted reply is read to its end, since until then it counts against the tool's limit.
       dropping = bodyBytes > ByteBudget.SMALL_BYTES && room.dropsReplies();
       if (bodyBytes > maxBytes || (dropping && tapped)) {
-        hangUp(new RequestEnding.Replied(head.status().code(), head.headers(), new byte[0], true));
+        hangUp(
+            new RequestEnding.Replied(
+                head.status().code(), head.headers(), new byte[0], true, false, mayBeRepeated));
         return;
       }
       if (dropping) {
@@ -281,7 +285,7 @@ final class HttpExchange {
     }
     end(
         new RequestEnding.Replied(
-            reply.status().code(), reply.headers(), wholeBody(), false, brokenOff));
+            reply.status().code(), reply.headers(), wholeBody(), false, brokenOff, mayBeRepeated));
     if (write && isWritten()) {
       connection.dropUnsentOnClose(false); // The tool would log a reset.
     }
@@ -354,9 +358,9 @@ final class HttpExchange {
     headers.set("User-Agent", "forkline");
     headers.set("Accept-Encoding", "identity"); // Without it, a server may pick any coding.
     request.headers().forEach(headers::set);
-    if (origin.proxy() != null && origin.tls() == null) {
+    if (connection.endsAtProxy()) {
       encoded.setUri("http://" + origin.authority() + request.target());
-      origin.proxy().authorize(headers);
+      requireNonNull(origin.proxy()).authorize(headers);
       // A reply from its cache could be older than the workflow's last write, or its last poll.
       if (!headers.contains("Cache-Control")) {
         headers.set("Cache-Control", "no-cache");

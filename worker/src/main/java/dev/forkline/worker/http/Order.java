@@ -43,6 +43,15 @@ public record Order(
     return timeoutAt + room.waitedMillis();
   }
 
+  /** HTTP lets a proxy send any other method again, if its own connection to the tool breaks. */
+  boolean isWriteThatAProxyMayRepeat() {
+    return write
+        && origin.proxy() != null
+        && origin.tls() == null
+        && !request.method().equals("POST")
+        && !request.method().equals("PATCH");
+  }
+
   Order to(Origin routed) {
     return new Order(routed, request, write, sendBy, timeoutAt, maxBytes, room, sending);
   }

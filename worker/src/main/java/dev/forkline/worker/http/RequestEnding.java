@@ -22,11 +22,18 @@ public sealed interface RequestEnding {
    * @param body empty if it was too large
    * @param brokenOff whether nothing marks its end but a TLS connection that was never properly
    *     closed
+   * @param maybeToACopy whether a proxy may have sent the write twice, and this answers the second
    */
-  record Replied(int status, HttpHeaders headers, byte[] body, boolean tooLarge, boolean brokenOff)
+  record Replied(
+      int status,
+      HttpHeaders headers,
+      byte[] body,
+      boolean tooLarge,
+      boolean brokenOff,
+      boolean maybeToACopy)
       implements RequestEnding {
     public Replied(int status, HttpHeaders headers, byte[] body, boolean tooLarge) {
-      this(status, headers, body, tooLarge, false);
+      this(status, headers, body, tooLarge, false, false);
     }
 
     public boolean isSuccess() {

@@ -1,16 +1,19 @@
 package dev.forkline.worker.http;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.proxy.ProxyConnectionEvent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -27,6 +30,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int SEND_BUFFER_BYTES = 64 << 10;
 
   private final Origin origin;
+  private final boolean tunnel;
   private final Future<Channel> connecting;
   private List<InetSocketAddress> addresses;
   private @Nullable Channel channel;
@@ -35,10 +39,16 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean used;
   private boolean saidGoodbye;
   private boolean dropsUnsent;
+  private @Nullable Future<?> patience;
   private @Nullable String failure;
   private @Nullable HttpExchange holder;
 
-  ToolConnection(Origin origin, List<InetSocketAddress> addresses, Future<Channel> connecting) {
+  ToolConnection(
+      Origin origin,
+      List<InetSocketAddress> addresses,
+      boolean tunnel,
+      Future<Channel> connecting) {
+    this.tunnel = tunnel;
     this.origin = origin;
     this.addresses = addresses;
     this.connecting = connecting;
@@ -72,7 +82,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
             .setStrictLineParsing(false)
             .setAllowDuplicateContentLengths(true);
     opened.pipeline().addLast(new HttpClientCodec(lenient, false, false), this);
-    if (origin.tls() == null) {
+    if (origin.tls() == null && !tunnel) {
       becomeReady();
     }
   }
@@ -80,6 +90,25 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Whether it goes to one of these, whichever address it is still trying. */
   boolean leadsTo(List<InetSocketAddress> current) {
     return current.containsAll(addresses);
+  }
+
+  /** Whether a proxy reads its requests, and makes its own to the tool. */
+  boolean endsAtProxy() {
+    return origin.proxy() != null && !tunnel;
+  }
+
+  /** For a way of connecting that some networks drop in silence, while another is left to try. */
+  void loseHopeAfter(long millis, EventLoop loop) {
+    if (!ready && failure == null) {
+      patience =
+          loop.schedule(() -> fail("the proxy gave no tunnel in time"), millis, MILLISECONDS);
+    }
+  }
+
+  private void endPatience() {
+    if (patience != null) {
+      patience.cancel(false);
+    }
   }
 
   /** The exchange hears that it is ready, or why it never will be. */
@@ -156,6 +185,8 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
       } else {
         becomeReady();
       }
+    } else if (event instanceof ProxyConnectionEvent && tls == null) {
+      becomeReady();
     } else if (event instanceof SslCloseCompletionEvent close) {
       saidGoodbye |= close.isSuccess();
     }
@@ -186,6 +217,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void becomeReady() {
     if (!ready && failure == null) {
       ready = true;
+      endPatience();
       if (holder != null) {
         holder.connectionReady();
       }
@@ -206,6 +238,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void fail(String reason) {
     if (failure == null) {
       failure = reason;
+      endPatience();
       var first = channel == null ? null : channel.pipeline().firstContext();
       if (channel == null) {
         connecting.cancel(false);
