@@ -128,7 +128,10 @@ class CallerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"method: GET, no-cache", "headers: {cache-control: max-age=5}, max-age=5"})
+  @CsvSource({
+    "method: GET, 'no-cache, no-store'",
+    "headers: {cache-control: max-age=5}, max-age=5"
+  })
   void aProxyMayNotAnswerFromItsCacheUnlessTheToolAllowsIt(String field, String sent)
       throws Exception {
     Json tool = StandInLeader.tool("read", "http://tool.test", field, "timeout: 10m");
@@ -195,5 +198,38 @@ class CallerTest {
     caller(Map.of("HTTP_PROXY", "http://worker:checkout@127.0.0.1:" + server.port()))
         .write(call(tool, "k"), SEND_BY, ReplyRoom.unlimited(), new Sending(null), ended::complete);
     return ended.get();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, Succeeded, 2", "true, NotApplied, 1"})
+  void aGuessIsNotRedirectedToAGetThatACacheMightKeep(boolean guess, String outcome, int requests)
+      throws Exception {
+    server.script =
+        request ->
+            request.reply(request.line().startsWith("POST") ? 303 : 200, "1", "Location: /a");
+    Json tool = StandInLeader.tool("read", server.url(), "timeout: 10m");
+    var call =
+        new ToolCall(
+            new CallId(0, 1, 1),
+            StandInLeader.WORKFLOW,
+            "a",
+            tool,
+            Json.parse("{}"),
+            guess,
+            null,
+            null);
+    var ended = new CompletableFuture<Outcome>();
+
+    caller(Map.of())
+        .read(
+            call,
+            SEND_BY,
+            ReplyRoom.unlimited(),
+            new CompletableFuture<>(),
+            _ -> {},
+            ended::complete);
+
+    assertThat(ended.get()).asString().startsWith(outcome);
+    assertThat(server.seen).hasSize(requests);
   }
 }

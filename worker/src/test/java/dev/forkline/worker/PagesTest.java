@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -222,7 +221,6 @@ class PagesTest extends Rig {
   }
 
   @Test
-  @KnownBug("CA1")
   void noCacheMayAnswerOrKeepAnyRequestOfARead() throws Exception {
     firstPageLinks("<?p=2>; rel=next", 200);
 

@@ -23,11 +23,13 @@ final class GuessingRules {
   private final boolean[] hidesArguments;
   private final int[][] neverGuessedSources;
   private final List<Set<String>> pools;
+  private final CacheHazards caches;
 
   GuessingRules(Outlook outlook, GuessableFacets wiring, TrackRecord record) {
     List<Step> steps = outlook.runbook().steps();
     var marked = new MarkedValues(outlook::tool, steps);
     pools = PoolOrigins.of(outlook::tool, steps);
+    caches = new CacheHazards(outlook::tool, steps);
     guessable = new boolean[wiring.facetCount()];
     topics = new Topic[guessable.length];
     callNames = new CallNames[guessable.length];
@@ -107,7 +109,11 @@ final class GuessingRules {
         return false;
       }
     }
-    return true;
+    return !caches.mayForestallACheck(step);
+  }
+
+  boolean allowGuessedSkip(Step barrier, int read) {
+    return caches.allowGuessedSkip(barrier, read);
   }
 
   boolean hasPoolsOf(GuessingRules other) {

@@ -2,7 +2,6 @@ package dev.forkline.core.speculation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,14 +20,12 @@ class CachedGuessesTest {
       """;
 
   @ParameterizedTest
-  @KnownBug("KN4")
   @ValueSource(strings = {"GET", "HEAD"})
   void aGetDoesNotPassAWriteOnTheGuessThatItIsSkipped(String method) {
     assertThat(guesses(SKIPPED, method)).isZero();
   }
 
   @ParameterizedTest
-  @KnownBug("KN4")
   @ValueSource(strings = {"GET", "HEAD"})
   void norDoesAGuessAskWhatTheCheckOfAWriteMayAsk(String method) {
     assertThat(guesses(CHECKED.formatted("logs"), method)).isZero();

@@ -192,6 +192,9 @@ final class HttpCall {
     if (++redirectsInARow > MAX_REDIRECTS) {
       return failure("the tool redirects more than " + MAX_REDIRECTS + " times");
     }
+    if (redirects.mustAwaitItsTurn(request, status)) {
+      return new Outcome.NotApplied("a guess does not follow a 303", 0, false);
+    }
     try {
       send(redirects.follow(request, status, location, home()), Long.MAX_VALUE, INLINE);
       return null;

@@ -165,7 +165,7 @@ final class JobCall implements JobMachine.Shell {
                   pass,
                   new Verdicts(asked, dialect, args, false, used),
                   ofPage -> RequestBuilder.build(asked, dialect, ofPage, key, id, used::get),
-                  request == JobRequest.CANCEL ? new Redirects(id.asText()) : Redirects.OF_A_READ,
+                  new Redirects(request == JobRequest.CANCEL ? id.asText() : null, false),
                   request == JobRequest.FETCH ? Verdicts::fetched : this::read,
                   askedToWait,
                   sendBy,

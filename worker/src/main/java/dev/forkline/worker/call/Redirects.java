@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Says which request follows a redirect.
  *
  * @param cancelledJob the id of the job that the request cancels, or null if it only reads
+ * @param guessed whether the request rests on a guess, and may be made again in its turn
  */
-record Redirects(@Nullable String cancelledJob) {
-  static final Redirects OF_A_READ = new Redirects(null);
+record Redirects(@Nullable String cancelledJob, boolean guessed) {
   static final Set<Integer> STATUSES = Set.of(301, 302, 303, 307, 308);
 
   /**
@@ -33,6 +33,11 @@ record Redirects(@Nullable String cancelledJob) {
     return status == 303 && !there.method().equals("HEAD")
         ? new ToolRequest("GET", there.target(), there.headers(), new byte[0])
         : there;
+  }
+
+  /** The planner keeps guessed GETs out of caches, but cannot know that a POST will become one. */
+  boolean mustAwaitItsTurn(ToolRequest request, int status) {
+    return guessed && status == 303 && request.method().equals("POST");
   }
 
   /** Whether it keeps each parameter, and each segment that holds the id. */

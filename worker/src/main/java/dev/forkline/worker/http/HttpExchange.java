@@ -358,13 +358,15 @@ final class HttpExchange {
     headers.set("User-Agent", "forkline");
     headers.set("Accept-Encoding", "identity"); // Without it, a server may pick any coding.
     request.headers().forEach(headers::set);
+    // A kept reply could be older than the workflow's last write, or be that to a guess. Other
+    // writes are spared, since S3 would store the header with the object.
+    boolean isGet = method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
+    if ((isGet || !write) && !headers.contains("Cache-Control")) {
+      headers.set("Cache-Control", "no-cache, no-store");
+    }
     if (connection.endsAtProxy()) {
       encoded.setUri("http://" + origin.authority() + request.target());
       requireNonNull(origin.proxy()).authorize(headers);
-      // A reply from its cache could be older than the workflow's last write, or its last poll.
-      if (!headers.contains("Cache-Control")) {
-        headers.set("Cache-Control", "no-cache");
-      }
     }
     if (request.body().length > 0 || !method.equals(HttpMethod.GET)) {
       headers.setInt("Content-Length", request.body().length);
