@@ -137,7 +137,6 @@ class UnusualRepliesTest extends Rig {
   }
 
   @ParameterizedTest
-  @KnownBug("WI5")
   @CsvSource(
       delimiter = '|',
       textBlock =

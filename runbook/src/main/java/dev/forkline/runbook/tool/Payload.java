@@ -10,6 +10,7 @@ import com.google.common.base.Utf8;
 import com.google.common.primitives.Bytes;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.JsonScan;
 import java.nio.ByteBuffer;
@@ -44,7 +45,8 @@ public sealed interface Payload {
     return new Unreadable(
         why,
         !tool.endpoint().textReplies()
-            && (type.isHtml() || opensPage(new String(body, ISO_8859_1))));
+            && (type.isHtml()
+                || HtmlPages.includeMislabelled(tool, type, new String(body, ISO_8859_1))));
   }
 
   /** Reads a body from which any content coding has been taken off. */
@@ -66,7 +68,16 @@ public sealed interface Payload {
         return new Value(json);
       }
       String text = decode(utf8, UTF_8);
-      return plain ? new Value(quoted(text)) : undeclared(dialect, status, type, utf8, text);
+      // With an error's status, a page does not pass for an answer. A read may want any plain text.
+      if (status / 100 == 2
+          && (!plain || tool.effect() == ToolEffect.WRITE)
+          && HtmlPages.include(tool, dialect, type, text)) {
+        return new Unreadable(
+            "the reply is not JSON but an HTML page, perhaps for signing in."
+                + " If the tool is meant to read pages, give it replies: text",
+            true);
+      }
+      return plain ? new Value(quoted(text)) : undeclared(type, utf8, text);
     } catch (IllegalArgumentException e) {
       return damaged(tool, type, body, "the reply cannot be decoded: " + e.getMessage());
     }
@@ -108,8 +119,7 @@ public sealed interface Payload {
     return name.contains("ndjson") || name.contains("jsonl") || name.contains("json-seq");
   }
 
-  private static Payload undeclared(
-      Dialect dialect, int status, MediaType type, byte[] utf8, String text) {
+  private static Payload undeclared(MediaType type, byte[] utf8, String text) {
     if (opensStructure(utf8)) {
       JsonScan.Shape shape = JsonScan.shapeOf(utf8);
       if (shape == JsonScan.Shape.CUT_OFF) {
@@ -119,34 +129,7 @@ public sealed interface Payload {
         return new Unreadable("the reply is not JSON, though its Content-Type says so");
       }
     }
-    // With an error's status, a page does not pass for an answer.
-    if (status / 100 == 2 && isPage(dialect, type, text)) {
-      return new Unreadable(
-          "the reply is not JSON but an HTML page, perhaps for signing in."
-              + " If the tool is meant to read pages, give it replies: text",
-          true);
-    }
     return new Other(quoted(text));
-  }
-
-  /**
-   * Webhooks answer a bare "ok" as text/html, or "ok&lt;br&gt;" or "owner &lt;none&gt;", and
-   * gateways send their pages under any type.
-   */
-  private static boolean isPage(Dialect dialect, MediaType type, String text) {
-    String inside =
-        "|<!(doctype|--)|</[a-z][a-z0-9]*+>|<(html|head|body|meta|script|form|input|div|p|hr|img|h[1-6])[\\s/>]|<br\\s*+/?>\\s*+[^\\s<]|<[a-z]++\\s++[a-z-]++=";
-    String sign = "(?i)^\\s*+<" + (dialect == Dialect.REVISED ? inside : "");
-    return type.isHtml() ? Pattern.compile(sign).matcher(text).find() : opensPage(text);
-  }
-
-  /** An XML declaration or comments may come first, and a page that only forwards has no root. */
-  private static boolean opensPage(String text) {
-    return Pattern.compile(
-            "(?i)(?:\\s|<\\?xml[^>]*+>|<!--(?:[^-]|-(?!->))*+-->)*+"
-                + "<(?:!doctype\\s+html|html|(?:head|script|meta)[\\s>])")
-        .matcher(text)
-        .lookingAt();
   }
 
   /** The body in UTF-8 for an error to quote, or as it came if it cannot be decoded. */

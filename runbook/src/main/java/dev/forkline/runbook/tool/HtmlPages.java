@@ -1,0 +1,56 @@
+package dev.forkline.runbook.tool;
+
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.expression.Dialect;
+import java.util.regex.Pattern;
+
+/** Tells a gateway's page, as for signing in, from a tool's answer. */
+final class HtmlPages {
+  private static final Pattern TAG_FIRST = Pattern.compile("\\s*+<");
+
+  /** Webhooks answer a bare "ok" as text/html, or "ok&lt;br&gt;" or "owner &lt;none&gt;". */
+  private static final Pattern TAG_INSIDE =
+      Pattern.compile(
+          "(?i)<!(doctype|--)|</[a-z][a-z0-9]*+>|<(html|head|body|meta|script|form|input|div|p|hr|img|h[1-6])[\\s/>]|<br\\s*+/?>\\s*+[^\\s<]|<[a-z]++\\s++[a-z-]++=");
+
+  /** A page that only forwards has no root. */
+  private static final Pattern SURE = opening("!doctype\\s+html|html|(?:head|script|meta)[\\s>]");
+
+  private static final Pattern LIKELY = opening("(?:title|body|form)[\\s>]");
+  private static final Pattern POSSIBLE =
+      opening(
+          "(?:a|article|b|base|br|button|center|div|font|frameset|h[1-6]|header|hr|iframe|img|input|label|link|main|nav|noscript|p|pre|section|span|strong|style|table|ul)[\\s/>]");
+  private static final Pattern ROOT_INSIDE =
+      Pattern.compile("(?i)<(?:!doctype\\s++html|html|body|form)[\\s>]");
+
+  private HtmlPages() {}
+
+  static boolean include(Tool tool, Dialect dialect, MediaType type, String text) {
+    return type.isHtml()
+        ? TAG_FIRST.matcher(text).lookingAt()
+            || (dialect == Dialect.REVISED && TAG_INSIDE.matcher(text).find())
+        : includeMislabelled(tool, type, text);
+  }
+
+  /**
+   * Gateways send their pages under any type. A write needs less of a sign, since a page that
+   * passes for its reply loses it unseen. XML needs more, since its names may be those of HTML.
+   */
+  static boolean includeMislabelled(Tool tool, MediaType type, String text) {
+    boolean write = tool.effect() == ToolEffect.WRITE;
+    boolean otherFormat =
+        type.name().contains("xml") || text.startsWith("<?xml") || text.startsWith("{");
+    return SURE.matcher(text).lookingAt()
+        || ((write || !otherFormat) && LIKELY.matcher(text).lookingAt())
+        || (write
+            && !otherFormat
+            && (POSSIBLE.matcher(text).lookingAt() || ROOT_INSIDE.matcher(text).find()));
+  }
+
+  /** An XML declaration, comments or the bytes of UTF-8's byte order mark may come first. */
+  private static Pattern opening(String tags) {
+    return Pattern.compile(
+        "(?i)(?:\\s|\\xEF\\xBB\\xBF|<\\?xml[^>]*+>|<!--(?:[^-]|-(?!->))*+-->)*+<(?:" + tags + ")");
+  }
+}
