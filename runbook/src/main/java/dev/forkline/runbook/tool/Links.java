@@ -8,61 +8,14 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.charset.Charset;
 import java.util.HexFormat;
-import java.util.List;
-import java.util.Locale;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Follows the addresses that a reply gives, but never out of the tool's origin. */
 public final class Links {
-  private static final Pattern TARGET = Pattern.compile("[\\s,]*+<([^>]*+)>");
-
-  /** Some servers quote with apostrophes. */
-  private static final Pattern PARAMETER =
-      Pattern.compile(
-          "\\s*+;\\s*+([^\\s;,=]*+)(?:\\s*+=\\s*+(\"(?:[^\"\\\\]|\\\\.)*+\"|'[^';,]*+'(?=[\\s;,]|$)|[^;,\"<]*+))?");
-
   /** Servers leave these unescaped, as in a PromQL query. */
   private static final Pattern UNESCAPED = Pattern.compile("[ \"<>\\\\^`{|}\\P{ASCII}]");
 
   private Links() {}
-
-  /**
-   * The address that a {@code Link} header marks as next, or null.
-   *
-   * @throws IllegalArgumentException if a part that cannot be read may name one
-   */
-  public static @Nullable String next(@Nullable String header) {
-    String text = header == null ? "" : header;
-    Matcher link = TARGET.matcher(text);
-    Matcher parameter = PARAMETER.matcher(text);
-    int at = 0;
-    while (link.region(at, text.length()).lookingAt()) {
-      boolean next = false;
-      boolean empty = false;
-      for (at = link.end(); parameter.region(at, text.length()).lookingAt(); at = parameter.end()) {
-        next |= says(parameter, "rel", "next");
-        // Sentry names a next page for ever, and marks the end so.
-        empty |= says(parameter, "results", "false");
-      }
-      if (next && !empty) {
-        return inHeader(link.group(1));
-      }
-    }
-    if (text.substring(at).toLowerCase(Locale.ROOT).contains("next")) {
-      throw new IllegalArgumentException(
-          "its Link header cannot be read, and may name a next page");
-    }
-    return null;
-  }
-
-  private static boolean says(Matcher parameter, String name, String word) {
-    String words = parameter.group(2);
-    return parameter.group(1).equalsIgnoreCase(name)
-        && words != null
-        && List.of(words.toLowerCase(Locale.ROOT).split("[\\s\"']")).contains(word);
-  }
 
   /** A header's characters are its bytes, and the server must get the same ones back. */
   public static String inHeader(String address) {

@@ -116,7 +116,7 @@ public record ReplyReader(
   public @Nullable JsonNode nextPage(Endpoint.Pages pages, ToolReply reply) {
     JsonNode next =
         pages.next() == null
-            ? TextNode.valueOf(Objects.toString(Links.next(reply.headers().apply("Link")), ""))
+            ? TextNode.valueOf(Objects.toString(LinkHeader.next(reply.headers().apply("Link")), ""))
             : unmasked("next", pages.next(), reply);
     if (next.isTextual()) {
       return next.textValue().isEmpty() ? null : next;

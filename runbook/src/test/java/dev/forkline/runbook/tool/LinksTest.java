@@ -52,14 +52,12 @@ class LinksTest {
   }
 
   @ParameterizedTest
-  @KnownBug("WI4")
   @ValueSource(strings = {"\"next,last\"", "\"next, last\""})
   void commasMaySeparateRelations(String relations) {
-    assertThat(Links.next("<?p=2>; rel=" + relations)).isEqualTo("?p=2");
+    assertThat(LinkHeader.next("<?p=2>; rel=" + relations)).isEqualTo("?p=2");
   }
 
   @ParameterizedTest
-  @KnownBug("WI4")
   @ValueSource(
       strings = {
         "<?p=2>; type=x rel=next",
@@ -74,7 +72,7 @@ class LinksTest {
         "<?p=0; rel=\"prev\", <?p=2>; rel=\"next\""
       })
   void aNextPageThatCannotBeReadIsNotTheEnd(String header) {
-    assertThatThrownBy(() -> Links.next(header)).hasMessageContaining("may name a next page");
+    assertThatThrownBy(() -> LinkHeader.next(header)).hasMessageContaining("may name a next page");
   }
 
   @ParameterizedTest
@@ -86,6 +84,6 @@ class LinksTest {
         "<?p=2>; rel=\"next\"; results=\"false\"; cursor=\"0:100:0\""
       })
   void theLastPageMayHoldTheWordElsewhere(String header) {
-    assertThat(Links.next(header)).isNull();
+    assertThat(LinkHeader.next(header)).isNull();
   }
 }
