@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.forkline.testkit.KnownBug;
 import dev.forkline.worker.http.Codings;
 import dev.forkline.worker.http.RequestEnding;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 
 class CompressedRepliesTest {
   @Test
-  @KnownBug("WI6")
   void aLaterMemberThatIsCutOrDamagedIsNotTheEnd() throws IOException {
     byte[] second = gzip("FATAL");
     for (int length = 1; length < second.length; length++) {
@@ -33,7 +31,6 @@ class CompressedRepliesTest {
   }
 
   @Test
-  @KnownBug("WI6")
   void deflateIsOneWholeStream() {
     for (boolean bare : new boolean[] {false, true}) {
       byte[] whole = deflate(new Deflater(6, bare));
@@ -51,7 +48,7 @@ class CompressedRepliesTest {
     // With an extra field, a name, a comment and a checksum.
     byte[] header = HexFormat.of().parseHex("1f8b081e0000000000ff020000016e006300686a");
     byte[] full = concat(header, Arrays.copyOfRange(plain, 10, plain.length));
-    byte[] empties = concat(Collections.nCopies(50, gzip("")).toArray(byte[][]::new));
+    byte[] empties = concat(Collections.nCopies(50_000, gzip("")).toArray(byte[][]::new));
 
     assertThat(decoded("gzip", concat(full, empties, gzip("!")))).isEqualTo("ok!");
     assertThat(decoded("gzip", gzip("x".repeat(1 << 20)))).hasSize(1 << 20);

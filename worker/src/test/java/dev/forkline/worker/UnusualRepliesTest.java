@@ -209,4 +209,39 @@ class UnusualRepliesTest extends Rig {
     assertThat(server.connections).hasSize(2);
     assertThat(leader.write(tool("write"), "{}")).isEqualTo(success("12"));
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          200 | Content-Encoding: gzip       | ''      | Unknown
+          200 | A: b                         | {"a":[1 | Unknown
+          200 | A: b                         | [INFO]  | Succeeded
+          200 | A: b                         | ''      | Succeeded
+          204 | Content-Encoding: gzip       | ''      | Succeeded
+          206 | Content-Range: bytes 0-1/9   | ok      | Rejected
+          206 | Content-Range: bytes 0-1/2   | ok      | Succeeded
+          206 | Content-Range: items 0-0/9   | [1]     | Succeeded
+          """)
+  void aBodyThatShowsItselfToBeAPartIsNotTheAnswer(
+      int status, String header, String body, String outcome) throws Exception {
+    server.script =
+        request -> {
+          request.write(
+              "HTTP/1.0 %d X\r\nContent-Type: text/plain\r\n%s\r\n\r\n%s"
+                  .formatted(status, header, body));
+          request.socket().close();
+        };
+
+    assertThat(leader.read(tool("read"), "{}")).asString().startsWith(outcome);
+  }
+
+  @Test
+  void unlessTheToolAskedForThatPart() throws Exception {
+    server.script = request -> request.reply(206, "12", "Content-Range: bytes 0-1/9");
+
+    assertThat(leader.read(tool("read", "headers: {range: bytes=0-1}"), "{}"))
+        .isEqualTo(success("12"));
+  }
 }

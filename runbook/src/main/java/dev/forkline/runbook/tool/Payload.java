@@ -61,7 +61,7 @@ public sealed interface Payload {
       if (utf8.length == 0) {
         return new Value(Json.NULL);
       }
-      boolean plain = type.name().equals("text/plain");
+      boolean plain = isPlain(type);
       boolean lines = dialect == Dialect.REVISED && isLines(type);
       Json json = (plain || lines) && !opensStructure(utf8) ? null : parsed(utf8);
       if (json != null) {
@@ -102,7 +102,7 @@ public sealed interface Payload {
                     "\\uFEFF?\\s*+(\\{|\\[\\s*+([{\\[\\]\"]|(-?[0-9.]++|true|false|null)\\s*+,))")
                 .matcher(text)
                 .lookingAt()
-            || (opensStructure(output) && JsonScan.shapeOf(output) == JsonScan.Shape.CUT_OFF);
+            || isCutJson(output);
     return meantAsJson
         ? new Unreadable(
             "the output is broken JSON. If it is meant as text, give the tool replies: text")
@@ -112,6 +112,19 @@ public sealed interface Payload {
   /** Whether the body is one JSON object or list, and is not declared to be the first of many. */
   static boolean isOneStructure(MediaType type, byte[] body) {
     return !isLines(type) && opensStructure(body) && parsed(body) != null;
+  }
+
+  /** Whether JSON that is cut off would be read as a string. Under any other type it is refused. */
+  static boolean isPlainTextOfCutJson(Tool tool, MediaType type, byte[] body) {
+    return isPlain(type) && !tool.endpoint().textReplies() && isCutJson(body);
+  }
+
+  private static boolean isCutJson(byte[] utf8) {
+    return opensStructure(utf8) && JsonScan.shapeOf(utf8) == JsonScan.Shape.CUT_OFF;
+  }
+
+  private static boolean isPlain(MediaType type) {
+    return type.name().equals("text/plain");
   }
 
   private static boolean isLines(MediaType type) {

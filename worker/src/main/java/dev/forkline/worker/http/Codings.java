@@ -3,20 +3,12 @@ package dev.forkline.worker.http;
 import dev.forkline.runbook.tool.Payload;
 import dev.forkline.runbook.tool.ReplyReader;
 import io.netty.handler.codec.http.HttpHeaders;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.Inflater;
-import java.util.zip.InflaterInputStream;
 
-/**
- * Takes the compression off a reply. The JDK's streams do it, since Netty's decoder passes a stream
- * that is cut short for a whole one, and would run on the thread that sends heartbeats.
- */
+/** Takes the compression off a reply. That is too slow for the thread that sends heartbeats. */
 public final class Codings {
   private static final int MAX_LAYERS = 3;
   private static final List<String> NO_CODING = List.of("", "identity", "chunked");
@@ -58,7 +50,7 @@ public final class Codings {
       throw new IOException("the reply has more than " + MAX_LAYERS + " content codings");
     }
     for (String coding : codings.reversed()) {
-      body = body.length > maxBytes ? body : decoded(coding, body, maxBytes + 1);
+      body = body.length > maxBytes ? body : decoded(coding, body, maxBytes);
     }
     if (reply.tooLarge() || body.length > maxBytes) {
       throw new IOException(ReplyReader.tooLarge(maxBytes));
@@ -66,30 +58,19 @@ public final class Codings {
     return body;
   }
 
-  private static byte[] decoded(String coding, byte[] body, int atMost) throws IOException {
+  private static byte[] decoded(String coding, byte[] body, int maxBytes) throws IOException {
     // Servers put other things here, such as their charset.
     if (!READ.contains(coding) && !NOT_READ.contains(coding) && Payload.isUtf8Text(body)) {
       return body;
     }
-    var coded = new ByteArrayInputStream(body);
-    try (var inflater = new Inflater(!hasZlibHeader(body));
-        InputStream plain =
-            switch (coding) {
-              case "gzip", "x-gzip" -> new GZIPInputStream(coded);
-              case "deflate" -> new InflaterInputStream(coded, inflater);
-              default -> throw new IOException("only gzip and deflate are supported");
-            }) {
-      return plain.readNBytes(atMost);
+    try {
+      if (!READ.contains(coding)) {
+        throw new IOException("only gzip and deflate are supported");
+      }
+      return Inflation.of(body, !coding.equals("deflate"), maxBytes);
     } catch (IOException e) {
-      String why = e.getMessage() == null ? "it is cut off" : e.getMessage();
-      throw new IOException("the reply's coding " + coding + " cannot be decoded: " + why, e);
+      throw new IOException(
+          "the reply's coding " + coding + " cannot be decoded: " + e.getMessage(), e);
     }
-  }
-
-  /** "deflate" means zlib's format, but some servers send the bare stream. */
-  private static boolean hasZlibHeader(byte[] body) {
-    return body.length > 1
-        && (body[0] & 0x0f) == 8
-        && (((body[0] & 0xff) << 8) | (body[1] & 0xff)) % 31 == 0;
   }
 }

@@ -173,7 +173,12 @@ final class HttpExchange {
       if (bodyBytes > maxBytes || (dropping && tapped)) {
         hangUp(
             new RequestEnding.Replied(
-                head.status().code(), head.headers(), new byte[0], true, false, mayBeRepeated));
+                head.status().code(),
+                head.headers(),
+                new byte[0],
+                true,
+                RequestEnding.End.MARKED,
+                mayBeRepeated));
         return;
       }
       if (dropping) {
@@ -269,10 +274,10 @@ final class HttpExchange {
   }
 
   private void replied(HttpResponse reply) {
-    boolean brokenOff =
-        connection.hasBrokenOff()
-            && !HttpUtil.isContentLengthSet(reply)
-            && !HttpUtil.isTransferEncodingChunked(reply);
+    RequestEnding.End end =
+        HttpUtil.isContentLengthSet(reply) || HttpUtil.isTransferEncodingChunked(reply)
+            ? RequestEnding.End.MARKED
+            : connection.end();
     leaveBacklog(true);
     connection.setReading(true);
     connection.release();
@@ -285,7 +290,7 @@ final class HttpExchange {
     }
     end(
         new RequestEnding.Replied(
-            reply.status().code(), reply.headers(), wholeBody(), false, brokenOff, mayBeRepeated));
+            reply.status().code(), reply.headers(), wholeBody(), false, end, mayBeRepeated));
     if (write && isWritten()) {
       connection.dropUnsentOnClose(false); // The tool would log a reset.
     }

@@ -18,22 +18,25 @@ public sealed interface RequestEnding {
     };
   }
 
+  /** What showed where a reply's body ended. */
+  enum End {
+    /** Its length, or its last chunk. */
+    MARKED,
+    /** Its connection was closed, as it also is when the server fails. */
+    CLOSED,
+    /** Its TLS connection was never properly closed. */
+    BROKEN_OFF
+  }
+
   /**
    * @param body empty if it was too large
-   * @param brokenOff whether nothing marks its end but a TLS connection that was never properly
-   *     closed
    * @param maybeToACopy whether a proxy may have sent the write twice, and this answers the second
    */
   record Replied(
-      int status,
-      HttpHeaders headers,
-      byte[] body,
-      boolean tooLarge,
-      boolean brokenOff,
-      boolean maybeToACopy)
+      int status, HttpHeaders headers, byte[] body, boolean tooLarge, End end, boolean maybeToACopy)
       implements RequestEnding {
     public Replied(int status, HttpHeaders headers, byte[] body, boolean tooLarge) {
-      this(status, headers, body, tooLarge, false, false);
+      this(status, headers, body, tooLarge, End.MARKED, false);
     }
 
     public boolean isSuccess() {

@@ -159,9 +159,14 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
     return used;
   }
 
-  /** Whether it is gone without TLS's {@code close_notify}, as when its server is killed. */
-  boolean hasBrokenOff() {
-    return origin.tls() != null && !saidGoodbye && !requireNonNull(channel).isActive();
+  /** For a body with no length. A server that is killed sends no {@code close_notify}. */
+  RequestEnding.End end() {
+    if (requireNonNull(channel).isActive()) {
+      return RequestEnding.End.MARKED; // By a status or a method that has no body.
+    }
+    return origin.tls() != null && !saidGoodbye
+        ? RequestEnding.End.BROKEN_OFF
+        : RequestEnding.End.CLOSED;
   }
 
   boolean isClosed() {
