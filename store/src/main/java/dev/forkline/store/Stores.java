@@ -1,10 +1,12 @@
 package dev.forkline.store;
 
+import dev.forkline.core.state.Program;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -72,6 +74,21 @@ public final class Stores implements AutoCloseable {
   public ShardStore shard(int shard) {
     return shards.computeIfAbsent(
         shard, _ -> new ShardStore(engine, directory.resolve("shard-" + shard), this::fileBytes));
+  }
+
+  /** A digest names a program by its content, so any shard's copy will do. */
+  public Optional<Program> program(String digest) {
+    for (ShardStore store : shards.values()) {
+      try {
+        Program found = store.program(digest);
+        if (found != null) {
+          return Optional.of(found);
+        }
+      } catch (StoreFailedException e) {
+        LOG.debug("A store that is closed or damaged was passed over", e);
+      }
+    }
+    return Optional.empty();
   }
 
   private int fileBytes() {

@@ -2,6 +2,7 @@ package dev.forkline.store;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.core.growth.Consignment;
 import dev.forkline.core.growth.Growth;
@@ -15,15 +16,21 @@ import dev.forkline.core.state.Descent;
 import dev.forkline.core.state.EndedWorkflow;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Postscript;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -31,6 +38,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One real store is split in two by the stewards of a parent and a child. */
 class GrowthFactsTest extends StoreFixture {
@@ -166,9 +175,103 @@ class GrowthFactsTest extends StoreFixture {
     assertThat(served).isEqualTo(new Descent(1, 2, List.of()));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWorkflowThatBeginsDuringTheCopyBringsAProgramThatHadBeenSwept(boolean fails) {
+    Facts old = moving(0);
+    commit(store, withProgram(old));
+    commit(store, old.end(0, Status.COMPLETED, 1));
+    commit(store, withProgram(new Facts(new WorkflowKey("default", "other"), "other", 2 * DAY)));
+    assertThat(store.program(old.runbook())).isNull();
+    reach(GrowthStage.COPYING);
+
+    Facts fresh = moving("fresh", 2 * DAY);
+    commit(store, withProgram(fresh));
+    if (fails) {
+      commit(store, fresh.end(0, Status.FAILED, 2 * DAY));
+    }
+    grow();
+
+    assertThat(child.program(fresh.runbook())).isEqualTo(programOf(fresh));
+  }
+
+  @Test
+  void aLostProgramThatIsFoundDuringTheCopyFollowsItsWorkflow() {
+    Facts stuck = moving(0);
+    commit(store, stuck.start());
+    reach(GrowthStage.COPYING);
+
+    commit(store, new Batch(List.of(new Fact.ProgramKept(programOf(stuck), 1))));
+    grow();
+
+    assertThat(child.program(stuck.runbook())).isEqualTo(programOf(stuck));
+  }
+
+  private static Program programOf(Facts workflow) {
+    return new Program(workflow.runbook(), Json.NULL, Map.of());
+  }
+
+  private static Batch withProgram(Facts workflow) {
+    var facts = new ArrayList<>(workflow.start().facts());
+    facts.addFirst(new Fact.ProgramLogged(programOf(workflow)));
+    return new Batch(facts);
+  }
+
+  @Test
+  void aLargeResultMovesInItsPieces() throws IOException {
+    Facts moving = moving(0);
+    Json result = Facts.noise(random, 300_000);
+    commit(store, moving.start());
+    commit(store, endWith(moving, result));
+    store.restore(snapshot("before"));
+    grow();
+
+    Progress end =
+        new StoredValues(child, moving.key(), 0).load(requireNonNull(child.progress(moving.key())));
+    assertThat(((Phase.Ended) end.phase()).output()).isEqualTo(result);
+  }
+
+  @Test
+  void aResultThatLacksAPieceIsDamageAndNoExpiry() {
+    Facts moving = moving(0);
+    commit(store, moving.start());
+    Batch end =
+        BatchPacker.pack(endWith(moving, Facts.noise(random, 70_000)), BatchPacker.INLINE_BYTES);
+    store.apply(
+        new Batch(end.facts().stream().filter(it -> !(it instanceof Fact.ValueLogged)).toList()));
+    assertCopyFailsAt(moving.key());
+  }
+
+  @Test
+  void aHistoryThatLacksAStepIsDamageAndNoExpiry() {
+    Facts moving = moving(0);
+    commit(store, moving.start());
+    commit(store, moving.end(1, Status.COMPLETED, 5));
+    assertCopyFailsAt(moving.key());
+  }
+
+  private void assertCopyFailsAt(WorkflowKey key) {
+    var reported = new ArrayList<CorruptStoreException>();
+    store.reportTo(reported::add);
+    assertThatThrownBy(this::grow)
+        .isInstanceOf(StoreFailedException.class)
+        .hasMessageContaining("lacks a part of " + key);
+    assertThat(reported).as("or each next leader would give up its files too").isEmpty();
+    assertThat(child.progress(key)).isNull();
+  }
+
+  private static Batch endWith(Facts workflow, Json result) {
+    return workflow.enter(
+        0, new Phase.Ended(Status.COMPLETED, result, null, 5, List.of(), List.of(), null));
+  }
+
   private static Facts moving(long startedAt) {
+    return moving("w", startedAt);
+  }
+
+  private static Facts moving(String prefix, long startedAt) {
     return IntStream.iterate(0, i -> i + 1)
-        .mapToObj(i -> Facts.of("w" + i, startedAt))
+        .mapToObj(i -> Facts.of(prefix + i, startedAt))
         .filter(it -> it.key().shard(2) == 1)
         .findFirst()
         .orElseThrow();

@@ -11,10 +11,12 @@ import dev.forkline.runbook.Tool;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,6 +28,7 @@ public final class LocalCatalog implements Catalog {
   private final BooleanSupplier isCurrent;
   private volatile BooleanSupplier unsafe = () -> false;
   private volatile BiPredicate<String, String> noOlderKeys = (_, _) -> false;
+  private volatile Function<String, Optional<Program>> storedPrograms = _ -> Optional.empty();
   private volatile boolean fresh;
   private volatile Index index = new Index(CatalogState.initial(), null);
 
@@ -93,6 +96,21 @@ public final class LocalCatalog implements Catalog {
   public @Nullable Program program(String namespace, String runbook) {
     OpenNamespace in = state().volumes().open(namespace);
     return in == null ? null : in.program(runbook);
+  }
+
+  /** {@code stores} gives the program of a digest, if any of this node's replicas has it. */
+  public void findingProgramsIn(Function<String, Optional<Program>> stores) {
+    storedPrograms = stores;
+  }
+
+  @Override
+  public @Nullable Program findProgram(String namespace, String runbook, String digest) {
+    return Stream.ofNullable(state().volumes().open(namespace))
+        .flatMap(in -> in.keptPrograms(runbook))
+        .filter(program -> program.digest().equals(digest))
+        .findFirst()
+        .or(() -> storedPrograms.apply(digest))
+        .orElse(null);
   }
 
   @Override

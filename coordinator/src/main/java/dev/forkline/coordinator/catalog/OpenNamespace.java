@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A namespace that is in use, with what has been worked out from it. Thread-safe. */
@@ -36,6 +37,28 @@ final class OpenNamespace {
       tools.put(tool, requireNonNull(namespace.tools().get(tool)).current().source());
     }
     return Program.of(runbook.current().source(), tools);
+  }
+
+  /** The current one, and each kept version with the tools that stood beside it last. */
+  Stream<Program> keptPrograms(String name) {
+    Stream<Program> former =
+        Stream.ofNullable(namespace.runbooks().get(name))
+            .flatMap(runbook -> runbook.versions().stream())
+            .map(version -> linkRetired(version.source()));
+    return Stream.concat(Stream.ofNullable(program(name)), former);
+  }
+
+  private Program linkRetired(Json source) {
+    RetiredRunbooks.Retired version = retired.get(source.digest());
+    if (version == null) {
+      return Program.of(source, Map.of()); // One that calls no tool leaves no record.
+    }
+    var tools = new HashMap<String, Json>();
+    version
+        .tools()
+        .forEach(
+            (tool, digest) -> tools.put(tool, RetiredRunbooks.toolIn(namespace, tool, digest)));
+    return Program.of(source, tools);
   }
 
   @Nullable Tool toolBeside(String runbook, String source, String tool) {

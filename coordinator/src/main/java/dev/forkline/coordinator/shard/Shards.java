@@ -90,6 +90,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
         new SideThreads(
             Math.max(1, Runtime.getRuntime().availableProcessors() / 2), node.admission()::used);
     node.metadata().catalog().seeingNoOlderKeysIf(this::seesNoOlderKeys);
+    node.metadata().catalog().findingProgramsIn(stores::program);
     node.mesh().answer(REQUEST, this::answer);
     node.mesh().answer(StewardShell.CONSIGN, this::take);
     node.metadata().watchGrowth(() -> stewards().forEach(StewardShell::heed));

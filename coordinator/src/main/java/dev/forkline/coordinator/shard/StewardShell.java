@@ -19,6 +19,7 @@ import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Descent;
 import dev.forkline.core.state.Store;
 import dev.forkline.replication.Log;
+import dev.forkline.store.StoreFailedException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -106,9 +107,9 @@ final class StewardShell implements StewardPorts {
   /** The next leader would copy the same, and could fail the same way for ever. */
   private void giveUp(RuntimeException cause) {
     LOG.error("Shard {} met an error as it grew, and gives up its term", log.group(), cause);
-    var _ =
-        node.metadata()
-            .abandonGrowth("shard " + log.group() + " met an error on " + node.mesh().self());
+    String where = "shard " + log.group() + " met an error on " + node.mesh().self();
+    String what = cause instanceof StoreFailedException ? " (" + cause.getMessage() + ")" : "";
+    var _ = node.metadata().abandonGrowth(where + what);
     after(PAUSE_AFTER_BUG_MILLIS, () -> log.resign(term));
   }
 

@@ -14,6 +14,7 @@ import dev.forkline.runbook.ToolEffect;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,19 @@ class CatalogStateTest {
 
     assertThat(requireNonNull(catalog.program(NS, "r")).digest()).isNotEqualTo(before.digest());
     assertThat(catalog.program(NS, "nope")).isNull();
+  }
+
+  @Test
+  void aLostProgramIsFoundAmongReplacedVersionsAndThenInTheNodesStores() {
+    Program first = requireNonNull(local().program(NS, "r"));
+    apply(Command.of("ana", now, runbook(2, ToolEffect.WRITE)).in(Formats.FOURTH));
+    var catalog = local();
+    assertThat(catalog.program(NS, "r")).isNotEqualTo(first);
+    assertThat(catalog.findProgram(NS, "r", first.digest())).isEqualTo(first);
+
+    assertThat(catalog.findProgram(NS, "deleted", first.digest())).isNull();
+    catalog.findingProgramsIn(_ -> Optional.of(first));
+    assertThat(catalog.findProgram(NS, "deleted", first.digest())).isEqualTo(first);
   }
 
   @Test

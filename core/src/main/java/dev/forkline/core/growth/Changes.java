@@ -52,6 +52,7 @@ final class Changes {
             Fact.ItemsChanged _ -> {}
         // These are of the whole shard. Export reads them once it is sealed.
         case Fact.Allowed _,
+            Fact.ProgramKept _,
             Fact.Refills _,
             Fact.OlderKeysEnded _,
             Fact.OlderResumesEnded _,
@@ -61,7 +62,6 @@ final class Changes {
             Fact.Emptied _,
             Fact.WorkflowLeft _,
             Fact.IdKept _,
-            Fact.ProgramKept _,
             Fact.PostscriptsKept _ -> {}
       }
     }

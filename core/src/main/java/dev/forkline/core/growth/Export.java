@@ -33,6 +33,7 @@ final class Export {
   private final Store store;
   private final Changes changes;
   private final Crates crates;
+  private final ProgramExport programs;
   private final WorkflowExport workflows;
   private final Set<WriteId> sentWrites = new HashSet<>();
 
@@ -51,7 +52,8 @@ final class Export {
     this.store = store;
     this.changes = changes;
     this.crates = crates;
-    workflows = new WorkflowExport(store, crates);
+    programs = new ProgramExport(store, crates);
+    workflows = new WorkflowExport(store, crates, programs);
   }
 
   long workflows() {
@@ -79,6 +81,7 @@ final class Export {
     planFirings();
     if (sealed && hasCaughtUp()) {
       once(workflows::dropVanished);
+      once(programs::addFoundSince);
       once(this::addRecordsOfTheShard);
     }
   }

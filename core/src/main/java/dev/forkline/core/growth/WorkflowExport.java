@@ -7,7 +7,6 @@ import dev.forkline.core.state.EndedWorkflow;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Postscript;
-import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Store;
@@ -19,7 +18,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,15 +30,14 @@ final class WorkflowExport {
   /** What a child has of a workflow that is live there. The items are as this store holds them. */
   private record Sent(String nonce, int steps, List<StepRecord> items) {}
 
-  private record SentProgram(int child, String digest) {}
-
   private final Store store;
   private final Crates crates;
   private final Map<WorkflowKey, Sent> sent = new LinkedHashMap<>();
-  private final Set<SentProgram> programs = new HashSet<>();
+  private final ProgramExport programs;
   private long count;
 
-  WorkflowExport(Store store, Crates crates) {
+  WorkflowExport(Store store, Crates crates, ProgramExport programs) {
+    this.programs = programs;
     this.store = store;
     this.crates = crates;
   }
@@ -72,8 +69,12 @@ final class WorkflowExport {
   /** Returns false if there is more. */
   boolean addEnded(EndedWorkflow ended) {
     WorkflowKey key = ended.key();
-    Progress progress = crates.isChild(childOf(key)) ? store.progress(key) : null;
+    if (!crates.isChild(childOf(key))) {
+      return true;
+    }
+    Progress progress = store.progress(key);
     if (progress == null) {
+      store.requireExpired(ended);
       return true;
     }
     Submission submission = store.submission(key);
@@ -81,8 +82,10 @@ final class WorkflowExport {
     if (!progress.status().isEnded()) {
       return !kept; // Another workflow has its id by now, or its end is just being stored.
     }
-    Fit fit = submission != null && kept ? add(submission, progress) : Fit.GONE;
+    Progress end = kept ? store.end(key) : null;
+    Fit fit = submission != null && end != null ? add(submission, end) : Fit.GONE;
     if (fit == Fit.GONE) {
+      store.requireExpired(ended); // Or this replica's loss would become that of every copy.
       drop(key);
       var id = new Fact.IdKept(key, ended.runbook(), ended.startedAt(), bare(progress));
       crates.add(childOf(key), id, 0);
@@ -99,7 +102,7 @@ final class WorkflowExport {
   private enum Fit {
     WHOLE,
     PART,
-    /** The store has dropped the history, which it may do at any moment after the end. */
+    /** The store lacks some of the history, which it may drop at any moment after the end. */
     GONE
   }
 
@@ -230,13 +233,8 @@ final class WorkflowExport {
 
     void pack(boolean ends) {
       int child = childOf(key);
-      if (starts && programs.add(new SentProgram(child, submission.program()))) {
-        Program program = store.program(submission.program());
-        if (program != null) {
-          long tools = program.tools().values().stream().mapToLong(Json::size).sum();
-          var kept = new Fact.ProgramKept(program, submission.startedAt());
-          crates.add(child, kept, program.runbook().size() + tools);
-        }
+      if (starts) {
+        programs.addFor(submission, child);
       }
       for (int i = 0; i < facts.size(); i++) {
         crates.add(child, facts.get(i), i == 0 ? bytes : 0);

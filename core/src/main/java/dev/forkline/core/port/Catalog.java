@@ -22,6 +22,12 @@ public interface Catalog {
   /** The current version of a runbook, with its tools. */
   @Nullable Program program(String namespace, String runbook);
 
+  /** A runbook's program with this digest, for a store that has lost it; null if none is known. */
+  default @Nullable Program findProgram(String namespace, String runbook, String digest) {
+    Program current = program(namespace, runbook);
+    return current != null && current.digest().equals(digest) ? current : null;
+  }
+
   /** The current definition of a tool. */
   @Nullable Tool tool(String namespace, String name);
 

@@ -99,7 +99,7 @@ public sealed interface Fact {
   @Since(Formats.FOURTH)
   record IdKept(WorkflowKey key, String runbook, long startedAt, Progress end) implements Fact {}
 
-  /** A program that another shard logged by that time. It makes no room by dropping others. */
+  /** A program from another shard or the catalog, in use at that time. It drops no others. */
   @Since(Formats.FOURTH)
   record ProgramKept(Program program, long at) implements Fact {}
 

@@ -7,6 +7,7 @@ import dev.forkline.core.codec.Codec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A store on the heap that drops nothing, for runs without a disk. Not thread-safe. */
+/** A store on the heap that drops nothing unasked, for runs without a disk. Not thread-safe. */
 public final class MemoryStore implements Store {
   private final Map<String, Program> programs = new HashMap<>();
   private final Map<WorkflowKey, Submission> submissions = new HashMap<>();
@@ -90,6 +91,29 @@ public final class MemoryStore implements Store {
                 (_, _) -> last.fullAt().isEmpty() ? null : last);
       }
     }
+  }
+
+  /**
+   * Drops the programs that a store on disk drops a day after their last use. Call it only before a
+   * leader begins, since a leader counts on those that it has logged.
+   */
+  public void sweepPrograms() {
+    var needed = new HashSet<String>();
+    submissions.forEach(
+        (key, submission) -> {
+          if (needsItsProgram(key)) {
+            needed.add(submission.program());
+          }
+        });
+    programs.keySet().retainAll(needed);
+  }
+
+  /** Whether a workflow is live, can be resumed, or still has a write. */
+  private boolean needsItsProgram(WorkflowKey key) {
+    Status status = requireNonNull(progress.get(key)).status();
+    return !status.isEnded()
+        || status == Status.FAILED
+        || writes.keySet().stream().anyMatch(write -> write.workflow().equals(key));
   }
 
   private boolean holds(WorkflowKey key, String nonce) {
@@ -229,6 +253,19 @@ public final class MemoryStore implements Store {
   @Override
   public List<EndedWorkflow> endings(long from, int limit) {
     return endings.tailMap(from).values().stream().limit(limit).toList();
+  }
+
+  @Override
+  public @Nullable Progress end(WorkflowKey key) {
+    Progress last = progress.get(key);
+    return last != null && last.status().isEnded() && submissions.containsKey(key) ? last : null;
+  }
+
+  @Override
+  public void requireExpired(EndedWorkflow ended) {
+    Submission its = submissions.get(ended.key());
+    invariant(
+        its == null || its.startedAt() != ended.startedAt(), "a history is whole", ended.key());
   }
 
   @Override

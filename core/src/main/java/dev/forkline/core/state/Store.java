@@ -81,6 +81,15 @@ public interface Store {
   /** The first whose numbers are {@code from} or more, in the order in which they ended. */
   List<EndedWorkflow> endings(long from, int limit);
 
+  /** The progress that ended a workflow, with its result. It goes with the history. */
+  @Nullable Progress end(WorkflowKey key);
+
+  /**
+   * For a reader that has missed a part of this history. It returns only if the store has a record
+   * of dropping that. Otherwise the store is damaged, and throws.
+   */
+  void requireExpired(EndedWorkflow ended);
+
   /** The first keys with a receipt that follow {@code after}, in some fixed order. */
   List<KeyId> appliedKeys(@Nullable KeyId after, int limit);
 

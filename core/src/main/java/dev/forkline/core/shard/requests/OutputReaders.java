@@ -79,7 +79,7 @@ final class OutputReaders {
     }
     // It is parked, so its values cannot be relied on to load.
     Submission submission = requireNonNull(context.store.submission(key));
-    Program program = requireNonNull(context.store.program(submission.program()));
+    Program program = requireNonNull(context.programOf(submission));
     Set<String> steps =
         new HashSet<>(write.workflow().equals(key) ? Set.of(write.step()) : Set.of());
     progressLog.progress().doubts().stream()

@@ -56,7 +56,7 @@ final class Resumption {
     if (!(progress.phase() instanceof Phase.Ended ended) || ended.status() != Status.FAILED) {
       return ClientRequests.conflict("Only a failed workflow can be resumed.");
     }
-    Program program = context.store.program(from.program());
+    Program program = context.programOf(from);
     if (program == null || context.now() - ended.at() > WITHIN_MILLIS) {
       return ClientRequests.conflict("It failed more than 23 hours ago. Start a new workflow.");
     }

@@ -8,6 +8,7 @@ import dev.forkline.core.shard.NodePorts;
 import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
+import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.Submission;
@@ -152,6 +153,18 @@ public final class Context {
     List<Effect> taken = effects;
     effects = new ArrayList<>();
     return taken;
+  }
+
+  /** The program that a workflow began with; null if neither the store nor the node has it. */
+  public @Nullable Program programOf(Submission workflow) {
+    Program stored = store.program(workflow.program());
+    return stored != null ? stored : lostProgramOf(workflow);
+  }
+
+  /** A growth under an earlier release could move a workflow without its program. */
+  public @Nullable Program lostProgramOf(Submission workflow) {
+    return node.catalog()
+        .findProgram(workflow.key().namespace(), workflow.runbook(), workflow.program());
   }
 
   /** Whether an operator holds this write. */

@@ -35,7 +35,7 @@ public final class ToolChoice {
     Program program =
         submission == null || !submission.nonce().equals(notice.nonce())
             ? null
-            : context.store.program(submission.program());
+            : context.programOf(submission);
     return program == null ? null : program.runbook().digest();
   }
 

@@ -3,6 +3,7 @@ package dev.forkline.core.shard.workflow;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.shard.WorkflowBug;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.progress.ProgressLog;
@@ -56,10 +57,24 @@ public final class Runs {
       add(
           submission,
           progress,
-          () -> requireNonNull(programs.computeIfAbsent(submission.program(), store::program)),
+          () ->
+              requireNonNull(programs.computeIfAbsent(submission.program(), _ -> load(submission))),
           program -> Prefix.stored(context, submission, program, progress.committed()),
           null);
     }
+  }
+
+  private @Nullable Program load(Submission workflow) {
+    Program stored = context.store.program(workflow.program());
+    if (stored != null) {
+      return stored;
+    }
+    Program found = context.lostProgramOf(workflow);
+    if (found != null && context.hasFormat(Formats.FOURTH)) {
+      context.pendingFacts.record(
+          workflow.key().namespace(), new Fact.ProgramKept(found, context.now()), found.bytes());
+    }
+    return found;
   }
 
   /**

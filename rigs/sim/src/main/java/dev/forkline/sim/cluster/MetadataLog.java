@@ -6,9 +6,12 @@ import dev.forkline.core.growth.Growth;
 import dev.forkline.core.growth.Growth.GrowthStage;
 import dev.forkline.core.growth.Headway;
 import dev.forkline.core.state.EndedWorkflow;
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Store;
+import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.sim.world.Fault;
@@ -147,9 +150,14 @@ final class MetadataLog {
   }
 
   private static List<?> allOf(WorkflowKey key, Store store) {
+    Submission submission = store.submission(key);
+    Progress progress = store.progress(key);
+    boolean mayGoOn =
+        progress != null && (!progress.status().isEnded() || progress.status() == Status.FAILED);
     return Arrays.asList(
-        store.submission(key),
-        store.progress(key),
+        submission,
+        mayGoOn && submission != null ? store.program(submission.program()) : null,
+        progress,
         store.steps(key, 0, ALL),
         store.postscripts(key),
         store.writes().stream()

@@ -42,6 +42,7 @@ final class Tenure implements StewardPorts {
     this.number = number;
     cluster.world.tell(this, () -> "leads " + log);
     log.entriesFrom(0).forEach(store::apply);
+    store.sweepPrograms(); // No seed lasts for the day that a real store waits.
     applied = log.entriesFrom(0).size();
     steward =
         new Steward(
