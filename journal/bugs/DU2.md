@@ -8,3 +8,6 @@ Found by the tester of disks and history, from a hang of `FullDiskTest` in 4 of 
 - **Test.** `ApplierStopTest` holds the applier until Ratis waits for it, and then closes the log. It hangs without the fix.
 - **What does not work as a test.** Holding `apply` and failing the replica: the supervisor waits for the machine before it closes Ratis. So the test has Ratis begin to close by itself, as it does after a failed write.
 - **Cost.** One more reach into Ratis's private parts. Its main branch has since mended the applier, so this can go with an upgrade.
+
+`FullDiskTest#aLogThatIsKeptForAnAbsentReplicaLeavesTheReserveFree` had also failed once, for a fault of its own. No snapshot begins while one is being published, and the log since the last but one always stays, so it counted on quick snapshots.
+It now slows them, and has its last two entries wait for the snapshot before. Its entries and bounds are the same.

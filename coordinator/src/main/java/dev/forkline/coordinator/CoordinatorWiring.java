@@ -65,7 +65,6 @@ import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.coordinator.workers.WorkerRelay;
 import dev.forkline.coordinator.workers.WorkerSilence;
 import dev.forkline.core.codec.Formats;
-import dev.forkline.core.growth.Growth;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.speculation.Tactics;
@@ -190,7 +189,8 @@ final class CoordinatorWiring {
     quotas = QuotaKeeper.among(mesh, this::shardsThatCount, this::quotaOf);
     admission = new AdmissionController(ClusterClock::monotonicMillis, quotas);
     metadata = own(new MetadataCopy(mesh, shelf, founding, format::get, this::take));
-    stores.waiveBudgetWhile(() -> isSpreading() || isGrowing());
+    stores.waiveBudgetWhile(this::isSpreading);
+    stores.chargeOnly(this::staysHere);
     upgrade = new Upgrade(mesh, metadata, network::peers);
     Catalog catalog =
         metadata
@@ -424,17 +424,19 @@ final class CoordinatorWiring {
     return clock.isAgreed() ? clock.now() : 0;
   }
 
-  /** Or copies would push out history, even those of an attempt that is then abandoned. */
-  private boolean isGrowing() {
-    Growth growth = metadata.growth();
-    return growth != null && growth.isUnderWay();
+  private boolean staysHere(int shard) {
+    Topology topology = metadata.topology();
+    return topology != null
+        && topology.isInUse(shard)
+        && topology.group(shard).members().contains(config.id());
   }
 
   private boolean isSpreading() {
     Metadata copy = metadata.get();
     long freeBytes = data.root().toFile().getUsableSpace();
     return copy == null
-        || RestoreSpread.excusesBudget(copy, mesh.live(), config.coordinators().size(), freeBytes);
+        || RestoreSpread.excusesBudget(copy, mesh.live(), config.coordinators().size(), freeBytes)
+        || RestoreSpread.awaitsLatecomers(copy.catalog(), clock.now(), freeBytes);
   }
 
   private void take(Metadata copy) {

@@ -1,14 +1,21 @@
 package dev.forkline.coordinator;
 
+import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.placement.Assignment;
 import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.state.Restore;
+import java.time.Duration;
 import java.util.List;
 
 /** A restored cluster starts with every shard on its founder, whose budget is for only a share. */
 final class RestoreSpread {
   private static final long MIN_FREE_BYTES = 1L << 30;
+
+  /** Its operator may release it before all have started. */
+  private static final long LATECOMERS_MILLIS = Duration.ofHours(1).toMillis();
 
   private RestoreSpread() {}
 
@@ -31,5 +38,16 @@ final class RestoreSpread {
             || topology.groups().values().stream().anyMatch(Assignment::moving)
             || !Placement.next(topology, live).equals(topology);
     return unsettled && freeBytes > MIN_FREE_BYTES;
+  }
+
+  /** Whether coordinators that no config names may have yet to join a restored cluster. */
+  static boolean awaitsLatecomers(CatalogState catalog, long now, long freeBytes) {
+    Restore restore = catalog.restore();
+    if (restore == null || freeBytes <= MIN_FREE_BYTES) {
+      return false;
+    }
+    return now - LATECOMERS_MILLIS < restore.at()
+        || catalog.holds().stream()
+            .anyMatch(hold -> hold.level().equals(Level.CLUSTER) && hold.at() <= restore.at());
   }
 }

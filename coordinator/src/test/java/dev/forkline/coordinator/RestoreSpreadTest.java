@@ -4,9 +4,13 @@ import static dev.forkline.coordinator.peers.Listener.contact;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.state.Restore;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +31,21 @@ class RestoreSpreadTest {
   void nothingElseLetsADiskFill() {
     assertThat(excuses(RESTORED, on("a", "b", "c"), 0)).isFalse();
     assertThat(excuses(CatalogState.initial(), on("a", "b", "c"), ROOMY)).isFalse();
+  }
+
+  @Test
+  void coordinatorsThatNoConfigNamesAreAwaitedWhileItIsHeldAndForAnHourAtLeast() {
+    long day = Duration.ofDays(1).toMillis();
+    var hold = new Change.HoldWrites(Level.CLUSTER, "");
+    CatalogState held = RESTORED.apply(Command.of("restore", 0, hold)).state();
+    CatalogState heldAgain = RESTORED.apply(Command.of("ana", day, hold)).state();
+
+    assertThat(RestoreSpread.awaitsLatecomers(held, day, ROOMY)).isTrue();
+    assertThat(RestoreSpread.awaitsLatecomers(RESTORED, 20_000, ROOMY)).isTrue();
+    assertThat(RestoreSpread.awaitsLatecomers(RESTORED, day, ROOMY)).isFalse();
+    assertThat(RestoreSpread.awaitsLatecomers(heldAgain, day, ROOMY)).isFalse();
+    assertThat(RestoreSpread.awaitsLatecomers(held, 0, 0)).isFalse();
+    assertThat(RestoreSpread.awaitsLatecomers(CatalogState.initial(), 0, ROOMY)).isFalse();
   }
 
   private static Topology on(String... ids) {

@@ -23,6 +23,11 @@ public interface Machine {
    */
   void restore(@Nullable Path snapshot) throws IOException;
 
+  /**
+   * The disk is full: deletes what no snapshot holds. The next use begins with {@link #restore}.
+   */
+  default void discard() throws IOException {}
+
   /** Applies one committed entry. Indexes rise, but skip those that the log uses for itself. */
   void apply(long index, byte[] entry) throws IOException;
 

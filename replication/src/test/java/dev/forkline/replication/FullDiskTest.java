@@ -3,6 +3,7 @@ package dev.forkline.replication;
 import static dev.forkline.replication.Cluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.forkline.replication.GroupStatus.Role;
 import dev.forkline.replication.wire.Message;
@@ -10,6 +11,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,9 +113,18 @@ class FullDiskTest {
   void aLogThatIsKeptForAnAbsentReplicaLeavesTheReserveFree() throws Exception {
     try (var cluster = new Cluster(roomy)) {
       foundWithALargeStore(cluster);
+      // Followers keep only what their leader keeps.
+      cluster.wires.drop(call -> call.from().equals("c") && call.request() instanceof Message.Vote);
+      cluster.awaitNoLag("a");
       cluster.kill("b");
+      cluster.ledger("c").whenVerifying = () -> LockSupport.parkNanos(100_000_000);
 
-      cluster.commitMany("x".repeat(20_000), 60);
+      cluster.commitMany("x".repeat(20_000), 58);
+      // The log since the last snapshot but one always stays, and none begins during another.
+      for (int last = 58; last < 60; last++) {
+        awaitSnapshotOf(cluster, "c");
+        cluster.commit("x".repeat(20_000) + last);
+      }
 
       cluster.await("c to purge", () -> cluster.logBytes("c") < 200_000);
       assertThat(cluster.logBytes("a")).isGreaterThan(1_000_000);
@@ -134,6 +146,36 @@ class FullDiskTest {
       Files.delete(ballast);
       cluster.assertNothingLost("a", "b", "c");
     }
+  }
+
+  @Test
+  void aMachineThatHasFilledTheDiskGivesUpItsWorkingFiles() throws Exception {
+    try (var cluster = new Cluster(disk)) {
+      cluster.found("a");
+      cluster.commit("before");
+      Path copies = Files.createFile(disk.resolve("copies"));
+      var filled = new CompletableFuture<Boolean>();
+      cluster.ledger("a").whenDiscarding =
+          () -> {
+            filled.join();
+            Files.deleteIfExists(copies);
+          };
+
+      Throwable full = catchThrowable(() -> fill(copies));
+      filled.complete(true);
+
+      assertThat(full).hasMessageContaining("No space");
+      cluster.await("the working files to go", () -> !Files.exists(copies));
+      cluster.assertNothingLost("a");
+    }
+  }
+
+  private static void awaitSnapshotOf(Cluster cluster, String node) throws Exception {
+    long committed = cluster.status("a").appliedIndex();
+    cluster.await(node + " to catch up", () -> cluster.status(node).appliedIndex() >= committed);
+    Object publishing =
+        cluster.inside(node, "supervisor", "trustFilter", "engine", "applier", "publishing");
+    assertThat(succeeds((CompletableFuture<?>) publishing)).isTrue();
   }
 
   private static void fill(Path file) throws IOException {

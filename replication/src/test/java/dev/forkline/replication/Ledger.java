@@ -31,6 +31,7 @@ final class Ledger implements Machine {
   volatile Hook duringSnapshot = () -> {};
 
   volatile Hook whenVerifying = () -> {};
+  volatile Hook whenDiscarding = () -> {};
   volatile Runnable whenDeposed = () -> {};
   private final String node;
   private final History history;
@@ -61,6 +62,11 @@ final class Ledger implements Machine {
       lines.subList(1, lines.size()).forEach(this::add);
       snapshotsRestored.incrementAndGet();
     }
+  }
+
+  @Override
+  public void discard() throws IOException {
+    whenDiscarding.run();
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -65,6 +66,20 @@ final class Database implements AutoCloseable {
   /** Whether any key continues {@code prefix}. */
   boolean hasAny(Key prefix) throws RocksDBException {
     return visit(prefix, prefix.end(), 1, _ -> true) > 0;
+  }
+
+  /** The size of the rows whose keys continue {@code prefix}, before they are compressed. */
+  long bytesUnder(Key prefix) throws RocksDBException {
+    var bytes = new LongAdder();
+    visit(
+        prefix,
+        prefix.end(),
+        Integer.MAX_VALUE,
+        row -> {
+          bytes.add((long) row.key().length + row.value().length);
+          return true;
+        });
+    return bytes.sum();
   }
 
   /** Every record whose key continues {@code prefix}. */

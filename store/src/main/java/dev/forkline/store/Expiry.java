@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.EndedWorkflow;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.store.Database.Change;
@@ -52,7 +54,11 @@ final class Expiry {
   /** Of the workflows that had rows in the history's family. */
   private long latestStartDropped = -1;
 
+  /** How much has yet to go for the budget. */
+  private long excessBytes;
+
   private boolean droppedAny;
+  private long movedFrom;
   private @Nullable FileFailedException damage;
   private long passedFrom;
   private long firstPassed = Long.MAX_VALUE;
@@ -69,18 +75,23 @@ final class Expiry {
 
   void run(long historyMillis, long budgetBytes) throws RocksDBException {
     Marks before = tables.marks;
-    long keepFrom = firstEndingWithin(budgetBytes);
-    inChunks(change -> dropHistories(change, ages.before(now, historyMillis), keepFrom));
+    long needed = tables.neededBytes();
+    excessBytes = needed > budgetBytes ? needed - (long) (TARGET_SHARE_OF_BUDGET * budgetBytes) : 0;
+    inChunks(change -> dropHistories(change, ages.before(now, historyMillis)));
     inChunks(this::dropSettled);
     inChunks(this::dropIds);
     inChunks(this::dropPassed);
     inChunks(this::dropKeys);
     inChunks(this::dropFirings);
+    Marks after = tables.marks;
+    compact(
+        (after.history() - before.history())
+            / (double) Math.max(1, after.next() - before.history()));
+  }
+
+  /** {@code share} is how much of the histories, from the oldest on, this round has walked. */
+  private void compact(double share) throws RocksDBException {
     if (latestStartDropped >= 0) {
-      Marks after = tables.marks;
-      double share =
-          (after.history() - before.history())
-              / (double) Math.max(1, after.next() - before.history());
       database.compact(Keys.ALL_HISTORY, Keys.ALL_HISTORY.and(latestStartDropped + 1), share);
     }
     if (droppedAny) {
@@ -94,10 +105,33 @@ final class Expiry {
     }
   }
 
-  /** Frees what expired keys and programs still take, so that no history goes in their place. */
+  /**
+   * Frees what expired keys and programs and moved workflows still take, so that no history goes in
+   * their place.
+   */
   void reclaim(long worthBytes) throws RocksDBException {
     inChunks(this::dropKeys);
     database.reclaim(Keys.ALL_APPLIED_KEYS, Keys.ALL_PROGRAMS.end(), worthBytes);
+    if (tables.remit instanceof Remit.Serving serving && !serving.equals(tables.clearedUnder)) {
+      inChunks(change -> dropMoved(change, serving));
+      tables.clearedUnder = serving;
+      compact(1);
+    }
+  }
+
+  /** A growth has given these to another shard. */
+  private boolean dropMoved(Change change, Remit remit) throws RocksDBException {
+    List<EndedWorkflow> endings = tables.endings(movedFrom, CHUNK);
+    for (EndedWorkflow each : endings) {
+      movedFrom = each.number() + 1;
+      if (!remit.shows(each.key())) {
+        Summary ended = requireNonNull(database.get(Keys.ending(each.number()), Summary.class));
+        if (hasHistory(ended)) {
+          expireHistory(change, ended);
+        }
+      }
+    }
+    return endings.size() == CHUNK;
   }
 
   /** Its records in files are only released. A {@link Thinning} takes them off the disk. */
@@ -124,20 +158,7 @@ final class Expiry {
     change.delete(Keys.ending(ending));
   }
 
-  /** Takes histories to be of equal size. If they are not, the next round drops more. */
-  private long firstEndingWithin(long budgetBytes) throws RocksDBException {
-    long onDisk = tables.diskBytes();
-    if (onDisk <= budgetBytes) {
-      return 0;
-    }
-    long used = Math.max(1, onDisk - tables.files.releasedBytes());
-    double excess = 1 - TARGET_SHARE_OF_BUDGET * budgetBytes / used;
-    Marks marks = tables.marks;
-    return marks.history() + (long) Math.ceil(excess * (marks.next() - marks.history()));
-  }
-
-  private boolean dropHistories(Change change, long endedBefore, long keepFrom)
-      throws RocksDBException {
+  private boolean dropHistories(Change change, long endedBefore) throws RocksDBException {
     Marks marks = tables.marks;
     long number = marks.history();
     for (long end = Math.min(number + CHUNK, marks.next()); number < end; number++) {
@@ -146,7 +167,7 @@ final class Expiry {
         continue; // Its id was used again.
       }
       if (ended.endedAt()
-          >= (number < keepFrom
+          >= (excessBytes > 0
               ? Math.max(endedBefore, ages.before(now, GRACE_MILLIS))
               : endedBefore)) {
         break;
@@ -226,6 +247,7 @@ final class Expiry {
     }
     droppedAny = true;
     try {
+      excessBytes -= excessBytes > 0 ? bytesOf(ended) : 0;
       dropHistory(tables, change, ended);
     } catch (FileFailedException e) {
       if (!(e.getCause() instanceof CorruptStoreException)) {
@@ -233,6 +255,12 @@ final class Expiry {
       }
       damage = e; // Where there is no other copy, the later ones must still expire.
     }
+  }
+
+  private long bytesOf(Summary ended) throws RocksDBException {
+    StoredHistory history = tables.histories.of(ended);
+    return (history == null ? 0 : history.bytes())
+        + (ended.contents() == null ? 0 : ended.contents().length());
   }
 
   private boolean hasHistory(Summary ended) throws RocksDBException {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,12 @@ final class HistoryFiles {
   private long nextAddress;
   private long nextNumber;
 
+  /** The last snapshot links to the files with a lower number. */
+  private long firstUnlinked;
+
+  private final AtomicLong copiedBytes = new AtomicLong();
+  private final AtomicLong erasedBytes = new AtomicLong();
+
   /** After it, addresses no longer match the open file. */
   private @Nullable FileFailedException failedWrite;
 
@@ -52,6 +59,7 @@ final class HistoryFiles {
     Inventory inventory = Inventory.in(directory);
     nextAddress = inventory.nextAddress();
     nextNumber = inventory.nextNumber();
+    firstUnlinked = nextNumber;
     swap(List.of(), inventory.files());
   }
 
@@ -190,12 +198,28 @@ final class HistoryFiles {
       current = old.stream().mapToLong(HistoryFile::keptBytes).sum() == keptBytes;
       if (current) {
         swap(old, copies);
+        old.stream().filter(file -> file.number < firstUnlinked).forEach(this::leaveToSnapshot);
       }
     }
     for (HistoryFile file : current ? old : copies) {
       open.delete(file);
     }
     return current;
+  }
+
+  private void leaveToSnapshot(HistoryFile replaced) {
+    copiedBytes.addAndGet(replaced.keptBytes());
+    erasedBytes.addAndGet(replaced.releasedBytes());
+  }
+
+  /** What is on the disk twice: in the last snapshot's files, and in their copies. */
+  long copiedBytes() {
+    return copiedBytes.get();
+  }
+
+  /** What only the last snapshot still holds. */
+  long erasedBytes() {
+    return erasedBytes.get();
   }
 
   private void swap(List<HistoryFile> out, List<HistoryFile> in) {
@@ -218,6 +242,9 @@ final class HistoryFiles {
         Files.createLink(HistoryFile.in(snapshot, file.number), path(file));
       }
       new Inventory(nextAddress, nextNumber, List.copyOf(files.values())).writeTo(snapshot);
+      firstUnlinked = nextNumber;
+      copiedBytes.set(0);
+      erasedBytes.set(0);
     } catch (IOException e) {
       throw new FileFailedException(snapshot.resolve(Inventory.NAME), e);
     }

@@ -75,6 +75,11 @@ final class HistoryInFiles implements StoredHistory {
   }
 
   @Override
+  public long bytes() {
+    return contents.all().stream().mapToLong(Extent::length).sum();
+  }
+
+  @Override
   public void drop(Change change, int steps) {
     contents.all().forEach(files::release);
   }

@@ -52,6 +52,11 @@ final class HistoryInRows implements StoredHistory {
   }
 
   @Override
+  public long bytes() throws RocksDBException {
+    return database.bytesUnder(rows);
+  }
+
+  @Override
   public void drop(Change change, int steps) throws RocksDBException {
     for (int slot = 0; slot < Keys.FIRST_STEP_SLOT + steps; slot++) {
       change.delete(rows.and(slot));

@@ -25,5 +25,8 @@ sealed interface StoredHistory permits HistoryInFiles, HistoryInRows {
 
   void putPiece(Change change, long value, int number, byte[] text) throws RocksDBException;
 
+  /** No less than it takes on the disk. */
+  long bytes() throws RocksDBException;
+
   void drop(Change change, int steps) throws RocksDBException;
 }

@@ -1,19 +1,29 @@
 package dev.forkline.store;
 
 import dev.forkline.core.state.Program;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +38,7 @@ public final class Stores implements AutoCloseable {
   /** Less dead space than this part of a shard's share is not worth a compaction. */
   private static final int WORTH_ONE_PART_IN = 20;
 
+  private static final String SHARD_PREFIX = "shard-";
   private static final int FILES_IN_A_FULL_SHARD = 32;
   private static final int MIN_FILE_BYTES = 256 << 10;
   private static final int MAX_FILE_BYTES = 32 << 20;
@@ -40,6 +51,13 @@ public final class Stores implements AutoCloseable {
   private final ScheduledExecutorService expiry =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-expiry").daemon().factory());
+  private final CopyRoom copyRoom;
+
+  /** Those whose round by age is not over, the longest waiting first. */
+  private final Set<ShardStore> unthinned = new LinkedHashSet<>();
+
+  private volatile boolean lacksRoom;
+  private volatile IntPredicate isCharged = _ -> true;
   private volatile Ages ages = Ages.STEADY;
   private volatile BooleanSupplier waived = () -> false;
 
@@ -48,6 +66,24 @@ public final class Stores implements AutoCloseable {
     this.retention = retention;
     this.clock = clock;
     this.engine = new RocksOptions(directory);
+    File disk = directory.toFile();
+    copyRoom =
+        new CopyRoom(
+            retention.diskBudgetBytes(),
+            disk.getTotalSpace(),
+            disk::getUsableSpace,
+            () -> shards.values().stream().mapToLong(ShardStore::copiedBytes).sum());
+  }
+
+  /** Deletes the working files that an earlier process has left, which may have filled the disk. */
+  private static void discardIn(Path directory) throws IOException {
+    if (Files.isDirectory(directory)) {
+      try (var left = Files.newDirectoryStream(directory, SHARD_PREFIX + "*")) {
+        for (Path shard : left) {
+          ShardStore.discardIn(shard);
+        }
+      }
+    }
   }
 
   /**
@@ -58,6 +94,7 @@ public final class Stores implements AutoCloseable {
    */
   public static Stores open(Path directory, Retention retention, LongSupplier clock)
       throws IOException {
+    discardIn(directory);
     var stores = new Stores(directory, retention, clock);
     stores.every(BUDGET_CHECK, () -> stores.expire(true));
     stores.every(ageCheck(retention), () -> stores.expire(false));
@@ -73,7 +110,10 @@ public final class Stores implements AutoCloseable {
   /** The store of a shard, always the same one. Call {@link ShardStore#restore} before using it. */
   public ShardStore shard(int shard) {
     return shards.computeIfAbsent(
-        shard, _ -> new ShardStore(engine, directory.resolve("shard-" + shard), this::fileBytes));
+        shard,
+        _ ->
+            new ShardStore(
+                engine, directory.resolve(SHARD_PREFIX + shard), this::fileBytes, copyRoom));
   }
 
   /** A digest names a program by its content, so any shard's copy will do. */
@@ -111,32 +151,88 @@ public final class Stores implements AutoCloseable {
     waived = condition;
   }
 
+  /** From now on, only these shards count against the budget, and lose history for it. */
+  public void chargeOnly(IntPredicate shard) {
+    isCharged = shard;
+  }
+
+  /** Whether expiry waits for room that this shard's next snapshot would give back. */
+  public boolean awaitsSnapshotOf(int shard) {
+    return lacksRoom && shard(shard).copiedBytes() > 0;
+  }
+
   private void expire(boolean onlyOverBudget) {
-    boolean bound = !waived.getAsBoolean();
-    if (bound && retention.mostForOneShard(sizes().values()) < Long.MAX_VALUE) {
-      long worthBytes = retention.diskBudgetBytes() / shards.size() / WORTH_ONE_PART_IN;
-      for (ShardStore store : shards.values()) {
+    List<ShardStore> charged = charged();
+    Map<ShardStore, Long> sizes = sizes(charged, ShardStore::neededBytes);
+    if (mostForOne(sizes) < Long.MAX_VALUE) {
+      long worthBytes = retention.diskBudgetBytes() / charged.size() / WORTH_ONE_PART_IN;
+      for (ShardStore store : charged) {
         attempt(store, () -> store.reclaim(clock.getAsLong(), worthBytes));
       }
+      sizes = sizes(charged, ShardStore::neededBytes);
     }
-    Map<ShardStore, Long> sizes = sizes();
-    long most = bound ? retention.mostForOneShard(sizes.values()) : Long.MAX_VALUE;
-    sizes.forEach(
-        (store, bytes) -> {
-          if (!onlyOverBudget || bytes > most) {
-            attempt(
-                store,
-                () -> store.expire(clock.getAsLong(), ages, retention.history().toMillis(), most));
-            attempt(store, () -> store.thin(onlyOverBudget ? most / WORTH_ONE_PART_IN : 0));
+    long most = mostForOne(sizes);
+    long historyMillis = retention.history().toMillis();
+    for (ShardStore store : shards.values()) {
+      long own = sizes.getOrDefault(store, 0L) > most ? most : Long.MAX_VALUE;
+      if (!onlyOverBudget || own < Long.MAX_VALUE) {
+        attempt(store, () -> store.expire(clock.getAsLong(), ages, historyMillis, own));
+      }
+    }
+    if (!onlyOverBudget) {
+      unthinned.addAll(shards.values());
+    }
+    thin(sizes(charged, ShardStore::diskBytes));
+  }
+
+  /** A parent that has not seen its growth end cannot let go of what its children count. */
+  private List<ShardStore> charged() {
+    if (waived.getAsBoolean()) {
+      return List.of();
+    }
+    var charged = new TreeMap<>(shards);
+    charged.keySet().removeIf(shard -> !isCharged.test(shard));
+    Map<ShardStore, Long> counts = sizes(charged.values(), ShardStore::shardsCounted);
+    long latest = counts.values().stream().reduce(1L, Math::max);
+    return counts.keySet().stream()
+        .filter(store -> counts.getOrDefault(store, 0L) == latest)
+        .toList();
+  }
+
+  private void thin(Map<ShardStore, Long> charged) {
+    copyRoom.beside(
+        sizes(shards.values(), ShardStore::uncopiedBytes).values().stream().reduce(0L, Long::sum));
+    var waiting = new ArrayList<ShardStore>();
+    for (ShardStore store : unthinned) {
+      thin(store, 0, waiting);
+    }
+    unthinned.retainAll(waiting);
+    if (mostForOne(charged) < Long.MAX_VALUE) {
+      charged.forEach((store, bytes) -> thin(store, 1 + bytes / WORTH_ONE_PART_IN, waiting));
+    }
+    lacksRoom = !waiting.isEmpty();
+  }
+
+  private static void thin(ShardStore store, long leftBytes, List<ShardStore> waiting) {
+    attempt(
+        store,
+        () -> {
+          if (!store.thin(leftBytes)) {
+            waiting.add(store);
           }
         });
   }
 
-  /** Of the stores that are open. */
-  private Map<ShardStore, Long> sizes() {
+  private long mostForOne(Map<ShardStore, Long> sizes) {
+    return retention.mostForOneShard(sizes.values());
+  }
+
+  /** Of those that are open. */
+  private static Map<ShardStore, Long> sizes(
+      Collection<ShardStore> stores, ToLongFunction<ShardStore> size) {
     var sizes = new LinkedHashMap<ShardStore, Long>();
-    for (ShardStore store : shards.values()) {
-      attempt(store, () -> sizes.put(store, store.diskBytes()));
+    for (ShardStore store : stores) {
+      attempt(store, () -> sizes.put(store, size.applyAsLong(store)));
     }
     return sizes;
   }

@@ -30,16 +30,21 @@ final class Thinning {
   private final HistoryFiles files;
   private final BooleanSupplier givenUp;
   private final Runnable onErased;
+  private final CopyRoom copyRoom;
   private @Nullable FileFailedException failure;
 
-  Thinning(HistoryFiles files, BooleanSupplier givenUp, Runnable onErased) {
+  Thinning(HistoryFiles files, CopyRoom copyRoom, BooleanSupplier givenUp, Runnable onErased) {
     this.files = files;
+    this.copyRoom = copyRoom;
     this.givenUp = givenUp;
     this.onErased = onErased;
   }
 
-  /** Leaves at most so many released bytes, in the files that would be dearest to copy. */
-  void run(long leftBytes) {
+  /**
+   * Leaves at most so many released bytes, in the files that would be dearest to copy. Returns
+   * false if it has left more, for want of room.
+   */
+  boolean run(long leftBytes) {
     record Candidate(HistoryFile file, int released) {}
     List<Candidate> cheapestFirst =
         files.ended().stream()
@@ -49,17 +54,19 @@ final class Thinning {
             .toList();
     long left = files.releasedBytes();
     for (Candidate next : cheapestFirst) {
-      if (left > leftBytes || next.file.keptBytes() == 0) {
+      int kept = next.file.keptBytes();
+      if (kept == 0 || (left > leftBytes && copyRoom.allows(kept, next.released))) {
         rewrite(List.of(next.file));
         left -= next.released;
       }
     }
-    if (leftBytes == 0) {
+    if (leftBytes == 0 && left <= 0) {
       joinSmallFiles();
     }
     if (failure != null) {
       throw failure;
     }
+    return left <= leftBytes;
   }
 
   private void joinSmallFiles() {
@@ -75,7 +82,13 @@ final class Thinning {
       groups.getLast().add(file);
       room -= file.size();
     }
-    groups.stream().filter(group -> group.size() >= FILES_WORTH_JOINING).forEach(this::rewrite);
+    groups.stream()
+        .filter(group -> group.size() >= FILES_WORTH_JOINING && copyRoom.allows(keptIn(group), 0))
+        .forEach(this::rewrite);
+  }
+
+  private static long keptIn(List<HistoryFile> some) {
+    return some.stream().mapToLong(HistoryFile::keptBytes).sum();
   }
 
   /** One damaged file must not keep the others on the disk. */
@@ -84,7 +97,7 @@ final class Thinning {
     try {
       boolean done = false;
       while (!done && !givenUp.getAsBoolean()) {
-        long kept = neighbours.stream().mapToLong(HistoryFile::keptBytes).sum();
+        long kept = keptIn(neighbours);
         done = files.replace(neighbours, kept, kept == 0 ? List.of() : List.of(copy(neighbours)));
       }
       if (erases) {

@@ -2,10 +2,12 @@ package dev.forkline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import java.io.IOException;
@@ -13,6 +15,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The budget is the node's, however its shards divide it. */
 class BudgetTest extends StoreFixture {
@@ -77,6 +81,38 @@ class BudgetTest extends StoreFixture {
     assertThat(hasOldest(0)).isTrue();
     assertThat(store.diskBytes()).isLessThan(BUDGET_BYTES);
     assertThat(store.key(new KeyId("default", "page", "k16"))).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Formats.THIRD, Formats.FOURTH})
+  void littleMoreThanTheExcessGoesThoughTheOldestAreTheLargest(int format) throws Exception {
+    int large = (int) (BUDGET_BYTES / WORKFLOW_BYTES);
+    for (int i = 0; i < 11 * large; i++) {
+      Facts each = Facts.of("w" + i, i);
+      store.apply(each.start(), format);
+      store.apply(each.step(0, Facts.noise(random, i < large ? WORKFLOW_BYTES : 8)), format);
+      store.apply(each.end(1, Status.COMPLETED, i), format);
+    }
+    snapshot("flushed");
+
+    expireAt(HOUR);
+
+    assertThat(hasOldest(0)).isFalse();
+    assertThat(store.submission(Facts.of("w" + large / 4, 0).key())).isNotNull();
+    assertThat(store.diskBytes()).isLessThan(BUDGET_BYTES);
+  }
+
+  @Test
+  void aShardThatIsLeavingPushesNothingOut() throws Exception {
+    stores.chargeOnly(shard -> shard == 0);
+    stores.shard(1).restore(null);
+    fill(0, BUDGET_BYTES * 3 / 4);
+    fill(1, BUDGET_BYTES * 3 / 4);
+
+    expireAt(HOUR);
+
+    assertThat(hasOldest(0)).isTrue();
+    assertThat(hasOldest(1)).isTrue();
   }
 
   private void fill(int shard, long bytes) throws IOException {

@@ -207,6 +207,26 @@ class GrowthFactsTest extends StoreFixture {
     assertThat(child.program(stuck.runbook())).isEqualTo(programOf(stuck));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theCopyOfAGrowthPushesNoHistoryOut(boolean isDone) throws Exception {
+    List<Facts> all = IntStream.range(0, 56).mapToObj(i -> Facts.of("w" + i, i)).toList();
+    all.forEach(each -> each.run(store, Facts.noise(random, (int) BUDGET_BYTES / 64), 100));
+    reach(GrowthStage.COPYING);
+    assertThat(store.diskBytes() + child.diskBytes()).isGreaterThan(BUDGET_BYTES);
+    if (isDone) {
+      grow();
+    }
+
+    expireAt(HOUR);
+
+    for (Facts each : all) {
+      ShardStore owner = isDone && each.key().shard(2) == 1 ? child : store;
+      assertThat(owner.submission(each.key())).as("%s", each).isNotNull();
+    }
+    assertThat(store.diskBytes() + (isDone ? child.diskBytes() : 0)).isLessThan(BUDGET_BYTES);
+  }
+
   private static Program programOf(Facts workflow) {
     return new Program(workflow.runbook(), Json.NULL, Map.of());
   }

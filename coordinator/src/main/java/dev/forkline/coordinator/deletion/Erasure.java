@@ -44,10 +44,13 @@ public final class Erasure {
   public void check() {
     for (Log log : host.logs()) {
       int shard = log.group();
-      if (checksLeft.containsKey(shard)) {
+      boolean erasing = checksLeft.containsKey(shard);
+      if (erasing) {
         checksLeft.computeIfPresent(shard, (_, left) -> left > 1 ? left - 1 : null);
         stir(shard);
-      } else if (shard != Topology.METADATA && stores.shard(shard).takeDropped()) {
+      }
+      if (shard != Topology.METADATA
+          && (stores.awaitsSnapshotOf(shard) || (!erasing && stores.shard(shard).takeDropped()))) {
         checksLeft.put(shard, CHECKS_FOR_ONE - 1);
         log.erase();
       }

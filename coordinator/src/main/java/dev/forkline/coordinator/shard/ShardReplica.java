@@ -114,6 +114,11 @@ final class ShardReplica implements Machine {
   }
 
   @Override
+  public void discard() throws IOException {
+    store.discard();
+  }
+
+  @Override
   public void apply(long index, byte[] entry) {
     if (entry.length > 0) {
       LeaderShell current = term;

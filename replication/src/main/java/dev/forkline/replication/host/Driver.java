@@ -59,6 +59,12 @@ final class Driver {
     }
   }
 
+  void discard() throws IOException {
+    try (var _ = AutoCloseableLock.acquire(calling)) {
+      machine.get().discard();
+    }
+  }
+
   /** Looks first, so that a machine is deposed before it sees its successor's entries. */
   void apply(@Nullable Engine engine, long index, byte[] entry) throws IOException {
     try (var _ = AutoCloseableLock.acquire(calling)) {

@@ -1,0 +1,93 @@
+package dev.forkline.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.state.Status;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** Expiry copies what a file still holds, while a snapshot keeps the original. */
+class CopyRoomTest extends StoreFixture {
+  private static final long MIB = 1 << 20;
+
+  /** Every file has some that has ended, and mostly what is live. */
+  private void fillTheBudget() {
+    var random = new Random(1);
+    for (int i = 0; i < 440; i++) {
+      Facts each = Facts.of("w" + i, 0);
+      store.apply(each.start());
+      store.apply(each.step(0, Facts.noise(random, 8 << 10)));
+      if (i % 24 == 0) {
+        store.apply(each.end(1, Status.COMPLETED, 0));
+      }
+    }
+  }
+
+  @Test
+  void theStoresStayWithinAQuarterOverTheBudgetAndAllThatHasExpiredGoes() throws Exception {
+    fillTheBudget();
+    Path last = snapshot("0");
+
+    for (int round = 1; round <= 6; round++) {
+      expireAt(8 * DAY);
+      assertThat(bytesOfHistoryFiles(last)).isLessThan(BUDGET_BYTES * 5 / 4);
+      if (round == 1) {
+        assertThat(stores.awaitsSnapshotOf(0)).isTrue();
+      }
+      Path before = last;
+      last = snapshot(Integer.toString(round));
+      StoreSnapshots.delete(before);
+    }
+
+    assertThat(store.thin(0)).as("nothing is left").isTrue();
+    assertThat(store.copiedBytes()).isZero();
+    assertThat(stores.awaitsSnapshotOf(0)).isFalse();
+  }
+
+  @Test
+  void aStartDeletesTheWorkingFilesBeforeItWritesAny() throws Exception {
+    fillTheBudget();
+    stores.close();
+
+    stores = Stores.open(directory.resolve("work"), Retention.DEFAULT, clock::get);
+
+    assertThat(directory.resolve("work/shard-0")).isEmptyDirectory();
+  }
+
+  @Test
+  void aDiskWithLittleRoomIsNeverFilled() {
+    assertThat(freeMibAfterCopying(1770, 1)).isGreaterThan(1024);
+    assertThat(freeMibAfterCopying(600, 1)).isBetween(512L, 599L);
+    assertThat(freeMibAfterCopying(200, 1)).as("with little to gain").isEqualTo(200);
+    assertThat(freeMibAfterCopying(200, 9 * MIB)).isBetween(170L, 199L);
+  }
+
+  private static long freeMibAfterCopying(long freeMib, long releasedBytes) {
+    var copied = new AtomicLong();
+    var room = new CopyRoom(20L << 30, 4L << 30, () -> freeMib * MIB - copied.get(), copied::get);
+    while (room.allows(MIB, releasedBytes)) {
+      copied.addAndGet(MIB);
+    }
+    return freeMib - copied.get() / MIB;
+  }
+
+  /** A file with two names counts once. */
+  private long bytesOfHistoryFiles(Path snapshot) throws IOException {
+    var sizes = new HashMap<Object, Long>();
+    for (Path home : new Path[] {snapshot, directory.resolve("work/shard-0")}) {
+      try (var files = Files.newDirectoryStream(home, HistoryFile::isOne)) {
+        for (Path file : files) {
+          BasicFileAttributes its = Files.readAttributes(file, BasicFileAttributes.class);
+          sizes.put(its.fileKey(), its.size());
+        }
+      }
+    }
+    return sizes.values().stream().reduce(0L, Long::sum);
+  }
+}
