@@ -1,6 +1,7 @@
 package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Bindings;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DryEvaluation {
   private final Step tried;
-  private final @Nullable Integer row;
+  private final IntPredicate isOpenRow;
   private final boolean knowsInput;
   private final OutputCheck.Callee callee;
   private final Runbook runbook;
@@ -37,18 +39,18 @@ final class DryEvaluation {
   private @Nullable String failure;
 
   /**
-   * @param row the one place in the step's list that is on trial, or null for any
+   * @param isOpenRow tells the places in the step's list whose replies are yet to come
    * @param scope with the output on trial
    */
   DryEvaluation(
       Step tried,
-      @Nullable Integer row,
+      IntPredicate isOpenRow,
       Scope scope,
       boolean knowsInput,
       OutputCheck.Callee callee) {
     this.callee = callee;
     this.tried = tried;
-    this.row = row;
+    this.isOpenRow = isOpenRow;
     this.scope = scope;
     this.knowsInput = knowsInput;
     runbook = scope.runbook();
@@ -103,7 +105,8 @@ final class DryEvaluation {
     private final Budget foreseeing = new Budget();
     private ScopeBindings values;
     private boolean isInKey;
-    private boolean hasItem;
+    private @Nullable JsonNode item;
+    private boolean hasIndex;
     private boolean itemIsOfOutput;
 
     // Of the latest evaluation.
@@ -128,11 +131,16 @@ final class DryEvaluation {
       Wanted wanted = forEach instanceof Template.Value ? Wanted.LIST : Wanted.ANY;
       JsonNode items =
           forEach == null ? null : attempt(forEach.expressions(), wanted, _ -> list(forEach));
-      hasItem = items != null;
-      itemIsOfOutput = hasItem && readOutput;
+      hasIndex = items != null;
+      itemIsOfOutput = hasIndex && readOutput;
+      if (forEach != null && items == null) {
+        items = triedItems(forEach);
+        itemIsOfOutput = items != null;
+      }
       int count = items == null ? 1 : Math.min(items.size(), Limits.MAX_FOR_EACH_ITEMS);
       for (int index = 0; index < count && failure == null; index++) {
-        values = items == null ? values : values.with(items.get(index), index);
+        item = items == null ? null : items.get(index);
+        values = item == null ? values : values.with(item, index);
         JsonNode args = fill(call.args());
         if (!allSucceeded && anyReadOutput && !budget().isSpent()) {
           OpenArgs.objection(args, it -> callee.objection(step, it)).ifPresent(this::fail);
@@ -143,6 +151,43 @@ final class DryEvaluation {
           isInKey = false;
         }
       }
+    }
+
+    /** Those of a partly unknown list that rest on the output, with gaps. Null if none does. */
+    private @Nullable JsonNode triedItems(Template forEach) {
+      List<JsonNode> items =
+          switch (forEach) {
+            case Template.Value(var list) when readsOutput(forEach) ->
+                foresight(list).triedItems(OpenArgs.GAP);
+            case Template.Items(var written) ->
+                written.stream()
+                    .filter(this::readsOutput)
+                    .map(this::fill)
+                    .filter(it -> !it.isMissingNode())
+                    .toList();
+            default -> List.of();
+          };
+      return items.isEmpty() || foreseeing.isSpent()
+          ? null
+          : JsonNodeFactory.instance.arrayNode().addAll(items);
+    }
+
+    private boolean readsOutput(Template template) {
+      return template.accesses().anyMatch(this::isTried);
+    }
+
+    private Foresight foresight(Expression expression) {
+      return foresights.computeIfAbsent(expression, it -> new Foresight(it, this, foreseeing));
+    }
+
+    private JsonNode sketch(Template.Value value) {
+      JsonNode whole = valueOrGap(value);
+      if (!whole.isPojo() || !readsOutput(value)) {
+        return whole;
+      }
+      JsonNode sketch = foresight(value.expression()).sketch(OpenArgs.GAP);
+      anyReadOutput |= !sketch.isPojo();
+      return foreseeing.isSpent() ? whole : sketch;
     }
 
     private JsonNode list(Template forEach) {
@@ -164,7 +209,7 @@ final class DryEvaluation {
         }
         case Template.Items(var items) ->
             new Template.Items(items.stream().map(this::filled).toList()).render(this);
-        case Template.Value value -> valueOrGap(value);
+        case Template.Value value -> sketch(value);
         case Template.Text text -> {
           boolean isWhole = true;
           for (Expression part : text.expressions()) {
@@ -218,7 +263,7 @@ final class DryEvaluation {
         if (metUnknown) {
           within.stream()
               .filter(it -> it.accesses().stream().anyMatch(this::isTried))
-              .map(it -> foresights.computeIfAbsent(it, _ -> new Foresight(it, this, foreseeing)))
+              .map(this::foresight)
               .map(it -> it.sureFailure(wanted))
               .filter(Objects::nonNull)
               .forEach(sure -> fail(sure.getMessage()));
@@ -247,22 +292,23 @@ final class DryEvaluation {
     public boolean isKnown(AccessPath access) {
       return switch (access.variable()) {
         case INPUT, WORKFLOW -> knowsInput;
-        case ITEM, INDEX -> hasItem;
+        case ITEM -> item != null && !OpenArgs.reachesGap(access, item);
+        case INDEX -> hasIndex;
         case STEPS ->
             access.member() == null
                 ? IntStream.range(0, values.position()).allMatch(it -> scope.view(it) != null)
                 : scope.view(runbook.outline().indexOf(access.member())) != null
-                    && !isOfLaterRow(access);
+                    && !isOfOpenRow(access);
         default -> false;
       };
     }
 
-    private boolean isOfLaterRow(AccessPath access) {
+    private boolean isOfOpenRow(AccessPath access) {
       return tried.isForEach()
           && tried.id().equals(access.member())
           && access.hops().size() > 1
           && access.hops().get(1).isIndex()
-          && Integer.parseInt(access.hops().get(1).key()) > (row == null ? 0 : row);
+          && isOpenRow.test(Integer.parseInt(access.hops().get(1).key()));
     }
 
     @Override

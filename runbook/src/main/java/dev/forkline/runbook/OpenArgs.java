@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
+import dev.forkline.runbook.expression.AccessPath;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -49,6 +50,17 @@ final class OpenArgs {
                 Pattern.compile("[.?'\"]" + Pattern.quote(it.getKey()) + "\\b")
                     .matcher(why)
                     .find());
+  }
+
+  /** Whether what a path reads of this value is, or holds, a gap. */
+  static boolean reachesGap(AccessPath access, JsonNode value) {
+    JsonNode part = value;
+    for (AccessPath.Hop hop : access.hops()) {
+      if (!part.isPojo()) {
+        part = hop.isIndex() ? part.path(Integer.parseInt(hop.key())) : part.path(hop.key());
+      }
+    }
+    return hasGap(part);
   }
 
   private static boolean hasGap(JsonNode part) {

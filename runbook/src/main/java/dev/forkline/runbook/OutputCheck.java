@@ -4,10 +4,12 @@ import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Trails;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +29,20 @@ public final class OutputCheck {
    * Where a write stands in its step.
    *
    * @param row its place in the output of a {@code for_each}
-   * @param earlier what became of the step's calls before it
+   * @param settled what has become of other calls, by their places among the step's calls
+   * @param isOpen tells the other rows whose replies are yet to come
    */
-  public record Place(int row, List<ItemRows.Row> earlier) {}
+  public record Place(int row, Map<Integer, ItemRows.Row> settled, IntPredicate isOpen) {
+    /** In a step whose calls go one at a time. */
+    public Place(int row, List<ItemRows.Row> earlier) {
+      this(
+          row,
+          IntStream.range(0, earlier.size())
+              .boxed()
+              .collect(Collectors.toMap(call -> call, earlier::get)),
+          other -> other > row);
+    }
+  }
 
   /** The tools that later steps call. */
   public interface Callee {
@@ -67,7 +80,11 @@ public final class OutputCheck {
         whole == null
             ? null
             : new DryEvaluation(
-                    step, row, scope.with(step.index(), step.view(whole)), place != null, callee)
+                    step,
+                    place == null ? other -> other > 0 : place.isOpen(),
+                    scope.with(step.index(), step.view(whole)),
+                    place != null,
+                    callee)
                 .firstFailure();
     return failure == null ? lack : "would fail " + failure;
   }
@@ -77,13 +94,14 @@ public final class OutputCheck {
     if (place == null || !(step.evaluate(scope) instanceof Demand.Calls calls)) {
       return step.continuesPerItem() ? null : Json.array(List.of(reply));
     }
-    var rows = new ArrayList<>(place.earlier());
-    if ((long) reply.size() * (calls.items().size() - rows.size()) > Limits.MAX_FOR_EACH_BYTES) {
+    int count = calls.items().size();
+    if ((long) reply.size() * (count - place.settled().size()) > Limits.MAX_FOR_EACH_BYTES) {
       return null;
     }
-    while (rows.size() < calls.items().size()) {
-      rows.add(ItemRows.Row.completed(reply));
-    }
+    List<ItemRows.Row> rows =
+        IntStream.range(0, count)
+            .mapToObj(call -> place.settled().getOrDefault(call, ItemRows.Row.completed(reply)))
+            .toList();
     return calls.roster() != null
         ? calls.roster().output(rows)
         : Json.array(

@@ -7,7 +7,6 @@ import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Reading;
 import dev.forkline.runbook.file.SourceFile;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -61,6 +60,10 @@ class OutputCheckTest {
           args: "${{ steps.w.args }}"                              | {"args": 1}  | {"args": {}}
           for_each: steps.w.all, args: {a: "${{ steps.l.a }}"}     | {"all": 1}   | {"all": []}
           for_each: steps.w, args: {n: "${{ item + 1 }}"}          | [1, "x"]     | [1, 2]
+          for_each: "[steps.w, steps.l.n]", args: {n: "${{ item * 2 }}"} | "x"  | 1
+          for_each: ["${{ steps.l.n }}", "${{ steps.w }}"], args: {n: "${{ item * 2 / index }}"} | "x" | 1
+          for_each: steps.l.more + steps.w, args: {n: "${{ item / index }}"} | ["x"] | [1]
+          for_each: "steps.w.map(i, {'a': i, 'b': steps.l.n})", args: {n: "${{ item.a * item.b.c }}"} | ["x"] | [1]
           for_each: steps.w + steps.l.more                         | "x"          | [1]
           idempotency_key: "${{ steps.l.a }}/${{ steps.w.n }}", idempotency_window: 1h | {"n": null} | {"n": 2}
           until: output.n * steps.w.n > 1                          | {"n": "x"}   | {"n": 2}
@@ -108,6 +111,34 @@ class OutputCheckTest {
           cel.bind(n, steps.l.n, cel.bind(m, steps.w, m * n > 1)) ; "2"    ; 2
           [steps.l.n, steps.w * 2] == steps.l.all               ; "2"      ; 2
           {'a': steps.l.n, 'b': steps.w * 2}.a == 1             ; "2"      ; 2
+          {'a': steps.l.n, 'b': steps.w}.b * 2 == 4             ; {}       ; 2
+          {'a': steps.l.n, 'b': steps.w}['b'] * 2 == 4          ; "2"      ; 2
+          {'a': {'b': [steps.l.n, steps.w]}}.a.b[1] * 2 == 4    ; "2"      ; 2
+          {'a': steps.l.n, 'b': steps.w}.?b.orValue(1) * 2 == 4 ; "2"      ; 2
+          {?'a': steps.l.?n, 'b': steps.w}.b * 2 == 4           ; "2"      ; 2
+          {'a': steps.w, 'b': steps.w}[steps.l.key] * 2 == 4    ; "2"      ; 2
+          {'a': steps.l.n}[steps.w] == 4                        ; "b"      ; "a"
+          int([steps.l.n, steps.w][1]) == 4                     ; "x"      ; "2"
+          ([steps.w] + steps.l.all)[0] * 2 == 4                 ; "2"      ; 2
+          (steps.l.all + [steps.w]).reverse()[0] * 2 == 4       ; "2"      ; 2
+          (steps.l.all + [steps.w]).last().value() * 2 == 4     ; "2"      ; 2
+          (steps.l.all + steps.w).map(i, i * 2) == []           ; [1, "2"] ; [1, 2]
+          [steps.l.n, steps.w].all(i, i * 2 > 1)                ; "2"      ; 2
+          [steps.l.n, steps.w].slice(1, 2)[0] * 2 == 4          ; "2"      ; 2
+          [steps.l.all, [steps.w]].flatten().map(i, i * 2) == [] ; "2"     ; 2
+          [steps.l.n, steps.w].distinct().map(i, i * 2) == []   ; "2"      ; 2
+          [steps.l.n, steps.w].sort() == []                     ; {}       ; "x"
+          math.greatest([steps.l.n, steps.w]) > 1               ; "2"      ; 2
+          steps.w.map(i, {'a': i, 'b': steps.l.n}).all(o, o.a * 2 > 1) ; ["2"] ; [2]
+          steps.l.all.map(i, {'a': i, 'b': steps.w})[0].b * 2 == 4 ; "2"   ; 2
+          (steps.l.ok ? [steps.w, 1] : [steps.w])[0] * 2 == 4   ; "2"      ; 2
+          cel.bind(o, {'a': steps.l.n, 'b': steps.w}, o.a * o.b > 1) ; "2" ; 2
+          int(steps.l.sign + steps.w) > 1                       ; "x"      ; "2"
+          double(steps.w + steps.l.rest) > 1                    ; "x"      ; "+In"
+          duration(steps.w + steps.l.unit) > duration('1s')     ; "few"    ; "1h3"
+          timestamp(steps.w + 'T' + steps.l.at) > timestamp(0)  ; "today"  ; "2026-01-01"
+          int((steps.w + '/' + steps.l.name).split('/')[0]) > 1 ; "x"      ; "2/x"
+          int((steps.w + steps.l.name).substring(0, 2)) > 1     ; "1x"     ; "12x"
           steps.l.?n.orValue(0) + steps.w == 'ab'               ; {}       ; "b"
           steps.l.n > (type(steps.w) == string || steps.w > 1 ? 1 : 2) ; {} ; "x"
           steps.l.counts ? steps.w > 1 : steps.w.endsWith('x')  ; {}       ; "x"
@@ -119,6 +150,33 @@ class OutputCheckTest {
 
     assertThat(flaw(runbook, wrong)).startsWith("would fail step \"z\"");
     assertThat(flaw(runbook, right)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'a': steps.l.n, 'b': steps.w}.a * 2 == 4                         ; "x"
+          {'a': steps.l.n, 'b': steps.w}[steps.l.key] * 2 == 4              ; "x"
+          {'a': 2, 'b': steps.w}[steps.l.key] * 2 == 4                      ; "x"
+          {steps.l.key: steps.w}.?b.orValue(2) * 2 == 4                     ; "x"
+          (steps.l.all + [steps.w])[0] * 2 == 4                             ; "x"
+          [?steps.l.?n, steps.w][0] * 2 == 4                                ; "x"
+          (steps.l.ok ? [steps.w] : [2])[0] * 2 == 4                        ; "x"
+          int([steps.w, steps.l.name].sort()[0]) == 4                       ; "x"
+          [steps.w, steps.w, steps.l.n].distinct()[1] * 2 == 4              ; "x"
+          steps.w.filter(i, type(i) == type(steps.l.n)).map(i, i * 2) == [] ; ["x"]
+          steps.w.filter(i, i != steps.l.n)[0] * 2 == 4                     ; ["x", 2]
+          ([steps.w] + steps.l.all).exists(i, i == 'x' || i * 2 == 4)       ; "x"
+          int((steps.l.name + '/' + steps.w).split('/')[1]) > 1             ; "x"
+          int((steps.w + steps.l.name).substring(1, 3)) > 1                 ; "x"
+          """)
+  void aMemberThatALaterReplyMayKeepOutOfUseIsTaken(String test, String output) {
+    String runbook = "steps: [%s, %s, {id: z, tool: t, if: \"%s\"}]".formatted(WRITE, LATER, test);
+
+    assertThat(flaw(runbook, output)).isNull();
   }
 
   @ParameterizedTest
@@ -198,14 +256,5 @@ class OutputCheckTest {
         Documents.read(List.of(new SourceFile("r.yaml", file.getBytes(UTF_8))), Map.of());
     assertThat(reading.problems()).isEmpty();
     return Runbook.of(reading.documents().getLast().source());
-  }
-
-  @KnownBug("resolve-nested-misfit")
-  @Test
-  void aMisfitInsideAnObjectThatALaterOutputHelpsToBuildIsRefused() {
-    String test = "{'a': steps.l.n, 'b': steps.w}.b * 2 == 4";
-    String runbook = "steps: [%s, %s, {id: z, tool: t, if: \"%s\"}]".formatted(WRITE, LATER, test);
-
-    assertThat(flaw(runbook, "{}")).startsWith("would fail step \"z\"");
   }
 }

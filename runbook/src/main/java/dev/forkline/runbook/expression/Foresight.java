@@ -1,15 +1,17 @@
 package dev.forkline.runbook.expression;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Sets;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.ast.CelExpr.ExprKind.Kind;
 import dev.cel.common.navigation.CelNavigableExpr;
 import dev.forkline.runbook.expression.Foreseen.Doomed;
 import dev.forkline.runbook.expression.Foreseen.Known;
 import dev.forkline.runbook.expression.Foreseen.Open;
+import dev.forkline.runbook.expression.Foreseen.Part;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -25,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Finds whether one value makes an expression fail, whatever its unknown values turn out to be.
  *
  * <p>A part that reads only known values is run. Of any other it keeps the kinds of value that it
- * may give, and a part that can give none is doomed. A part that an unknown value may skip is taken
- * to run, unless the alternative to it can use the value on trial.
+ * may give, and the members that it is known to have. A part that can give none is doomed. A part
+ * that an unknown value may skip is taken to run, unless the alternative to it can use the value on
+ * trial.
  */
 public final class Foresight {
   /** Values of which some are yet to come, and one is on trial. */
@@ -65,13 +68,7 @@ public final class Foresight {
   /** Null if it may succeed, or if it is too much work to tell. */
   public @Nullable ExpressionException sureFailure(Wanted wanted) {
     try {
-      var slots = new HashMap<String, Foreseen>();
-      for (String name : namesBelow(root)) {
-        if (Hoisting.slot(name) >= 0) {
-          slots.put(name, read(accesses.get(Hoisting.slot(name))));
-        }
-      }
-      Foreseen whole = visit(root, slots);
+      Foreseen whole = whole();
       Foreseen placed =
           switch (wanted) {
             case ANY -> whole;
@@ -84,6 +81,37 @@ public final class Foresight {
     } catch (WorkRation.RanOut | StackOverflowError e) {
       return null;
     }
+  }
+
+  /** Its value, with {@code gap} for each part that is not known. */
+  public JsonNode sketch(JsonNode gap) {
+    try {
+      return OpenContainers.sketch(whole(), values.dialect(), gap);
+    } catch (ExpressionException | WorkRation.RanOut | StackOverflowError e) {
+      return gap;
+    }
+  }
+
+  /** Sketches of the items that its list is sure to have, and that rest on the value on trial. */
+  public List<JsonNode> triedItems(JsonNode gap) {
+    try {
+      return OpenContainers.partsOf(whole(), ValueKind.LIST).stream()
+          .filter(item -> item.isSure() && item.isTried())
+          .map(item -> OpenContainers.sketch(item.value(), values.dialect(), gap))
+          .toList();
+    } catch (ExpressionException | WorkRation.RanOut | StackOverflowError e) {
+      return List.of();
+    }
+  }
+
+  private Foreseen whole() {
+    var slots = new HashMap<String, Foreseen>();
+    for (String name : namesBelow(root)) {
+      if (Hoisting.slot(name) >= 0) {
+        slots.put(name, read(accesses.get(Hoisting.slot(name))));
+      }
+    }
+    return visit(root, slots);
   }
 
   private Foreseen read(AccessPath access) {
@@ -110,13 +138,9 @@ public final class Foresight {
     return switch (node.getKind()) {
       case CALL -> call(node, names);
       case COMPREHENSION -> loop(node.comprehension(), names);
-      case SELECT -> built(List.of(node.select().operand()), names, Foreseen.anything().kinds());
-      case LIST -> built(node.list().elements(), names, Set.of(ValueKind.LIST));
-      case MAP ->
-          built(
-              node.map().entries().stream().flatMap(it -> Stream.of(it.key(), it.value())).toList(),
-              names,
-              Set.of(ValueKind.MAP));
+      case SELECT -> select(node.select(), names);
+      case LIST -> list(node.list(), names);
+      case MAP -> object(node.map().entries(), names);
       case CONSTANT, IDENT, STRUCT, NOT_SET -> Foreseen.anything();
     };
   }
@@ -154,8 +178,51 @@ public final class Foresight {
     return Optional.of(((Known) named).value());
   }
 
-  private Foreseen built(List<CelExpr> parts, Map<String, Foreseen> names, Set<ValueKind> kinds) {
-    return ofAll(parts, names, all -> new Open(kinds, isAnyTried(all)));
+  private Foreseen select(CelExpr.CelSelect select, Map<String, Foreseen> names) {
+    Foreseen from = visit(select.operand(), names);
+    if (select.testOnly()) {
+      return from instanceof Doomed ? from : new Open(Set.of(ValueKind.TRUTH), from.isTried());
+    }
+    Foreseen container = require(from, "an object", ValueKind.MAP, ValueKind.OPTIONAL);
+    return container instanceof Doomed
+        ? container
+        : requireNonNullElse(
+            OpenContainers.select(container, new Known(select.field(), false)),
+            new Open(Foreseen.anything().kinds(), container.isTried()));
+  }
+
+  private Foreseen list(CelExpr.CelList list, Map<String, Foreseen> names) {
+    return ofAll(
+        list.elements(),
+        names,
+        all -> {
+          var parts = new ArrayList<Part>();
+          for (int i = 0; i < all.size(); i++) {
+            parts.addAll(written(all.get(i), list.optionalIndices().contains(i)));
+          }
+          return OpenContainers.of(ValueKind.LIST, parts, isAnyTried(all));
+        });
+  }
+
+  private Foreseen object(List<CelExpr.CelMap.Entry> entries, Map<String, Foreseen> names) {
+    return ofAll(
+        entries.stream().flatMap(it -> Stream.of(it.key(), it.value())).toList(),
+        names,
+        all -> {
+          var parts = new ArrayList<Part>();
+          for (int i = 0; i < entries.size(); i++) {
+            for (Part part : written(all.get(2 * i + 1), entries.get(i).optionalEntry())) {
+              parts.add(part.under(all.get(2 * i)));
+            }
+          }
+          return OpenContainers.of(ValueKind.MAP, parts, isAnyTried(all));
+        });
+  }
+
+  private static List<Part> written(Foreseen member, boolean isOptional) {
+    return isOptional
+        ? OpenContainers.partsOf(member, ValueKind.OPTIONAL)
+        : List.of(Part.of(member));
   }
 
   /** For a node that fails if any of its parts does. */
@@ -175,9 +242,18 @@ public final class Foresight {
       case "_&&_" -> logic(operands, names, false);
       case "_||_" -> logic(operands, names, true);
       case "_?_:_" -> choice(operands, names);
-      default ->
-          ofAll(operands, names, all -> SampledCall.of(function, all, it -> runner.call(node, it)));
+      default -> ofAll(operands, names, all -> apply(node, all));
     };
+  }
+
+  private Foreseen apply(CelExpr node, List<Foreseen> operands) {
+    String function = node.call().function();
+    Foreseen sampled = SampledCall.of(function, operands, it -> runner.call(node, it));
+    if (!(sampled instanceof Open)) {
+      return sampled;
+    }
+    Foreseen moved = OpenContainers.call(function, operands);
+    return moved != null ? moved : requireNonNullElse(OpenTexts.call(function, operands), sampled);
   }
 
   /** A side that gives {@code decisive} settles it, even if the other fails. */
@@ -213,11 +289,11 @@ public final class Foresight {
     Foreseen yes = visit(operands.get(1), names);
     Foreseen no = visit(operands.get(2), names);
     List<Foreseen> tried = Stream.of(yes, no).filter(Foreseen::isTried).toList();
-    return !tried.isEmpty() && tried.stream().allMatch(Doomed.class::isInstance)
-        ? tried.getFirst()
-        : new Open(
-            Sets.union(yes.kinds(), no.kinds()).immutableCopy(),
-            condition.isTried() || !tried.isEmpty());
+    if (!tried.isEmpty() && tried.stream().allMatch(Doomed.class::isInstance)) {
+      return tried.getFirst();
+    }
+    Foreseen either = OpenContainers.either(yes, no);
+    return condition.isTried() ? either.tried() : either;
   }
 
   private Foreseen loop(CelExpr.CelComprehension loop, Map<String, Foreseen> outer) {
@@ -229,25 +305,43 @@ public final class Foresight {
     }
     var names = new HashMap<>(outer);
     Foreseen start = visit(loop.accuInit(), outer);
-    if (!(range instanceof Known(Object all, boolean isTried))) {
-      names.put(loop.accuVar(), new Open(start.kinds(), false));
-      names.put(loop.iterVar(), Foreseen.anything());
-      Foreseen step = visit(loop.loopStep(), names);
-      names.put(loop.accuVar(), new Open(start.kinds(), range.isTried() || step.isTried()));
-      return step instanceof Doomed ? step : visit(loop.result(), names);
-    }
     names.put(loop.accuVar(), start);
-    for (Object item : all instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) all) {
+    boolean isOfKeys = range.is(ValueKind.MAP);
+    for (Part item : OpenContainers.partsOf(range, isOfKeys ? ValueKind.MAP : ValueKind.LIST)) {
       if (budget.isSpent()
           || (visit(loop.loopCondition(), names) instanceof Known goesOn
               && goesOn.value().equals(false))) {
         break;
       }
-      names.put(loop.iterVar(), new Known(item, isTried));
-      names.put(loop.accuVar(), visit(loop.loopStep(), names));
+      Foreseen value =
+          isOfKeys ? requireNonNullElse(item.key(), Foreseen.anything()) : item.value();
+      names.put(loop.iterVar(), value);
+      Foreseen next = item.isSure() ? visit(loop.loopStep(), names) : anyRounds(loop, names, start);
+      names.put(loop.accuVar(), range.isTried() && !item.isSure() ? next.tried() : next);
       budget.spendQuietly(WorkCosts.ELEMENT);
     }
     return visit(loop.result(), names);
+  }
+
+  /** What the loop has gathered after a round that runs any number of times. */
+  private Foreseen anyRounds(
+      CelExpr.CelComprehension loop, Map<String, Foreseen> outer, Foreseen start) {
+    var names = new HashMap<>(outer);
+    boolean gathersItems = start.is(ValueKind.LIST);
+    Foreseen before = requireNonNull(names.get(loop.accuVar()));
+    names.put(loop.accuVar(), gathersItems ? start : new Open(start.kinds(), false));
+    Foreseen step = visit(loop.loopStep(), names);
+    if (step instanceof Doomed) {
+      // This item may be left out, so only what fails on every item counts.
+      names.put(loop.iterVar(), Foreseen.anything());
+      step = visit(loop.loopStep(), names);
+    }
+    if (before instanceof Doomed || step instanceof Doomed) {
+      return before instanceof Doomed ? before : step;
+    }
+    return gathersItems
+        ? OpenContainers.add(before, OpenContainers.someOf(step))
+        : new Open(start.kinds(), before.isTried() || step.isTried());
   }
 
   private static Foreseen truth(Foreseen part) {

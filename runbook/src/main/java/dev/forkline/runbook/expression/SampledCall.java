@@ -3,6 +3,7 @@ package dev.forkline.runbook.expression;
 import com.google.common.collect.Lists;
 import dev.forkline.runbook.expression.Foreseen.Known;
 import dev.forkline.runbook.expression.Foreseen.Open;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
@@ -28,12 +29,21 @@ final class SampledCall {
           "timestamp", ValueKind.TIME,
           "duration", ValueKind.DURATION);
 
+  private static final Set<String> COMPARING_MEMBERS = Set.of("sort", "math.@max", "math.@min");
+
   private SampledCall() {}
 
   /** {@code body} throws an {@link ExpressionException} where the function fails. */
   static Foreseen of(
       String function, List<Foreseen> operands, Function<List<Object>, Object> body) {
     boolean isTried = operands.stream().anyMatch(Foreseen::isTried);
+    if (operands.stream().allMatch(Known.class::isInstance)) {
+      try {
+        return new Known(body.apply(samples(operands).getFirst()), isTried);
+      } catch (ExpressionException e) {
+        return Foreseen.failing(e.getMessage(), isTried);
+      }
+    }
     Set<ValueKind> kinds = EnumSet.noneOf(ValueKind.class);
     if (PROVED_BY_SAMPLES.contains(function)) {
       samples(operands).forEach(sample -> kinds.addAll(kindsGiven(body, sample)));
@@ -70,9 +80,27 @@ final class SampledCall {
 
   private static boolean mayApply(
       String function, List<Foreseen> operands, Function<List<Object>, Object> body) {
+    if (COMPARING_MEMBERS.contains(function)
+        && operands.size() == 1
+        && operands.getFirst().is(ValueKind.LIST)) {
+      return mayCompare(operands.getFirst(), body);
+    }
     return function.equals("_[_]")
         ? maySelect(operands.getFirst(), operands.getLast())
         : samples(operands).stream().anyMatch(sample -> takesKinds(body, sample));
+  }
+
+  /** Its known members must compare with each other, and with one more if it is sure of one. */
+  private static boolean mayCompare(Foreseen list, Function<List<Object>, Object> body) {
+    List<Foreseen> sure =
+        OpenContainers.partsOf(list, ValueKind.LIST).stream()
+            .filter(Foreseen.Part::isSure)
+            .map(Foreseen.Part::value)
+            .toList();
+    var members = new ArrayList<>(sure.stream().filter(Known.class::isInstance).toList());
+    sure.stream().filter(Open.class::isInstance).findFirst().ifPresent(members::add);
+    return members.stream().noneMatch(Foreseen::isTried)
+        || samples(members).stream().anyMatch(it -> !kindsGiven(body, List.of(it)).isEmpty());
   }
 
   private static boolean takesKinds(Function<List<Object>, Object> body, List<Object> sample) {

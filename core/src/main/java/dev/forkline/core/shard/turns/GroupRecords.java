@@ -15,6 +15,8 @@ import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.WriteGroup;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -180,13 +182,20 @@ final class GroupRecords {
     IntPredicate known = other -> logged[other] >= 0 && !at(other).endsWorkflow();
     int others = areTooLarge() ? 0 : size();
     if (group.isList()) {
-      List<ItemRows.Row> earlier =
-          IntStream.range(0, others)
-              .filter(other -> members.get(other).hasCall())
-              .takeWhile(known)
-              .mapToObj(other -> StepRecorder.row(loaded(other)))
-              .toList();
-      return parts.outputCheck(step, scope, new OutputCheck.Place(place, earlier));
+      var settled = new HashMap<Integer, ItemRows.Row>();
+      var over = new BitSet();
+      over.set(place);
+      for (int other = 0; other < others; other++) {
+        Demand.Group.Member member = members.get(other);
+        if (!member.hasCall()) {
+          over.set(other);
+        } else if (known.test(other)) {
+          over.set(other);
+          settled.put(member.call(), StepRecorder.row(loaded(other)));
+        }
+      }
+      return parts.outputCheck(
+          step, scope, new OutputCheck.Place(place, settled, row -> row < 0 || !over.get(row)));
     }
     for (int other : IntStream.range(0, others).filter(known).toArray()) {
       Step member = group.stepAt(other);
