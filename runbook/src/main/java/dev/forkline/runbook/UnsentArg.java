@@ -91,8 +91,12 @@ record UnsentArg(
     if (tool.effect() != ToolEffect.WRITE || tool.ignoresSpareArgs()) {
       return false;
     }
-    // A new runbook is refused for passing data here. A stored one's page is better sent than lost.
-    return tool.deletes() ? starved || !tool.names(path) : alone && !tool.names(path);
+    if (tool.deletes()) {
+      return starved || !tool.names(path);
+    }
+    // A request that cannot do without the missing name fails by itself, if it comes to read that.
+    return (alone || WholeObjects.hasOptionalPick(tool, path.subList(0, path.size() - 1)))
+        && !tool.names(path);
   }
 
   @Override

@@ -46,6 +46,10 @@ final class WholeObjects {
         && tool.argsSent().parts().keySet().containsAll(inputs);
   }
 
+  static boolean hasOptionalPick(Tool tool, List<String> object) {
+    return optionalPicks(tool).containsKey(object);
+  }
+
   /** For each object that is not sent whole, a name that the request can do without. */
   private static Map<List<String>, String> optionalPicks(Tool tool) {
     var picks = new LinkedHashMap<List<String>, String>();

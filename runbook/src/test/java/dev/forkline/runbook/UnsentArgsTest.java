@@ -74,8 +74,11 @@ class UnsentArgsTest {
       body: [<args.p.?node>] | {p: <{"node": input.pod.name}>} | | accepted | stored ones run
       method: DELETE; query: {s: <args.?grace>}; output: args.label | {label: b, grace: <input.?grace>} | | accepted | stored ones run
       method: DELETE; query: {s: <args.p.name>} | {p: <input.pod>} | | accepted | stored ones run
-      body: [<args.p.name>, <args.p.?node>] | {p: <input.pod>} | | whole objects refused | stored ones run
-      body: [<args.p.name>, <args.p.?selector>] | {p: <input.mixed>} | | whole objects refused | stored ones run
+      body: [<args.p.name>, <args.p.?node>] | {p: <input.pod>} | p.uid | whole objects refused | stored ones fail
+          body: [<args.p.name>, <args.p.?node>]; ignore_spare_args: true | {p: <input.pod>} | | accepted | stored ones run
+          body: [<args.p.name>, <args.p.?grace>] | {p: <input.pod>} | | whole objects refused | stored ones run
+          body: [<args.p.code == 1 ? args.p.name : args.p.node>] | {p: <input.pod>} | | accepted | stored ones run
+      body: [<args.p.name>, <args.p.?selector>] | {p: <input.mixed>} | p.selecter | whole objects refused | stored ones fail
       method: DELETE; query: {s: <args.p.name>, z: <args.p.?zone>} | {p: <input.pod>} | p.uid | whole objects refused | stored ones fail
       method: DELETE; query: {s: <args.p.name>, g: <args.p.?grace>} | {p: <input.pod>} | | whole objects refused | stored ones run
       method: DELETE; query: {s: <args.p.name>, n: <args.p.?node>}; ignore_spare_args: true | {p: <input.pod>} | | accepted | stored ones run
