@@ -18,7 +18,7 @@ public final class KeyOrder {
       Pattern.compile(
           String.join(
               "|",
-              "runbook/(steps/\\d+|on_failure|on_doubt)/args",
+              "runbook/(steps/\\d+(/together/\\d+)?|on_failure|on_doubt)/args",
               "runbook/(steps/\\d+/for_each|inputs/.*/default)",
               "tool(/job/(poll|fetch|cancel))?/(body|query/.*|form/.*)",
               "tool/(output|pages/next/.*)"),

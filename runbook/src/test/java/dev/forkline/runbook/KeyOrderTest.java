@@ -159,4 +159,13 @@ class KeyOrderTest {
     assertThat(runbook.output(scope(runbook, WRITTEN, "{}")).value())
         .isEqualTo(json("[['host','time'],'is {\\'host\\':2,\\'time\\':1}']"));
   }
+
+  @Test
+  void inTheArgumentsOfAGroupsMember() throws RequestException {
+    Runbook runbook =
+        runbook(
+            "steps: [{together: [{id: a, tool: page, args: {time: 1, host: 2}}, {id: b, tool: page}]}]");
+
+    assertThat(body(runbook, tool(READ), Dialect.REVISED)).isEqualTo(WRITTEN);
+  }
 }
