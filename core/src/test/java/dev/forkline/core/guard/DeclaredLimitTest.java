@@ -269,4 +269,18 @@ class DeclaredLimitTest {
       assertThat(tokens).isGreaterThan(-1e-6);
     }
   }
+
+  @Test
+  void aCallThatLeftLongAfterItsPermitKeepsItsPlaceWhenItsLeaderStops() {
+    var alone = new Site(1, "'max_concurrency':1,'timeout':'2s'", 1);
+    int shard = (Site.KEEPERS_SHARD + 1) % Site.SHARDS;
+    alone.latency = _ -> 10_000; // Nine of those seconds stand for a wait at its server's gate.
+    alone.confirmed(shard, "checkout");
+    alone.run(9_000);
+    alone.confirmed(Site.KEEPERS_SHARD, "checkout");
+    alone.depose(shard);
+    alone.run(5_000);
+    assertThat(alone.sent).hasSize(2);
+    assertThat(alone.mostOpen).isOne();
+  }
 }
