@@ -63,8 +63,9 @@ final class OutputReaders {
    * notice and in a resume. Once cancelled, it reads nothing.
    */
   static OutputReaders waiting(Context context, Runs runs, WorkflowKey key, WriteId write) {
-    ProgressLog progressLog = requireNonNull(runs.progressLog(key));
-    if (progressLog.isCancelled()) {
+    ProgressLog progressLog = runs.progressLog(key);
+    // If only the store has it, that is from a later leader, so no answer of this one will leave.
+    if (progressLog == null || progressLog.isCancelled()) {
       return NONE;
     }
     Run run = runs.get(key);
