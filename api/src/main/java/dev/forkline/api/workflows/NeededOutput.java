@@ -81,7 +81,8 @@ final class NeededOutput {
       Reply.Found found, String step, @Nullable Integer index, LocalCatalog catalog) {
     NextStep next = found.remarks().next();
     NextStep.Doubted member = DoubtView.memberOf(found, step, index);
-    if (member != null && member.write() != null) {
+    // A leader that is not at its turn tells of a member without the text of its key.
+if (member != null && member.write() != null && member.write().sharedKey() != null) {
       return keyOf(member.tool(), member.write());
     }
     if (next != null && next.doubts() == null && next.id().equals(step) && next.write() != null) {

@@ -106,6 +106,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
     besideRunbook = Map.of();
   }
 
+  /** Replaces a tool's whole definition. */
+  void replace(String tool, String fields) {
+    tools.put(tool, Story.json("{'kind':'tool','name':'%s',%s}".formatted(tool, fields)));
+  }
+
   /** Changes one field of a tool. */
   void redefine(String tool, String field, Object value) {
     JsonNode node = new JsonMapper().valueToTree(value);

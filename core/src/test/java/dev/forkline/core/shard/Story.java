@@ -169,6 +169,17 @@ final class Story {
     report(new FromWorker.Holding(0, term, List.of(held)));
   }
 
+  /** A new leader takes over, on a node whose last one this workflow has made throw. */
+  void park(String id) {
+    Reply.Found state = get(id);
+    quarantine.note(bugOf(id), state.submission(), state.progress().committed());
+    failOver();
+  }
+
+  static WorkflowBug bugOf(String id) {
+    return new WorkflowBug(key(id), null, new IllegalStateException("a planted bug"));
+  }
+
   /** Commits facts that no leader of this release would log. A new leader then finds them. */
   void log(Fact... facts) {
     batches.add(new Batch(List.of(facts)));
@@ -264,6 +275,18 @@ final class Story {
       return then == null || first instanceof Reply.Refused ? first : ask(then);
     }
     return reply;
+  }
+
+  /** Something happens while the batch that the answer waits for is on its way. */
+  Reply askWhile(Request request, Runnable meanwhile) {
+    replicating = false;
+    long id = send(request);
+    batches.add(wire(leader.cut(), Batch.class));
+    meanwhile.run();
+    apply(batches.getLast());
+    replicating = true;
+    on(new Event.Committed());
+    return requireNonNull(answers.get(id), "no answer");
   }
 
   Reply resolve(String id, String step, int attempt, @Nullable String output, boolean force) {

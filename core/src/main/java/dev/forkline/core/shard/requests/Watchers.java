@@ -179,7 +179,9 @@ public final class Watchers implements ProgressListener {
         endings.committedAt(key),
         retrying(key, committed),
         left == null ? null : requireNonNull(left.doubt()).withArgs(left.args()).onceCarriedOn(),
-        NextSteps.of(context, live.apply(key), committed),
+        groupDoubts(committed) != null
+            ? new GroupDoubts(context.store, writes, key, live.apply(key), committed).describe()
+            : NextSteps.of(context, live.apply(key), committed),
         left == null || !fourth ? null : describe(left),
         fourth ? noticesUnderWay(key, committed) : null);
   }
