@@ -405,4 +405,17 @@ class ParkingTest {
 
     assertThat(story.writtenArgs()).containsExactly("{'n':100000}");
   }
+
+  @Test
+  void aParkedWriteThatIsAtItsToolKeepsItsPlaceThereUntilItsTimeIsOver() {
+    Story story = story("steps: [{id: tell, tool: chat}]");
+    story.submit("a");
+    story.quarantine.note(Story.bugOf("a"), story.writes.getLast().write());
+
+    story.failOver();
+    assertThat(story.permits.open).isOne();
+
+    story.pass(120_000);
+    assertThat(story.permits.open).isZero();
+  }
 }

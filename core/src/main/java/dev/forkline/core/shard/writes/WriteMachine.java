@@ -219,6 +219,10 @@ final class WriteMachine {
 
   /** The longest that any attempt so far can have been given to leave its worker. */
   long longestWithinMillis() {
+    return longestWithinMillis(attempts);
+  }
+
+  static long longestWithinMillis(int attempts) {
     return patienceMillis(Math.max(0, attempts - 1));
   }
 

@@ -4,6 +4,7 @@ import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
@@ -11,12 +12,14 @@ import dev.forkline.core.shard.Quarantine;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Postscript;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.core.worker.Uplink;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,10 +54,33 @@ public final class Writes {
   private void load(Write write) {
     WriteId id = write.order().id();
     Quarantine quarantine = context.node.quarantine();
-    Optional.ofNullable(quarantine.against(id))
+    String known = quarantine.against(id);
+    if (known != null && !write.state().senders().isEmpty()) {
+      quarantine.abandoning(id.workflow(), () -> keepPlaces(write), _ -> {});
+    }
+    Optional.ofNullable(known)
         .or(() -> quarantine.surviving(id.workflow(), () -> compileTool(write), Optional::of))
         .ifPresentOrElse(
             cause -> parked.put(id, new Parked(cause, write.state())), () -> add(write, true));
+  }
+
+  /**
+   * Nobody hears of the end of a parked write's attempts, so they count until their time is over.
+   */
+  private void keepPlaces(Write write) {
+    Write.Order order = write.order();
+    Tool tool = Tool.of(order.tool());
+    var senders = new Senders(context, parts.allowances(), order.id(), tool, () -> {});
+    var target =
+        new CallGate.Target(
+            order.id().workflow().namespace(),
+            order.runbook(),
+            tool,
+            Json.NULL,
+            Priority.of(order.priority()),
+            context.now());
+    long within = WriteMachine.longestWithinMillis(write.state().attempts());
+    write.state().senders().forEach(attempt -> senders.inherit(attempt, within, target));
   }
 
   private static Optional<String> compileTool(Write write) {
