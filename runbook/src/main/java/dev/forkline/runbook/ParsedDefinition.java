@@ -9,6 +9,7 @@ public abstract sealed class ParsedDefinition permits Runbook, Tool {
   private final String kind;
   private final Json source;
   private final String name;
+  private final @Nullable String description;
 
   /** Reads what every document has, and reports any field that is not among {@code fields}. */
   ParsedDefinition(String kind, List<String> fields, Json source, Field document) {
@@ -16,7 +17,7 @@ public abstract sealed class ParsedDefinition permits Runbook, Tool {
     this.source = source;
     document.object(fields);
     document.get("kind").oneOf(List.of(kind));
-    document.get("description").text();
+    description = document.get("description").text();
     Field named = document.required("name", "Give the " + kind + " a name.");
     name = Objects.toString(named.matching(Names.NAME), "");
   }
@@ -46,5 +47,9 @@ public abstract sealed class ParsedDefinition permits Runbook, Tool {
   @Override
   public final String toString() {
     return kind + " " + name;
+  }
+
+  @Nullable String description() {
+    return description;
   }
 }

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a tool that a runbook is written for: what a call asks, and how its reply is read. An
@@ -46,6 +47,11 @@ public final class RequestShape {
 
   private static final List<String> NOT_SENT =
       List.of("output", "outcome", "replies", "ignore_spare_args");
+
+  /** Stands as the description of a definition that must not be called. It can be stored. */
+  private static final String STRANDED =
+      "the tool has been redefined so that the request of this version of the runbook no longer fits it, and the call was not made. Start a new workflow";
+
   private static final Set<String> LOGIN_HEADERS = Set.of("authorization", "cookie");
 
   /** Every call of an older workflow asks, and nearly always about one of a few pairs. */
@@ -59,7 +65,10 @@ public final class RequestShape {
     return !shapeOf(one).equals(shapeOf(other));
   }
 
-  /** The current definition with the older one's shape. Both have the same effect. */
+  /**
+   * The current definition with the older one's shape, or a {@link #stranded} one if they do not
+   * fit. Both have the same effect.
+   */
   public static Tool keep(Tool older, Tool current) {
     if (older.equals(current)) {
       return current;
@@ -69,9 +78,22 @@ public final class RequestShape {
         .computeIfAbsent(List.of(older.digest(), current.digest()), _ -> join(older, current));
   }
 
+  /**
+   * The same, marked as having no place left to go to. So it has another digest, and no early call
+   * of the unmarked one counts for it.
+   */
+  public static Tool stranded(Tool older) {
+    return Tool.of(KeyOrder.ofDefinition(source(older).put("description", STRANDED)));
+  }
+
+  /** Why no call may be begun with this definition, or null. */
+  public static @Nullable String whyStranded(Tool tool) {
+    return STRANDED.equals(tool.description()) ? STRANDED : null;
+  }
+
   private static Tool join(Tool older, Tool current) {
     if ((older.command() == null) != (current.command() == null)) {
-      return older;
+      return stranded(older);
     }
     ObjectNode old = source(older);
     ObjectNode joined = source(older).remove(CURRENT).setAll(source(current).retain(CURRENT));
@@ -96,7 +118,7 @@ public final class RequestShape {
     try {
       return Tool.of(source);
     } catch (IllegalArgumentException e) {
-      return older; // Its request cannot be made with today's kind of credentials.
+      return stranded(older); // Its request cannot be made with today's kind of credentials.
     }
   }
 

@@ -105,8 +105,9 @@ public final class UnusedArgs {
    */
   public static @Nullable String ofRead(
       Step step, Tool pinned, Tool current, Json args, Dialect dialect) {
-    if (pinned.equals(current) && dialect == Dialect.ORIGINAL) {
-      return null;
+    String stranded = RequestShape.whyStranded(current);
+    if (stranded != null || (pinned.equals(current) && dialect == Dialect.ORIGINAL)) {
+      return stranded;
     }
     String unused =
         firstDropped(

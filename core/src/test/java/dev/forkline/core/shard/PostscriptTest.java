@@ -3,11 +3,14 @@ package dev.forkline.core.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Postscript.Fate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What becomes of a write that no step waits for outlasts its leader. */
 class PostscriptTest {
@@ -80,5 +83,28 @@ class PostscriptTest {
   private static @Nullable List<Postscript> shown(Story story) {
     story.failOver();
     return story.get("a").remarks().postscripts();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "pool, it has no worker",
+    "own, it has no worker",
+    "limit, it waits at its tool's limit"
+  })
+  void aNoticeThatCannotLeaveIsShown(String obstacle, String why) {
+    var story = new Story("steps: [{id: no1, end: failed, reason: x}]\non_failure: {tool: chat}");
+    switch (obstacle) {
+      case "pool" -> {
+        story.stage.redefine("chat", "pool", "dc1");
+        story.stage.pool(new PoolId("default", "dc1")).linked = false;
+      }
+      case "own" -> story.stage.connected = false;
+      default -> story.permits.full = true;
+    }
+    story.submit("a");
+    story.pass(2000);
+
+    assertThat(story.get("a").remarks().postscripts())
+        .containsExactly(new Postscript.Undelivered("chat", Postscript.Fate.SENDING, why));
   }
 }

@@ -192,4 +192,18 @@ class WriteAttemptsTest {
     assertThat(story.status("a:r1")).isEqualTo(Status.FAILED);
     assertThat(story.writes).hasSize(2);
   }
+
+  @Test
+  void noneIsMadeForAWorkerThatIsPickedThoughItTakesNoCalls() {
+    var story = new Story("steps: [{id: act, tool: page}]");
+    story.stage.away.add(Story.WORKER);
+    story.replicating = false; // Or each commit would take one back, and make the next.
+    story.send(Story.submission("a", "{}"));
+    assertThat(story.permits.open).isZero();
+
+    story.stage.away.clear();
+    story.replicating = true;
+    story.pass(1000);
+    assertThat(story.writes).hasSize(1);
+  }
 }

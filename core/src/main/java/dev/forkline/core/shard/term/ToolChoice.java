@@ -9,6 +9,7 @@ import dev.forkline.runbook.KeyOrder;
 import dev.forkline.runbook.RequestShape;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +24,22 @@ public final class ToolChoice {
   /** {@code source} is the digest of the workflow's runbook, or null if that is not known. */
   public static Tool of(
       Catalog catalog, String namespace, String runbook, @Nullable String source, Tool pinned) {
+    Tool chosen = choose(catalog, namespace, runbook, source, pinned);
+    // The catalog may have changed between two looks, and no step must fail for that.
+    return RequestShape.whyStranded(chosen) == null
+        ? chosen
+        : choose(catalog, namespace, runbook, source, pinned);
+  }
+
+  private static Tool choose(
+      Catalog catalog, String namespace, String runbook, @Nullable String source, Tool pinned) {
     Tool beside =
         source == null ? null : catalog.toolBeside(namespace, runbook, source, pinned.name());
     Tool shape = withEffectOf(pinned, beside);
-    return RequestShape.keep(shape, withEffectOf(shape, catalog.tool(namespace, pinned.name())));
+    Tool current = catalog.tool(namespace, pinned.name());
+    Tool kept = RequestShape.keep(shape, withEffectOf(shape, current));
+    boolean isAtOldPool = current != null && !Objects.equals(kept.pool(), current.pool());
+    return isAtOldPool ? RequestShape.stranded(kept) : kept;
   }
 
   /** The digest of the runbook that a notice is from, while the store has that. */

@@ -31,7 +31,10 @@ public final class Postscripts {
     String tool = Tool.of(write.order().tool()).name();
     return switch (write.state().stage()) {
       case Write.Stage.Due _ when write.isHeld() -> sending(tool, "it is held");
-      case Write.Stage.Due(_, String reason, _) -> reason.isEmpty() ? null : sending(tool, reason);
+      case Write.Stage.Due(_, String reason, _) -> {
+        String why = reason.isEmpty() ? write.obstacle() : reason;
+        yield why == null ? null : sending(tool, why);
+      }
       case Write.Stage.Released _ ->
           write.state().attempts() == 1 ? null : sending(tool, "it is being tried again");
       case Write.Stage.InDoubt(String reason, _) ->

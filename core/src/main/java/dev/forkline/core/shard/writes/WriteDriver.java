@@ -31,6 +31,7 @@ import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.RequestShape;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.UnusedArgs;
@@ -45,6 +46,9 @@ public final class WriteDriver {
 
   /** Long enough for a link to be dialled again. */
   private static final long BOUND_WORKER_MILLIS = 10_000;
+
+  /** A shorter wait in a queue is no trouble. */
+  private static final long BRIEF_WAIT_MILLIS = 1000;
 
   private final WriteParts parts;
   private final Context context;
@@ -137,6 +141,16 @@ public final class WriteDriver {
 
   public boolean isHeld() {
     return held;
+  }
+
+  /** What keeps a write that is due from leaving, or null if it may be about to. */
+  @Nullable String obstacle() {
+    if (!workers().hasTaker()) {
+      return "it has no worker";
+    }
+    boolean queues =
+        ticket != null && !ticket.isGranted() && context.now() - queuedAt >= BRIEF_WAIT_MILLIS;
+    return queues ? "it waits at its tool's limit" : null;
   }
 
   /** Without its arguments. */
@@ -413,6 +427,11 @@ public final class WriteDriver {
       rebind();
       kept.putDown();
     }
+    String stranded = RequestShape.whyStranded(tool());
+    if (stranded != null && machine().hasNeverLeft()) {
+      change(machine -> machine.onNoWorker(stranded));
+      return;
+    }
     WorkerId bound = boundWorker();
     if (bound != null && !workers().takesCalls(bound)) {
       awaitBoundWorker();
@@ -446,7 +465,8 @@ public final class WriteDriver {
     WorkerId chosen =
         first && preferred != null && workers.takesCalls(preferred) ? preferred : bound;
     WorkerId worker = chosen != null ? chosen : workers.pick();
-    if (worker == null) {
+    // A pick can lag behind a link's end. Such an attempt would be taken back and made again.
+    if (worker == null || !workers.takesCalls(worker)) {
       leaveQueue();
       alarm.ringBy(context.now() + Backoff.RECHECK_MILLIS);
       return;
