@@ -22,8 +22,16 @@ public record GroupMember(
     Progress.@Nullable Numbering numbering,
     @Nullable Long keyWaitSince,
     @Nullable String askAfter) {
+  /** Begins the error of one that was stopped while it had yet to ask. It is stored. */
+  public static final String UNASKED = "it was not sent by this cluster";
+
   public GroupMember(String step, @Nullable Integer index) {
     this(step, index, null, null, null);
+  }
+
+  /** Only the record of a stopped member has no arguments, so no tool has worded its error. */
+  static boolean wasStoppedUnasked(StepRecord item) {
+    return item.args() == null && item.error() != null && item.error().startsWith(UNASKED);
   }
 
   /** As its {@link WriteId} has it. */

@@ -227,6 +227,15 @@ public record Progress(
     return members == null ? List.of() : members;
   }
 
+  /**
+   * Whether its group has a member that the cluster of a backup may have made, and that no word on
+   * the whole workflow covers.
+   */
+  public boolean hasUnaskedMember() {
+    return openMembers().stream().anyMatch(member -> member.askAfter() != null)
+        || items.stream().anyMatch(GroupMember::wasStoppedUnasked);
+  }
+
   public Progress withTurn(TurnState turn) {
     return movedTo(committed, phase, items, stop, turn);
   }

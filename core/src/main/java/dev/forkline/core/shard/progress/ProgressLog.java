@@ -77,6 +77,13 @@ public final class ProgressLog {
     return context.isCleared(progress.clearedFor());
   }
 
+  /** Follows the error of a workflow that fails. */
+  public String caveat() {
+    return isCleared() && !progress.hasUnaskedMember()
+        ? ""
+        : " (after a restore; the old cluster may have got further)";
+  }
+
   public boolean isCancelled() {
     return progress.wasCancelled();
   }
@@ -267,8 +274,15 @@ public final class ProgressLog {
         new Progress.Stop(by, context.now()));
   }
 
-  /** A person has said that the cluster of the backup made none of its remaining writes. */
+  /**
+   * A person has said that the cluster of the backup made none of its later writes. The open
+   * members of a group are not later, so they still ask.
+   */
   public void clear() {
+    if (!isCleared() && progress.members() != null) {
+      noteMembers(
+          progress.openMembers().stream().map(it -> it.askingAfter(context.restoreId())).toList());
+    }
     progress = progress.withClearedFor(context.restoreId());
     log();
   }

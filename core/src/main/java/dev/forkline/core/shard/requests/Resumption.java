@@ -104,9 +104,10 @@ final class Resumption {
             .withPriority(Priority.of(from.priority()));
 
     // The cluster of a backup may have resumed it too.
+    boolean cleared = context.isCleared(progress.clearedFor()) && !progress.hasUnaskedMember();
     return new Reply.Elsewhere(
         new Request.Inherit(
-            context.isCleared(progress.clearedFor()) ? submit : submit.asPossibleRepeat(),
+            cleared ? submit : submit.asPossibleRepeat(),
             whole,
             program,
             values.load(steps),
