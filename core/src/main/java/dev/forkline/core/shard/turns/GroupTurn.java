@@ -111,8 +111,9 @@ final class GroupTurn implements Turn {
         case StepWrite.Standing.Settled(StepRecord record) -> settle(member, record);
         case StepWrite.Standing.Stopped() -> settle(member, write.unsent(whyStopped()));
         case StepWrite.Standing.Doubted(Doubt doubt) -> {
-          write.notice(doubt);
-          if (write.waitsFor(doubt)) {
+          if (!write.notice(doubt)) {
+            pending.add(Phase.RUNNING);
+          } else if (write.waitsFor(doubt)) {
             doubts.add(member.show(doubt));
           } else {
             settle(member, write.carryOn(doubt));

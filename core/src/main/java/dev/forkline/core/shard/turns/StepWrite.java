@@ -11,6 +11,7 @@ import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.shard.term.ShardMail;
 import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.GroupMember;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Resolution;
@@ -239,10 +240,9 @@ public final class StepWrite {
     return doubt.needsDecision() || !step.continuesOnDoubt();
   }
 
-  void notice(Doubt doubt) {
-    if (doubt.restored() == null || place.isCleared()) {
-      host.noticeDoubt(step.id(), doubt);
-    }
+  /** As {@link TurnHost#noticeDoubt}. */
+  boolean notice(Doubt doubt) {
+    return (doubt.restored() != null && !place.isCleared()) || host.noticeDoubt(step.id(), doubt);
   }
 
   StepRecord carryOn(Doubt doubt) {
@@ -258,16 +258,11 @@ public final class StepWrite {
   StepRecord unsent(String why) {
     Resolution word = delivery == null ? null : delivery.state().resolved();
     String how =
-        (word != null || retrying != null) ? " again" : place.isCleared() ? "" : " by this cluster";
+        (word != null || retrying != null)
+            ? "it was not sent again"
+            : place.isCleared() ? "it was not sent" : GroupMember.UNASKED;
     return entry
-        .of(
-            StepRecord.Result.FAILED,
-            null,
-            null,
-            "it was not sent" + how + ", since " + why,
-            null,
-            word,
-            timing())
+        .of(StepRecord.Result.FAILED, null, null, how + ", since " + why, null, word, timing())
         .ending();
   }
 

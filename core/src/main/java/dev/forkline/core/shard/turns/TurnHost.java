@@ -33,8 +33,11 @@ public interface TurnHost {
   /** Keeps the step's calls until its turn ends. */
   KeptCalls keep(Demand.Calls calls, boolean evaluated);
 
-  /** Sends the runbook's {@code on_doubt}, once for each doubt. */
-  void noticeDoubt(String step, Doubt doubt);
+  /**
+   * Sends the runbook's {@code on_doubt}, once for each doubt. Returns false while another notice
+   * is owed. The doubt must not be logged then, or a new leader would take it for told.
+   */
+  boolean noticeDoubt(String step, Doubt doubt);
 
   /** False if the cluster of a backup may have made any of its writes. */
   boolean isCleared();

@@ -216,11 +216,16 @@ final class WriteTurn implements Turn, WriteInTurn {
   }
 
   private Verdict pollItem() {
+    // A failure's notice would have no place to wait in.
+    boolean owes = host.progress().owedNotice() != null;
     return switch (write.poll(stopping)) {
       case StepWrite.Standing.Pending(Phase phase) -> new Verdict.Pending(phase);
       case StepWrite.Standing.Doubted(Doubt doubt) -> inDoubt(doubt);
-      case StepWrite.Standing.Settled(StepRecord record) -> new Verdict.Confirmed(record);
-      case StepWrite.Standing.Stopped() -> new Verdict.Abandoned();
+      case StepWrite.Standing.Settled(StepRecord record) ->
+          owes && record.result() == StepRecord.Result.FAILED
+              ? Verdict.RUNNING
+              : new Verdict.Confirmed(record);
+      case StepWrite.Standing.Stopped() -> owes ? Verdict.RUNNING : new Verdict.Abandoned();
     };
   }
 
@@ -230,7 +235,9 @@ final class WriteTurn implements Turn, WriteInTurn {
     if (!waits && step.isForEach() && calls.take() == null) {
       return Verdict.RUNNING;
     }
-    write.notice(doubt);
+    if (!write.notice(doubt)) {
+      return Verdict.RUNNING;
+    }
     if (waits) {
       return new Verdict.Pending(host.progressLog().doubting(step.id(), doubt, write::sentArgs));
     }

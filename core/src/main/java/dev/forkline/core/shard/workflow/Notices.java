@@ -1,5 +1,6 @@
 package dev.forkline.core.shard.workflow;
 
+import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.shard.progress.Prefix;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Notices {
   private final ProgressLog progressLog;
   private final OffThreadEvals offThreadEvals;
+  private final LogRoom room;
   private final RunParts parts;
   private final Context context;
   private final Prefix prefix;
@@ -30,8 +32,14 @@ final class Notices {
   /** An inherited one may have been owed in a backup too, and sent by its cluster. */
   private boolean owedHere;
 
-  /** {@code errands} wake the workflow. */
-  Notices(RunParts parts, Prefix prefix, ProgressLog progressLog, OffThreadEvals offThreadEvals) {
+  /** The last two wake the workflow. */
+  Notices(
+      RunParts parts,
+      Prefix prefix,
+      ProgressLog progressLog,
+      OffThreadEvals offThreadEvals,
+      LogRoom room) {
+    this.room = room;
     this.prefix = prefix;
     this.progressLog = progressLog;
     this.offThreadEvals = offThreadEvals;
@@ -53,16 +61,31 @@ final class Notices {
     return new OwedNotice(false, step, doubt.reason(), own || progressLog.isCleared());
   }
 
-  /** Whether {@link #send} would be quick. If not, the workflow is woken once it would be. */
-  boolean isReady(OwedNotice news) {
+  /** If not, the workflow is woken once it is. */
+  boolean isWorkedOut(OwedNotice news) {
     Notice notice = noticeOf(news);
     return notice == null || args(notice, news) != null;
   }
 
+  /** Whether it is worked out, and has room. If not, the workflow is woken to ask again. */
+  boolean isReady(OwedNotice news) {
+    Notice notice = noticeOf(news);
+    if (notice == null) {
+      return true;
+    }
+    Evaluated args = room.isAwaited() ? null : args(notice, news);
+    if (args != null && !room.admits(args.value())) {
+      offThreadEvals.drop(Integer.MAX_VALUE, errand(notice, news));
+      return false;
+    }
+    return args != null;
+  }
+
   /** Returns false if the notice is owed instead. The workflow is then woken to {@link #pay} it. */
   boolean send(OwedNotice news) {
-    boolean mayOwe = progressLog.progress().owedNotice() == null;
-    if (mayOwe && !isReady(news)) {
+    invariant(
+        progressLog.progress().owedNotice() == null, "one notice is owed at most", news.step());
+    if (!isReady(news)) {
       owedHere = true;
       progressLog.owe(news);
       return false;
@@ -100,6 +123,7 @@ final class Notices {
     Evaluated args =
         ready != null ? ready : notice.args(prefix.scopeOfNotices(), news.step(), news.reason());
     offThreadEvals.drop(Integer.MAX_VALUE, errand(notice, news));
+    room.giveBack();
     if (args.value() == null) {
       LostNotices.loseUnsent(
           context, prefix.writeId(name, 0), notice.tool(), requireNonNull(args.error()));

@@ -16,20 +16,30 @@ final class ParkedNotices {
   private final Prefix prefix;
   private final WorkflowKey key;
   private final Notices notices;
+  private final LogRoom room;
   private boolean muted;
+
+  /** Set once a notice of this round must wait. */
+  private boolean waiting;
 
   ParkedNotices(RunParts parts, Prefix prefix, ProgressLog progressLog, Runnable wake) {
     this.prefix = prefix;
     context = parts.context();
     quarantine = context.node.quarantine();
     key = prefix.submission().key();
-    notices = new Notices(parts, prefix, progressLog, parts.offThreadEvals(key.namespace(), wake));
+    room = new LogRoom(parts, prefix.submission(), wake);
+    notices =
+        new Notices(parts, prefix, progressLog, parts.offThreadEvals(key.namespace(), wake), room);
     muted = quarantine.mutes(key);
   }
 
   /** Returns false if the workflow must ask again when it is woken. */
   boolean send(OwedNotice news) {
-    if (!muted && !quarantine.surviving(key, () -> notices.isReady(news), _ -> muted = true)) {
+    waiting =
+        waiting
+            || (!muted
+                && !quarantine.surviving(key, () -> notices.isReady(news), _ -> muted = true));
+    if (waiting) {
       return false;
     }
     if (!muted) {
@@ -39,5 +49,13 @@ final class ParkedNotices {
       LostNotices.loseUnsent(context, notice, null, "it makes its leader meet a bug");
     }
     return true;
+  }
+
+  /** The workflow has asked for every notice that it still wants. */
+  void endRound() {
+    if (!waiting) {
+      room.giveBack();
+    }
+    waiting = false;
   }
 }

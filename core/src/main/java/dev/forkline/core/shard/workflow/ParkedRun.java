@@ -118,6 +118,13 @@ public final class ParkedRun {
   }
 
   private void review() {
+    move();
+    if (notices != null) {
+      notices.endRound();
+    }
+  }
+
+  private void move() {
     if (isEnded() || !settleOwedNotice()) {
       return;
     }
@@ -238,7 +245,7 @@ public final class ParkedRun {
     progressLog.end(
         progressLog.isCancelled() ? Status.CANCELLED : Status.FAILED,
         null,
-        error,
+        progressLog.isCancelled() || unrecorded ? error : error + progressLog.caveat(),
         unrecorded,
         List.of(),
         0);

@@ -63,6 +63,7 @@ public final class Run implements ReadsOwner, TurnHost {
   private final WorkflowReads reads;
   private final ConnectionWarming warming;
   private final Notices notices;
+  private final LogRoom room;
   private final TurnChoice turns;
   private final Consumer<String> park;
 
@@ -126,7 +127,8 @@ public final class Run implements ReadsOwner, TurnHost {
     if (progress.pauses() != null) {
       reads.pauses.inherit(progress.pauses(), context.seat.skewMillis());
     }
-    notices = new Notices(parts, prefix, progressLog, reads.offThreadEvals());
+    room = new LogRoom(parts, prefix.submission(), this::wake);
+    notices = new Notices(parts, prefix, progressLog, reads.offThreadEvals(), room);
 
     turns = new TurnChoice(context, this, parts.writes(), parts.mail());
     claimant = parts.scheduler().enter(prefix.submission().key().namespace());
@@ -259,6 +261,10 @@ public final class Run implements ReadsOwner, TurnHost {
     if (!over) {
       reads.logPauses(progressLog);
     }
+    if (turn == null && room.isAwaited()) {
+      prefix.rest();
+      return;
+    }
     if (over || readsBug != null || progress().stop() != null || progress().owedNotice() != null) {
       return;
     }
@@ -364,6 +370,7 @@ public final class Run implements ReadsOwner, TurnHost {
     }
     if (isCancelled()) {
       progressLog.owe(null);
+      room.giveBack();
     } else if (!notices.pay(owed)) {
       return !owed.ofFailure() && (turn != null || (!prefix.isWhole() && turns.hasLoggedWrite()));
     }
@@ -383,7 +390,13 @@ public final class Run implements ReadsOwner, TurnHost {
     if (logged != null) {
       return logged;
     }
+    if (prefix.next().isEnd() && room.isAwaited()) {
+      return null;
+    }
     Demand demand = kept != null ? kept.take() : evaluate();
+    if (demand instanceof Demand.Finish(Json output) && !room.admits(output)) {
+      return null;
+    }
     if (kept == null && demand instanceof Demand.Calls calls && prefix.isRead(prefix.next())) {
       demand = keep(calls, true).take();
     }
@@ -502,8 +515,11 @@ public final class Run implements ReadsOwner, TurnHost {
   }
 
   @Override
-  public void noticeDoubt(String step, Doubt doubt) {
+  public boolean noticeDoubt(String step, Doubt doubt) {
     if (noticed.stream().noneMatch(told -> Notices.isSame(told, doubt)) && !isCancelled()) {
+      if (progress().owedNotice() != null) {
+        return false;
+      }
       noticed =
           Stream.concat(
                   noticed.stream().filter(told -> !told.write().equals(doubt.write())),
@@ -511,6 +527,7 @@ public final class Run implements ReadsOwner, TurnHost {
               .toList();
       notices.send(notices.of(step, doubt));
     }
+    return true;
   }
 
   @Override
@@ -533,14 +550,17 @@ public final class Run implements ReadsOwner, TurnHost {
       failOnceReady(shortfall.id(), DEADLINE_PASSED);
       return;
     }
-    Evaluated output = orPark(() -> prefix.output(reads.offThreadEvals()));
+    Evaluated output =
+        room.isAwaited() ? null : orPark(() -> prefix.output(reads.offThreadEvals()));
     if (output == null) {
       return;
     }
     if (output.value() == null) {
       failOnceReady("output", "output failed: " + output.error());
-    } else {
+    } else if (room.admits(output.value())) {
       end(Status.COMPLETED, output.value(), null);
+    } else {
+      reads.offThreadEvals().forget(prefix.length());
     }
   }
 
@@ -571,11 +591,11 @@ public final class Run implements ReadsOwner, TurnHost {
   }
 
   private void endFailed(String error) {
-    String caveat = isCleared() ? "" : " (after a restore; the old cluster may have got further)";
+
     if (isCancelled()) {
       endStopped();
     } else {
-      end(Status.FAILED, null, error + caveat);
+      end(Status.FAILED, null, error + progressLog.caveat());
     }
   }
 
@@ -600,6 +620,7 @@ public final class Run implements ReadsOwner, TurnHost {
       over = true;
       claimant.leave();
       endTurn();
+      room.giveBack();
       alarm.clear();
     }
     dropPlans();

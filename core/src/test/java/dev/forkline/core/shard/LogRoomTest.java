@@ -1,0 +1,141 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.port.ArgsRoom;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Status;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Large notices and outputs wait for room on their way to the log, and none is lost. */
+class LogRoomTest {
+  private static final int WORKFLOWS = 40;
+  private static final long ROOM_BYTES = 500_000;
+
+  /** 100,000 bytes, of an input that is too small to count. */
+  private static final String LARGE = "{all: \"${{ input.text.split('').map(c, input.text) }}\"}";
+
+  private static Story crowd(String runbook) {
+    var story = new Story(runbook.replace("LARGE", LARGE));
+    story.stage.args = new ArgsRoom(ROOM_BYTES, ArgsRoom.SMALL_BYTES);
+    story.stage.planning = false;
+    story.failOver();
+    for (int i = 0; i < WORKFLOWS; i++) {
+      story.ask(Story.submission("w" + i, "{'text':'%s'}".formatted("x".repeat(316))));
+    }
+    return story;
+  }
+
+  private static void assertLightWhileTheLogStalls(Story story, Runnable cause) {
+    story.replicating = false;
+    cause.run();
+    story.workAside();
+    story.pass(10);
+    assertThat(story.jsonBytesHeld()).isLessThan(3 * ROOM_BYTES);
+    story.replicating = true;
+  }
+
+  /** Returns how many notices were sent. */
+  private static long drain(Story story) {
+    int next = 0;
+    for (int round = 0; round < 10 * WORKFLOWS; round++) {
+      story.pass(1);
+      story.workAside();
+      for (; next < story.writes.size(); next++) {
+        if (story.writes.get(next).write().isNotice()) {
+          story.end(story.writes.get(next), Story.success("{}"));
+        }
+      }
+    }
+    assertThat(story.stage.args.heldBytes()).isZero();
+    return story.writes.stream().filter(it -> it.write().isNotice()).count();
+  }
+
+  private static void assertThatAllAre(Story story, Status status) {
+    for (int i = 0; i < WORKFLOWS; i++) {
+      assertThat(story.status("w" + i)).isEqualTo(status);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noticesOfFailures(boolean dear) {
+    Story story = crowd("steps: [{id: look, tool: logs}]\non_failure: {tool: chat, args: LARGE}");
+    story.time.ration = dear ? 1000 : Long.MAX_VALUE;
+    story.pass(1);
+
+    assertLightWhileTheLogStalls(
+        story, () -> story.reads.forEach(read -> story.end(read, GroupStory.REFUSED)));
+
+    assertThat(drain(story)).isEqualTo(WORKFLOWS);
+    assertThatAllAre(story, Status.FAILED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"wait, IN_DOUBT, false", "continue, COMPLETED, false", "wait, IN_DOUBT, true"})
+  void noticesOfAGroupsDoubts(String onDoubt, Status status, boolean election) {
+    Story story =
+        crowd(
+            """
+        steps: [{id: act, tool: page, for_each: [1, 2, 3], at_once: 3, on_doubt: %s}]
+        on_doubt: {tool: chat, args: LARGE}
+        """
+                .formatted(onDoubt));
+
+    assertLightWhileTheLogStalls(
+        story, () -> story.writes.forEach(page -> story.end(page, GroupStory.UNKNOWN)));
+    if (election) {
+      story.pass(1);
+      story.failOver();
+    }
+
+    assertThat(drain(story)).isEqualTo(3L * WORKFLOWS);
+    assertThatAllAre(story, status);
+  }
+
+  @Test
+  void noticesOfParkedWorkflows() {
+    Story story =
+        crowd(
+            "deadline: 1s\nsteps: [{id: look, tool: logs}]\non_failure: {tool: chat, args: LARGE}");
+    List.of("w0", "w1", "w2").forEach(story::park); // So all are.
+
+    assertLightWhileTheLogStalls(story, () -> story.pass(1000));
+
+    assertThat(drain(story)).isEqualTo(WORKFLOWS);
+    assertThatAllAre(story, Status.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"]\noutput: LARGE", ", {id: done, end: completed, output: LARGE}]"})
+  void outputs(String rest) {
+    Story story = crowd("steps: [{id: nap, wait: 1s}" + rest);
+
+    assertLightWhileTheLogStalls(story, () -> story.pass(1000));
+
+    assertThat(drain(story)).isZero();
+    assertThatAllAre(story, Status.COMPLETED);
+  }
+
+  @Test
+  void aCancelGivesUpItsPlace() {
+    Story story = crowd("steps: [{id: act, tool: page}]\non_doubt: {tool: chat, args: LARGE}");
+
+    assertLightWhileTheLogStalls(
+        story,
+        () -> {
+          story.writes.forEach(page -> story.end(page, GroupStory.UNKNOWN));
+          story.writes.forEach(
+              page -> story.send(new Request.Cancel(page.write().workflow(), "test")));
+        });
+    drain(story);
+
+    assertThat(story.writes)
+        .filteredOn(it -> it.write().workflow().equals(Story.key("w39")))
+        .hasSize(1);
+  }
+}
