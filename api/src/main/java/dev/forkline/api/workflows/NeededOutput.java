@@ -82,7 +82,7 @@ final class NeededOutput {
     NextStep next = found.remarks().next();
     NextStep.Doubted member = DoubtView.memberOf(found, step, index);
     // A leader that is not at its turn tells of a member without the text of its key.
-if (member != null && member.write() != null && member.write().sharedKey() != null) {
+    if (member != null && member.write() != null && member.write().sharedKey() != null) {
       return keyOf(member.tool(), member.write());
     }
     if (next != null && next.doubts() == null && next.id().equals(step) && next.write() != null) {
