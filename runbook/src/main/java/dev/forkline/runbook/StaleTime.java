@@ -20,7 +20,9 @@ public final class StaleTime {
   /** Whether this runbook must not be prepared, though it may have been stored as allowing it. */
   public static boolean isIn(Function<Step, Tool> tools, Runbook runbook) {
     return runbook.steps().stream()
-        .anyMatch(step -> step.tool() != null && isIn(step, tools.apply(step)));
+        .filter(step -> step.tool() != null)
+        .filter(step -> answersAfresh(tools.apply(step)) || tools.apply(step).sharesOnlyFresh())
+        .anyMatch(StaleTime::asksAboutTheStart);
   }
 
   /** {@code source} must be valid. {@code tools} gives null for one that is not known. */
@@ -29,7 +31,7 @@ public final class StaleTime {
     var mistakes = new ArrayList<Mistake>();
     for (Step step : runbook.mayBePrepared() ? runbook.steps() : List.<Step>of()) {
       Tool tool = step.tool() == null ? null : tools.apply(step.tool());
-      if (tool != null && isIn(step, tool)) {
+      if (tool != null && answersAfresh(tool) && asksAboutTheStart(step)) {
         mistakes.add(
             new Mistake(
                 WrittenSteps.of(runbook.source()).get(step.index()).get("args").at(),
@@ -42,17 +44,18 @@ public final class StaleTime {
     return mistakes;
   }
 
-  private static boolean isIn(Step step, Tool tool) {
-    boolean fresh =
-        tool.effect() == ToolEffect.LIVE_READ
-            || (tool.effect() == ToolEffect.READ && tool.freshForMillis() < PREPARED_MILLIS);
-    return fresh
-        && requireNonNull(step.call())
-            .expressions()
-            .flatMap(each -> each.accesses().stream())
-            .anyMatch(
-                access ->
-                    access.variable() == Variable.WORKFLOW
-                        && access.usage().part("started_at") != null);
+  private static boolean answersAfresh(Tool tool) {
+    return tool.effect() == ToolEffect.LIVE_READ
+        || (tool.effect() == ToolEffect.READ && tool.freshForMillis() < PREPARED_MILLIS);
+  }
+
+  private static boolean asksAboutTheStart(Step step) {
+    return requireNonNull(step.call())
+        .expressions()
+        .flatMap(each -> each.accesses().stream())
+        .anyMatch(
+            access ->
+                access.variable() == Variable.WORKFLOW
+                    && access.usage().part("started_at") != null);
   }
 }

@@ -16,7 +16,6 @@ import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.testkit.KnownBug;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -433,7 +432,6 @@ class PreparationTest {
   }
 
   @Test
-  @KnownBug("SE1")
   void aReadThatMustFollowTheSubmissionIsNotPrepared() {
     Story story = freshStory("{}");
     story.ask(preparation("a"));
@@ -450,7 +448,6 @@ class PreparationTest {
   }
 
   @Test
-  @KnownBug("SE1")
   void norIsItTakenFromAnOlderReleasesHandover() {
     Story story = freshStory("{}");
     story.ask(pending(0));
@@ -471,7 +468,6 @@ class PreparationTest {
   }
 
   @Test
-  @KnownBug("SE1")
   void norFromAWorkerThatHoldsItForAnOlderLeader() {
     Story story = freshStory("{}");
     story.ask(preparation("a"));
@@ -489,7 +485,6 @@ class PreparationTest {
   }
 
   @Test
-  @KnownBug("SE1")
   void norDoesItAskAboutThePreparationsTime() {
     Story story = freshStory("{at: '${{ workflow.started_at }}'}");
     story.ask(preparation("a"));

@@ -66,11 +66,6 @@ public abstract class EarlyReader implements ReadsOwner {
     return step < 0;
   }
 
-  @Override
-  public final boolean isSubmitted() {
-    return false;
-  }
-
   public final Submission submission() {
     return prefix.submission();
   }

@@ -89,7 +89,8 @@ public final class Preparation extends EarlyReader {
     if (isOver()) {
       return;
     }
-    List<Version> missing = claimant == null ? plan.missing() : List.of();
+    List<Version> missing =
+        claimant == null ? plan.missing().stream().filter(this::mayPrecede).toList() : List.of();
     changedAt = missing.equals(lastMissing) ? changedAt : context.now();
     lastMissing = missing;
     long pause = Math.clamp(context.now() - changedAt, FIRST_PAUSE_MILLIS, MAX_PAUSE_MILLIS);
@@ -103,6 +104,11 @@ public final class Preparation extends EarlyReader {
         reads.start(new Planner.Want(version, false, bid));
       }
     }
+  }
+
+  /** Whether a call from before the submission may count for this read. */
+  private boolean mayPrecede(Version read) {
+    return !prefix.tool(prefix.runbook().steps().get(read.step())).sharesOnlyFresh();
   }
 
   /** It has promised nothing, so its submission simply finds none. */
@@ -185,7 +191,7 @@ public final class Preparation extends EarlyReader {
       Version theirs = read.version();
       Step step = prefix.runbook().steps().get(theirs.step());
       Version ours = prefix.version(step, theirs.args(), theirs.round());
-      if (ours.tool().equals(theirs.tool())) {
+      if (ours.tool().equals(theirs.tool()) && mayPrecede(ours)) {
         reads.call(step, ours).receive(read, read.sentAt() - context.seat.skewMillis());
       }
     }

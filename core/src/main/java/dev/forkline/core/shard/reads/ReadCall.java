@@ -107,13 +107,6 @@ public final class ReadCall implements Outlook.Call {
     return own && result != null && result.sentAt() < attempts.freshFrom();
   }
 
-  /** Its preparation has been adopted, so others' calls can now be fresh for it. */
-  void onSubmitted() {
-    if (tool.sharesOnlyFresh() && sharer == null && unsendable == null) {
-      sharer = reads.sharer(this, tool);
-    }
-  }
-
   /** Goes on with the retries that an earlier leader logged. */
   void inherit(Progress.Retry logged, long skewMillis) {
     ReadAttempt overdue = logged.abandoned() == null ? null : standIn(logged.abandoned());

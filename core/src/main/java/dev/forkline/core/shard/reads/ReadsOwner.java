@@ -13,11 +13,6 @@ public interface ReadsOwner {
   /** One of its reads has thrown outside a move, so none of them can be trusted. */
   void onBug(String cause);
 
-  /** Whether it is a workflow that has been submitted. */
-  default boolean isSubmitted() {
-    return true;
-  }
-
   /** When the turn of its next step came. */
   long turnAt();
 

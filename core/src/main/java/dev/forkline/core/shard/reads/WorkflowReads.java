@@ -107,7 +107,7 @@ public final class WorkflowReads {
   public WorkflowReads passTo(ReadsOwner heir, Prefix heirsPrefix) {
     owner = heir;
     prefix = heirsPrefix;
-    calls.values().forEach(ReadCall::onSubmitted);
+
     return this;
   }
 
@@ -142,9 +142,7 @@ public final class WorkflowReads {
 
   @Nullable Sharer sharer(ReadCall call, Tool tool) {
     SharedReads sharedReads = context.node.sharedReads();
-    return sharedReads != null
-            && prefix.shares(tool)
-            && (!tool.sharesOnlyFresh() || owner.isSubmitted())
+    return sharedReads != null && prefix.shares(tool)
         ? new Sharer(call, this, context, parts.sharers(), sharedReads, tool)
         : null;
   }
@@ -327,7 +325,9 @@ public final class WorkflowReads {
     long repliedBy = context.now() - held.ageMillis() + held.tookMillis();
     Pause pause = outcome == null ? null : Pause.in(outcome);
     boolean matters =
-        ((outcome == null || outcome instanceof Outcome.Succeeded) && !isOutOfSerialOrder(held))
+        ((outcome == null || outcome instanceof Outcome.Succeeded)
+                && !isOutOfSerialOrder(held)
+                && !mayPrecedeSubmission(held, step))
             || (pause != null && pause.endsAt(repliedBy) > context.now());
     if (!matters || !isCurrent(version)) {
       return false;
@@ -359,6 +359,16 @@ public final class WorkflowReads {
       call.onEnded(attempt, outcome);
     }
     return true;
+  }
+
+  /**
+   * A leader of an older release prepares even a read that must follow the submission. Its clock is
+   * not ours, but every prepared call is speculative.
+   */
+  private boolean mayPrecedeSubmission(FromWorker.HeldRead held, Step step) {
+    return held.speculative()
+        && prefix.submission().preparedAt() != null
+        && prefix.tool(step).sharesOnlyFresh();
   }
 
   /** Whether serial mode has used a reply, for an earlier step, that is newer than this read. */
