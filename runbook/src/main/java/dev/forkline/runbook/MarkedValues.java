@@ -1,27 +1,37 @@
 package dev.forkline.runbook;
 
+import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Usage;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Follows the outputs that tools mark {@code never_guess} through one runbook. The rows of a {@link
- * ItemRows} hold them one level down, and copy them from other steps as items and in errors.
+ * ItemRows} hold them one level down. A step that is fed one may repeat it anywhere: in its reply,
+ * its items and its errors.
  *
- * <p>It remembers what it has found, so make a new one when a tool may have been redefined.
+ * <p>Make a new one when a tool may have been redefined.
  */
 public final class MarkedValues {
   private final Function<Step, Tool> tools;
   private final List<Step> steps;
-  private final Map<Step, Boolean> fed = new HashMap<>();
+  private final BitSet fed = new BitSet();
 
   public MarkedValues(Function<Step, Tool> tools, List<Step> steps) {
     this.tools = tools;
     this.steps = steps;
+    for (Step step : steps) {
+      Action.Call call = step.call();
+      fed.set(
+          step.index(),
+          call != null
+              && Arrays.stream(step.dependencies())
+                  .anyMatch(source -> feed(call, steps.get(source))));
+    }
   }
 
   /** Whether these parts of a step's output may hold a marked value. */
@@ -42,12 +52,13 @@ public final class MarkedValues {
     boolean error = row.part("error") != null;
     return (output != null && isMarked(step, output))
         || (error && isMarked(step, Usage.whole()))
-        || ((error || row.part("item") != null) && feed(step));
+        || (row.part("item") != null && feed(step));
   }
 
   private boolean isMarked(Step step, Usage parts) {
     Tool tool = tools.apply(step);
-    return !tool.allowsGuessAt(Usage.whole()) && !tool.allowsGuessAt(keptWith(parts));
+    return feed(step)
+        || (!tool.allowsGuessAt(Usage.whole()) && !tool.allowsGuessAt(keptWith(parts)));
   }
 
   /** To give the size of an object or a text, all of it is kept. */
@@ -61,21 +72,20 @@ public final class MarkedValues {
 
   /** Whether a marked value may reach a step's list or its arguments. */
   public boolean feed(Step step) {
-    Boolean known = fed.get(step);
-    if (known == null) {
-      known = Arrays.stream(step.dependencies()).anyMatch(source -> feed(step, source));
-      fed.put(step, known);
-    }
-    return known;
+    return fed.get(step.index());
   }
 
-  private boolean feed(Step step, int source) {
-    Step from = steps.get(source);
-    if (!areIn(from, Usage.whole())) {
-      return false;
-    }
-    List<Use> uses = step.uses().stream().filter(use -> use.step() == source).toList();
-    return uses.isEmpty()
-        || uses.stream().anyMatch(use -> !use.inCondition() && areIn(from, use.usage()));
+  /** Whether a step would send on a marked value that it gets by this use. */
+  public boolean areSentBy(Use use) {
+    return !use.inCondition() && areIn(steps.get(use.step()), use.usage());
+  }
+
+  private boolean feed(Action.Call call, Step source) {
+    return areIn(source, Usage.whole())
+        && call.expressions()
+            .flatMap(each -> each.accesses().stream())
+            .filter(access -> access.variable() == Variable.STEPS)
+            .flatMap(access -> Stream.ofNullable(access.usage().part(source.id())))
+            .anyMatch(parts -> areIn(source, parts));
   }
 }

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** What a tool keeps away from guessing: some of its arguments, and parts of its output. */
 record NeverGuess(Set<String> args, List<JsonPointer> outputs) {
@@ -51,11 +50,14 @@ record NeverGuess(Set<String> args, List<JsonPointer> outputs) {
     return outputs.stream().anyMatch(marked -> reaches(ofReply, marked));
   }
 
-  private static boolean reaches(@Nullable Usage usage, JsonPointer path) {
-    return usage != null
-        && (path.matches()
-            || isLeaf(usage)
-            || reaches(usage.part(path.getMatchingProperty()), path.tail()));
+  private static boolean reaches(Usage usage, JsonPointer path) {
+    return path.matches()
+        || isLeaf(usage)
+        || parts(usage, path.getMatchingProperty()).anyMatch(part -> reaches(part, path.tail()));
+  }
+
+  private static Stream<Usage> parts(Usage usage, String key) {
+    return key.equals("*") ? usage.parts().values().stream() : Stream.ofNullable(usage.part(key));
   }
 
   private static boolean isLeaf(Usage usage) {

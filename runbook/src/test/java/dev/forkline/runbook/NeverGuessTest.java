@@ -4,7 +4,6 @@ import static dev.forkline.runbook.Fixtures.tool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.json.Usage;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class NeverGuessTest {
@@ -18,7 +17,6 @@ class NeverGuessTest {
   }
 
   @Test
-  @KnownBug("SE6")
   void aStarStandsForEveryItemOrMember() {
     Tool list = tool("effect: read\nurl: http://a.example\nnever_guess: {output: [items.*.id]}");
 

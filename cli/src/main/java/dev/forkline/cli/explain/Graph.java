@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Field;
+import dev.forkline.runbook.MarkedValues;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Step;
@@ -25,12 +26,14 @@ final class Graph {
   private final List<Step> steps;
   private final List<Field> written;
   private final Runbook runbook;
+  private final MarkedValues marked;
 
   Graph(Program program) {
     this.program = program;
     runbook = Runbook.of(program.runbook());
     steps = runbook.steps();
     written = WrittenSteps.of(program.runbook());
+    marked = new MarkedValues(this::tool, steps);
   }
 
   List<Step> steps() {
@@ -107,8 +110,6 @@ final class Graph {
     return input.tool() != null
         && read.uses().stream()
             .filter(use -> use.step() == input.index())
-            .anyMatch(
-                use ->
-                    use.feedsMarkedArgument(tool(read)) || !tool(input).allowsGuessAt(use.usage()));
+            .anyMatch(use -> use.feedsMarkedArgument(tool(read)) || marked.areSentBy(use));
   }
 }

@@ -55,14 +55,17 @@ final class GuessingRules {
             .map(
                 step ->
                     wiring.of(step.index()).early
-                        ? neverGuessedSources(step, outlook.tool(step))
+                        ? neverGuessedSources(step, outlook.tool(step), marked)
                         : new int[0])
             .toArray(int[][]::new);
   }
 
-  private int[] neverGuessedSources(Step step, Tool tool) {
+  /** A marked value that a guessed call has fetched may be another's, though it is real. */
+  private int[] neverGuessedSources(Step step, Tool tool, MarkedValues marked) {
     return step.uses().stream()
-        .filter(use -> use.feedsMarkedArgument(tool) || crossesPools(use, tool))
+        .filter(
+            use ->
+                use.feedsMarkedArgument(tool) || marked.areSentBy(use) || crossesPools(use, tool))
         .mapToInt(Use::step)
         .distinct()
         .toArray();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.speculation.Drill.Sent;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,7 +93,6 @@ class NeverGuessTest {
   }
 
   @Test
-  @KnownBug("SE3")
   void aReplyThatMayEchoAMarkedArgumentIsMarked() {
     assertNothingOfAnn(
         new Drill(
@@ -110,7 +108,6 @@ class NeverGuessTest {
   }
 
   @Test
-  @KnownBug("SE5")
   void aMarkedValueThatAWrongGuessFetchedGoesNoFurther() {
     var drill =
         new Drill(
