@@ -90,7 +90,7 @@ sealed interface Action {
         throw new ExpressionException(flaw);
       }
       if (forEach == null) {
-        JsonNode tree = args.render(bindings);
+        JsonNode tree = Rendering.argsTree(args, bindings);
         onSingleArgs.accept(tree);
         return new Demand.Calls(List.of(invocation(tree, bindings)), false);
       }
@@ -144,7 +144,7 @@ sealed interface Action {
     }
 
     private Invocation invocation(ScopeBindings bindings) {
-      return invocation(args.render(bindings), bindings);
+      return invocation(Rendering.argsTree(args, bindings), bindings);
     }
 
     private Invocation invocation(JsonNode tree, ScopeBindings bindings) {
@@ -182,8 +182,7 @@ sealed interface Action {
   record Finish(Template output) implements Action {
     @Override
     public Demand demand(ScopeBindings bindings) {
-      return new Demand.Finish(
-          Rendering.json("output", output.render(bindings), Limits.MAX_OUTPUT_BYTES));
+      return new Demand.Finish(Rendering.output(output, bindings));
     }
   }
 

@@ -48,6 +48,7 @@ public final class Notice {
         JsonNodeFactory.instance.objectNode().put("step", step).put("reason", reason);
     var bindings =
         new ScopeBindings(scope, outline, outline.ids().size(), true, failure, 0, new Budget());
-    return Rendering.attempt(() -> Rendering.args(args.render(bindings), bindings.dialect()));
+    return Rendering.attempt(
+        () -> Rendering.args(Rendering.argsTree(args, bindings), bindings.dialect()));
   }
 }

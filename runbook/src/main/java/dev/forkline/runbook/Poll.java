@@ -2,9 +2,10 @@ package dev.forkline.runbook;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.runbook.expression.Bindings;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.Variable;
+import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Usage;
 import java.util.BitSet;
 import java.util.Objects;
@@ -48,7 +49,9 @@ public final class Poll {
 
   /** Whether this output ends the polling: {@code true} or {@code false}. */
   public Evaluated done(Scope scope, Json output) {
-    Bindings bindings = new ScopeBindings(scope, outline, step).with(usage.read(output.bytes()));
-    return Rendering.attempt(() -> Rendering.truth(until(), bindings) ? TRUE : FALSE);
+    var bindings = new ScopeBindings(scope, outline, step);
+    JsonNode view = LazyView.of(usage, output.bytes());
+    return Rendering.attempt(
+        () -> Rendering.truth(until(), bindings.with(ScopeBindings.open(view))) ? TRUE : FALSE);
   }
 }

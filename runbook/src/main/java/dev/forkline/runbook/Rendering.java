@@ -8,6 +8,7 @@ import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.KeyBindings;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.json.JsonText;
+import dev.forkline.runbook.json.TreeSize;
 import java.util.function.Supplier;
 
 /**
@@ -25,6 +26,25 @@ final class Rendering {
     return value.booleanValue();
   }
 
+  /**
+   * Fails as soon as its text is sure to pass the limit, so that it holds little more than that.
+   */
+  private static JsonNode tree(String field, Template template, Bindings bindings, int maxBytes) {
+    long[] bytes = {0};
+    return template.render(
+        bindings,
+        value -> {
+          bytes[0] += TreeSize.leastTextBytes(value);
+          if (bytes[0] > maxBytes) {
+            throw refusal(field, JsonText.tooLarge(maxBytes));
+          }
+        });
+  }
+
+  static JsonNode argsTree(Template args, Bindings bindings) {
+    return tree("args", args, bindings, Limits.MAX_ARGS_BYTES);
+  }
+
   static Json args(JsonNode value, Dialect dialect) {
     if (!value.isObject()) {
       throw wrongKind("args", "an object", value);
@@ -34,9 +54,10 @@ final class Rendering {
     return json;
   }
 
-  static Json json(String field, JsonNode value, int maxBytes) {
-    Json json = withinLimits(field, () -> Json.of(value, maxBytes));
-    Expression.refuseMasks(field, value);
+  static Json output(Template output, Bindings bindings) {
+    JsonNode value = tree("output", output, bindings, Limits.MAX_OUTPUT_BYTES);
+    Json json = withinLimits("output", () -> Json.of(value, Limits.MAX_OUTPUT_BYTES));
+    Expression.refuseMasks("output", value);
     return json;
   }
 
@@ -49,8 +70,12 @@ final class Rendering {
     try {
       return writing.get();
     } catch (IllegalArgumentException e) {
-      throw new ExpressionException("\"" + field + "\" is " + e.getMessage());
+      throw refusal(field, e);
     }
+  }
+
+  private static ExpressionException refusal(String field, IllegalArgumentException why) {
+    return new ExpressionException("\"" + field + "\" is " + why.getMessage());
   }
 
   /**

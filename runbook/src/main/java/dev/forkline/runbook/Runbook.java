@@ -208,8 +208,7 @@ public final class Runbook extends ParsedDefinition {
    */
   public Evaluated output(Scope scope) {
     var bindings = new ScopeBindings(scope, outline, steps.size());
-    return Rendering.attempt(
-        () -> Rendering.json("output", output.render(bindings), Limits.MAX_OUTPUT_BYTES));
+    return Rendering.attempt(() -> Rendering.output(output, bindings));
   }
 
   public @Nullable Notice onFailure() {

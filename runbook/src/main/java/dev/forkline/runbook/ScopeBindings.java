@@ -9,6 +9,7 @@ import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Budget;
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.expression.EvaluationRoom;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.expression.WorkRation;
@@ -131,6 +132,7 @@ record ScopeBindings(
     if (!lazy.isQuick()) {
       WorkRation.spendHere(lazy.textBytes());
     }
+    EvaluationRoom.parseHere(lazy.maxTreeBytes());
     return lazy.tree();
   }
 }

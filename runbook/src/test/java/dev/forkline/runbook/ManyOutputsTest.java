@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Usage;
-import dev.forkline.testkit.KnownBug;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -58,10 +57,9 @@ class ManyOutputsTest {
   }
 
   @Test
-  @KnownBug("HE1")
   void aTemplateStopsAtTheFirstValueThatTakesItPastItsLimit() {
     assertThat(evaluate("[" + each("'${{ steps.s%d }}'"::formatted, ", ") + "]").error())
-        .isNotNull();
+        .isEqualTo("\"output\" is larger than the limit of 4194304 bytes");
     assertThat(fetched.get()).isEqualTo(2);
   }
 }

@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.shard;
 
 import dev.forkline.coordinator.process.Halt;
+import dev.forkline.runbook.expression.EvaluationRoom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * thread beyond the usual ones, and the kernel shares the cores out.
  */
 final class SideThreads implements AutoCloseable {
-  /** Each running job can hold much memory, so even the extra threads are bounded. */
+
   private static final int MOST_OVER_USUAL = 4;
 
   private record Job(Runnable work, long queuedAt) {}
@@ -32,6 +33,9 @@ final class SideThreads implements AutoCloseable {
       this.namespace = namespace;
     }
   }
+
+  /** Leaders take room here too, for the dear evaluations that they cannot put aside. */
+  final EvaluationRoom room = new EvaluationRoom(Runtime.getRuntime().maxMemory() / 8);
 
   private final ObjLongConsumer<String> used;
   private final int usual;
@@ -97,7 +101,12 @@ final class SideThreads implements AutoCloseable {
 
   private void work(Line line, Job job) {
     long began = System.nanoTime();
-    job.work().run();
+    var _ =
+        room.house(
+            () -> {
+              job.work().run();
+              return job;
+            });
     used.accept(line.namespace, System.nanoTime() - began);
     ended(line);
   }

@@ -8,6 +8,7 @@ import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.expression.WorkRation;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** One leader's use of its node's time, which goes on the namespaces' usage. */
 final class TermTime implements Timeshare {
@@ -44,6 +45,11 @@ final class TermTime implements Timeshare {
   @Override
   public void aside(String namespace, Runnable job) {
     side.run(namespace, job);
+  }
+
+  @Override
+  public <T> T atOnce(Supplier<T> evaluation) {
+    return side.room.house(evaluation);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.forkline.core.port;
 
 import dev.forkline.runbook.expression.WorkRation;
+import java.util.function.Supplier;
 
 /** The node's time, which its leaders spend on namespaces. Nothing here affects a result. */
 public interface Timeshare {
@@ -31,6 +32,11 @@ public interface Timeshare {
 
   /** Runs a job on another thread, some time. */
   void aside(String namespace, Runnable job);
+
+  /** Runs a dear evaluation that cannot be put aside. It may wait for the heap that others hold. */
+  default <T> T atOnce(Supplier<T> evaluation) {
+    return evaluation.get();
+  }
 
   /** A workflow has had so much of its leader's time, after waiting so long for it. */
   default void used(String namespace, long nanos, long waitedMillis) {}

@@ -15,15 +15,27 @@ public final class Budget {
   /** The account of the evaluation in progress. CEL hands a function nothing but its operands. */
   static final ScopedValue<Budget> CURRENT = ScopedValue.newInstance();
 
+  /** What a unit of work, or of a tree that is held, can keep on the heap at most. */
+  private static final long HEAP_PER_UNIT = 7;
+
   private long left = Limits.MAX_EXPRESSION_COST;
   private int treesLeft = (int) Limits.MAX_EXPRESSION_COST;
   private final @Nullable WorkRation ration = WorkRation.current();
+  private final EvaluationRoom.@Nullable Claim room =
+      ration == null ? EvaluationRoom.current() : null;
 
   void spend(long cost) {
     left -= cost;
     checkSolvent();
     if (ration != null) {
       ration.spend(cost);
+    }
+    takeRoom(cost);
+  }
+
+  private void takeRoom(long units) {
+    if (room != null) {
+      room.take(units * HEAP_PER_UNIT);
     }
   }
 
@@ -56,6 +68,7 @@ public final class Budget {
     left -= length;
     checkSolvent();
     WorkRation.spendHere(length);
+    takeRoom(length);
   }
 
   /** Notes a value that an expression reads. */
@@ -67,15 +80,17 @@ public final class Budget {
   }
 
   /**
-   * Notes a tree that stays in memory until the evaluation ends. So many would pass the budget or a
-   * limit of size anyway, but only after they had filled the heap.
+   * Notes a tree that is read, and stays in memory until the evaluation ends. So many would pass
+   * the budget or a limit of size anyway, but only after they had filled the heap.
    */
   public JsonNode hold(JsonNode tree) {
-    treesLeft = TreeSize.roomAfter(tree, treesLeft);
+    int before = treesLeft;
+    treesLeft = TreeSize.roomAfter(read(tree), treesLeft);
     if (treesLeft < 0) {
       left = -1;
       checkSolvent();
     }
+    takeRoom(before - treesLeft);
     return tree;
   }
 

@@ -87,7 +87,7 @@ final class Conversions {
         byte[] json = JsonText.checked(text.getBytes(UTF_8));
         values += JsonScan.valuesRead(Usage.whole(), json);
         Budget.CURRENT.get().foresee(WorkCosts.ELEMENT * values);
-        return Values.toCel(Usage.whole().read(json));
+        return Values.toCel(Usage.whole().readCompact(json));
       } catch (IllegalArgumentException e) {
         throw new ExpressionException(what + " cannot be read: " + e.getMessage());
       }

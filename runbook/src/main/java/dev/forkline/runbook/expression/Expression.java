@@ -171,7 +171,7 @@ public final class Expression {
     }
     try {
       return program == null
-          ? bindings.budget().hold(bindings.budget().read(bindings.follow(accesses.getFirst())))
+          ? bindings.budget().hold(bindings.follow(accesses.getFirst()))
           : toJson.apply(run(program, bindings));
     } catch (WorkRation.RanOut e) {
       throw WorkRation.ranOut();

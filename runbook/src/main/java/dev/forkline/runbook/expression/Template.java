@@ -11,6 +11,7 @@ import dev.forkline.runbook.json.Masks;
 import dev.forkline.runbook.json.Usage;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,13 @@ public sealed interface Template {
    * @throws ExpressionException naming the expression and the cause
    */
   JsonNode render(Bindings bindings);
+
+  /** The same. A list or an object shows each value in it as soon as that is made. */
+  default JsonNode render(Bindings bindings, Consumer<JsonNode> made) {
+    JsonNode value = render(bindings);
+    made.accept(value);
+    return value;
+  }
 
   /** Every expression in it, in order. */
   default List<Expression> expressions() {
@@ -107,11 +115,16 @@ public sealed interface Template {
   record Members(Map<String, Template> members) implements Template {
     @Override
     public JsonNode render(Bindings bindings) {
+      return render(bindings, _ -> {});
+    }
+
+    @Override
+    public JsonNode render(Bindings bindings, Consumer<JsonNode> made) {
       ObjectNode object = JsonNodeFactory.instance.objectNode();
 
       members.forEach(
           (key, member) -> {
-            JsonNode value = member.render(bindings);
+            JsonNode value = member.render(bindings, made);
             if (!value.isMissingNode()) {
               object.set(key, value);
             }
@@ -124,9 +137,14 @@ public sealed interface Template {
   record Items(List<Template> items) implements Template {
     @Override
     public JsonNode render(Bindings bindings) {
+      return render(bindings, _ -> {});
+    }
+
+    @Override
+    public JsonNode render(Bindings bindings, Consumer<JsonNode> made) {
       ArrayNode array = JsonNodeFactory.instance.arrayNode(items.size());
       for (Template item : items) {
-        JsonNode value = item.render(bindings);
+        JsonNode value = item.render(bindings, made);
         if (!value.isMissingNode()) {
           array.add(value);
         }

@@ -13,50 +13,44 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.RandomAccess;
 
 /** Converts between JSON and CEL's values, losing no integer's digits. */
 final class Values {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
-  /** An object's members in sorted order. If it is passed on whole, it has its own order again. */
-  private static final class Sorted extends LinkedHashMap<Object, Object> {
-    private static final long serialVersionUID = 1;
+  private static final class Items extends AbstractList<Object> implements RandomAccess {
+    private final JsonNode array;
 
-    private final transient JsonNode object;
+    Items(JsonNode array) {
+      this.array = array;
+    }
 
-    Sorted(JsonNode object) {
-      this.object = object;
+    @Override
+    public Object get(int index) {
+      return toCel(array.get(Objects.checkIndex(index, array.size())));
+    }
+
+    @Override
+    public int size() {
+      return array.size();
     }
   }
 
   private Values() {}
 
+  /** A list or an object becomes a view, since a copy would take several times its heap. */
   static Object toCel(JsonNode node) {
     return switch (node.getNodeType()) {
-      case OBJECT -> {
-        // Sorted, so that a loop over a map does not depend on the order in which a tool wrote it.
-        var fields = new ArrayList<>(node.properties());
-        fields.sort(Map.Entry.comparingByKey());
-        Map<Object, Object> map = new Sorted(node);
-        for (var field : fields) {
-          String key = field.getKey();
-          map.put(
-              Masks.keysOf(node).contains(key) ? new Masked(key) : key, toCel(field.getValue()));
-        }
-        yield map;
-      }
-      case ARRAY -> {
-        var list = new ArrayList<Object>(node.size());
-        node.forEach(item -> list.add(toCel(item)));
-        yield list;
-      }
+      case OBJECT -> new SortedMembers(node);
+      case ARRAY -> new Items(node);
       case STRING ->
           switch (node) {
             case TimeNode time -> time.instant();
@@ -71,7 +65,7 @@ final class Values {
 
   /** Whether this member of an object is an input that was {@link NotGiven}. */
   static boolean isNotGiven(Object container, Object key) {
-    return container instanceof Sorted sorted
+    return container instanceof SortedMembers sorted
         && key instanceof String name
         && sorted.object.get(name) instanceof NotGiven;
   }
@@ -122,7 +116,7 @@ final class Values {
         items.forEach(item -> array.add(toJson(item, dialect)));
         yield array;
       }
-      case Sorted sorted when dialect == Dialect.REVISED -> sorted.object;
+      case SortedMembers sorted when dialect == Dialect.REVISED -> sorted.object;
       case Map<?, ?> map -> object(map, dialect);
       default -> throw new ExpressionException("its value has no JSON form");
     };

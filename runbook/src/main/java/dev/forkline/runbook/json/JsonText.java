@@ -263,7 +263,11 @@ public final class JsonText {
 
   private static void checkSize(ByteArrayOutputStream out, int maxBytes) {
     if (out.size() > maxBytes) {
-      throw new IllegalArgumentException("larger than the limit of " + maxBytes + " bytes");
+      throw tooLarge(maxBytes);
     }
+  }
+
+  public static IllegalArgumentException tooLarge(int maxBytes) {
+    return new IllegalArgumentException("larger than the limit of " + maxBytes + " bytes");
   }
 }

@@ -17,6 +17,9 @@ public final class LazyView {
 
   private static final int QUICKLY_PARSED_BYTES = 256 << 10;
 
+  /** Lists within lists come nearest to it. */
+  private static final int MAX_HEAP_PER_BYTE = 20;
+
   private final Usage usage;
   private final int textBytes;
   private volatile Supplier<byte[]> text;
@@ -54,13 +57,18 @@ public final class LazyView {
     return textBytes;
   }
 
-  /** The caller must not keep it. */
+  /** The most heap that {@link #tree} can take. */
+  public long maxTreeBytes() {
+    return small != null ? 0 : (long) textBytes * MAX_HEAP_PER_BYTE;
+  }
+
+  /** It is read-only, and the caller must not keep it. */
   public JsonNode tree() {
     JsonNode known = small != null ? small : large.get();
     if (known != null) {
       return known;
     }
-    JsonNode tree = usage.read(text());
+    JsonNode tree = usage.readCompact(text());
     if (TreeSize.isWithin(tree, KEPT_SIZE)) {
       small = tree;
     } else {

@@ -27,4 +27,19 @@ public final class TreeSize {
     }
     return left;
   }
+
+  /** No text of the tree is shorter. */
+  public static long leastTextBytes(JsonNode tree) {
+    if (!tree.isContainerNode()) {
+      return tree.isTextual() ? tree.textValue().length() + 2 : tree.isMissingNode() ? 0 : 1;
+    }
+    long bytes = Math.max(2, tree.size() + 1);
+    for (var names = tree.fieldNames(); names.hasNext(); ) {
+      bytes += names.next().length() + 3;
+    }
+    for (JsonNode child : tree) {
+      bytes += leastTextBytes(child);
+    }
+    return bytes;
+  }
 }

@@ -8,11 +8,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -96,9 +98,17 @@ public final class Usage {
     return skimmed != null ? skimmed : parse(text);
   }
 
-  /** The same, by the parser alone. */
+  /** The same as a read-only tree, which takes about a third of the heap. */
+  public JsonNode readCompact(byte[] text) {
+    JsonNode skimmed = Skimmer.read(this, text);
+    return skimmed != null
+        ? skimmed
+        : requireNonNull(parse(text, new Reading(Long.MAX_VALUE, true)));
+  }
+
+  /** As {@link #read}, by the parser alone. */
   JsonNode parse(byte[] text) {
-    return requireNonNull(parseWithin(text, Long.MAX_VALUE));
+    return requireNonNull(parse(text, new Reading(Long.MAX_VALUE, false)));
   }
 
   /** The same for a tree with no masks. The result may share nodes with it. */
@@ -153,45 +163,47 @@ public final class Usage {
     // Skimming does not stop early, so it is for texts that cannot hold much.
     JsonNode skimmed = text.length > MAX_SKIMMED_BYTES ? null : Skimmer.read(this, text);
     if (skimmed == null) {
-      return parseWithin(text, size);
+      return parse(text, new Reading(size, false));
     }
     return TreeSize.isWithin(skimmed, size) ? skimmed : null;
   }
 
-  private @Nullable JsonNode parseWithin(byte[] text, long size) {
+  private @Nullable JsonNode parse(byte[] text, Reading reading) {
     try (JsonParser parser = JsonText.parser(text)) {
       parser.nextToken();
-      var left = new SizeLeft(size);
-      JsonNode tree = value(parser, text, left);
-      return left.isSpent() ? null : tree;
+
+      JsonNode tree = value(parser, text, reading);
+      return reading.isSpent() ? null : tree;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static final class SizeLeft {
-    long size;
+  private static final class Reading {
+    final boolean compact;
+    long sizeLeft;
 
-    SizeLeft(long size) {
-      this.size = size;
+    Reading(long size, boolean compact) {
+      sizeLeft = size;
+      this.compact = compact;
     }
 
     boolean isSpent() {
-      return size < 0;
+      return sizeLeft < 0;
     }
   }
 
-  private JsonNode value(JsonParser parser, byte[] text, SizeLeft left) throws IOException {
+  private JsonNode value(JsonParser parser, byte[] text, Reading reading) throws IOException {
     if (sized && !parser.hasToken(JsonToken.START_ARRAY)) {
-      return WHOLE.value(parser, text, left);
+      return WHOLE.value(parser, text, reading);
     }
     boolean isText = whole && parser.hasToken(JsonToken.VALUE_STRING);
-    left.size -= TreeSize.NODE + (isText ? parser.getTextLength() : 0);
+    reading.sizeLeft -= TreeSize.NODE + (isText ? parser.getTextLength() : 0);
     // A scalar that is read only for its kind gives way to a blank one, so that replies which
     // differ only there have equal views.
     return switch (parser.currentToken()) {
-      case START_OBJECT -> object(parser, text, left);
-      case START_ARRAY -> array(parser, text, left);
+      case START_OBJECT -> object(parser, text, reading);
+      case START_ARRAY -> array(parser, text, reading);
       case VALUE_STRING -> whole ? string(parser, text) : NODES.textNode("");
       case VALUE_NUMBER_INT -> whole ? integer(parser) : NODES.numberNode(0);
       case VALUE_NUMBER_FLOAT -> NODES.numberNode(whole ? parser.getDoubleValue() : 0.0);
@@ -213,7 +225,7 @@ public final class Usage {
     };
   }
 
-  private JsonNode object(JsonParser parser, byte[] text, SizeLeft left) throws IOException {
+  private JsonNode object(JsonParser parser, byte[] text, Reading reading) throws IOException {
     ObjectNode object = newObject();
     Set<String> masked = null;
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
@@ -228,35 +240,42 @@ public final class Usage {
       if (part == null) {
         parser.skipChildren();
       } else {
-        left.size -= key.length();
-        object.set(key, part.value(parser, text, left));
+        reading.sizeLeft -= key.length();
+        object.set(key, part.value(parser, text, reading));
       }
-      if (left.isSpent()) {
+      if (reading.isSpent()) {
         break;
       }
     }
-    return masked == null ? object : new Masks.Keyed(object, masked);
+    if (masked != null) {
+      return new Masks.Keyed(object, masked);
+    }
+    return reading.compact && object.size() <= FewMembers.MAX
+        ? new ObjectNode(NODES, new FewMembers(object))
+        : object;
   }
 
   /** Unused items become nulls that hold the used ones' places, and its size if that is read. */
-  private JsonNode array(JsonParser parser, byte[] text, SizeLeft left) throws IOException {
+  private JsonNode array(JsonParser parser, byte[] text, Reading reading) throws IOException {
     ArrayNode array = NODES.arrayNode();
-    for (int i = 0; !left.isSpent() && parser.nextToken() != JsonToken.END_ARRAY; i++) {
+    for (int i = 0; !reading.isSpent() && parser.nextToken() != JsonToken.END_ARRAY; i++) {
       Usage part = whole ? WHOLE : parts.get(Integer.toString(i));
       if (part == null) {
         parser.skipChildren();
         if (sized) {
           array.addNull();
-          left.size -= TreeSize.NODE;
+          reading.sizeLeft -= TreeSize.NODE;
         }
         continue;
       }
       while (array.size() < i) {
         array.addNull();
-        left.size -= TreeSize.NODE;
+        reading.sizeLeft -= TreeSize.NODE;
       }
-      array.add(part.value(parser, text, left));
+      array.add(part.value(parser, text, reading));
     }
-    return array;
+    return reading.compact
+        ? new ArrayNode(NODES, List.of(Iterators.toArray(array.elements(), JsonNode.class)))
+        : array;
   }
 }
