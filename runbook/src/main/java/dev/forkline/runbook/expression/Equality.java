@@ -1,13 +1,16 @@
 package dev.forkline.runbook.expression;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** Which values are the same, in each {@link Dialect}. */
 enum Equality {
@@ -98,21 +101,46 @@ enum Equality {
         : ((Collection<?>) plain(container)).stream().anyMatch(item -> equalAsNumbers(item, value));
   }
 
+  /** A set sorts texts whose hashes collide, where it would compare each list with every other. */
   List<?> distinct(Collection<?> items) {
-    var seen = new HashSet<Object>();
-    return items.stream().filter(item -> seen.add(identity(item))).toList();
+    var seen = new HashSet<String>();
+    return items.stream().filter(item -> seen.add(identity(item, seen.size()))).toList();
   }
 
-  private Object identity(Object value) {
-    return switch (plain(value)) {
-      case Collection<?> items -> items.stream().map(this::identity).toList();
-      case Map<?, ?> map -> {
-        var members = new HashMap<Object, Object>();
-        map.forEach((key, member) -> members.put(identity(key), identity(member)));
-        yield members;
+  /** Equal just for equal values. NaN equals nothing, so it is spelt with a number that is new. */
+  private String identity(Object value, int fresh) {
+    var text = new StringBuilder();
+    spell(value, fresh, text);
+    return text.toString();
+  }
+
+  private void spell(Object value, int fresh, StringBuilder text) {
+    switch (plain(value)) {
+      case Collection<?> items -> {
+        text.append('[');
+        items.forEach(item -> spell(item, fresh, text));
       }
-      case Optional<?> maybe -> maybe.map(this::identity);
-      case Object other -> Numbers.isNumber(other) ? Numbers.identity(other) : other;
-    };
+      case Map<?, ?> map -> {
+        var members = new TreeMap<String, Object>();
+        map.forEach((key, member) -> members.put(identity(key, fresh), member));
+        text.append('{');
+        members.forEach((key, member) -> spell(member, fresh, text.append(key)));
+      }
+      case Optional<?> maybe -> {
+        text.append('?');
+        maybe.ifPresent(held -> spell(held, fresh, text));
+      }
+      case Object number when Numbers.isNaN(number) -> text.append('!').append(fresh);
+      case Object number when Numbers.isNumber(number) ->
+          text.append('#').append(Numbers.spelling(number));
+      case String string -> spell("", string, text);
+      case CelByteString bytes -> spell("bytes", new String(bytes.toByteArray(), ISO_8859_1), text);
+      case Object other -> spell(other.getClass().getSimpleName(), other.toString(), text);
+    }
+    text.append(';');
+  }
+
+  private static void spell(String kind, String content, StringBuilder text) {
+    text.append(kind).append('"').append(content.length()).append('"').append(content);
   }
 }

@@ -61,6 +61,13 @@ final class Numbers {
     return isInfinite(number) ? number : exact(number).stripTrailingZeros();
   }
 
+  /** A short text that equal numbers share, and no others. Not for NaN. */
+  static String spelling(Object number) {
+    double fraction =
+        number instanceof Number plain ? plain.doubleValue() : exact(number).doubleValue();
+    return compare(number, fraction) == 0 ? Double.toString(fraction + 0.0) : text(number);
+  }
+
   static BigDecimal exact(Object finite) {
     return switch (finite) {
       case Long integer -> BigDecimal.valueOf(integer);

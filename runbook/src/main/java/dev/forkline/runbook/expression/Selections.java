@@ -34,7 +34,7 @@ final class Selections {
       case Map<?, ?> map when Values.isNotGiven(map, key) -> Optional.empty();
       case Map<?, ?> map when key instanceof String || !hasTextKeys(map) -> {
         Optional<?> found = member(map, key);
-        if (found.isEmpty()) {
+        if (found.isEmpty() && !(map instanceof SortedMembers && key instanceof String)) {
           DecimalTexts.checkMiss(map.keySet(), key);
         }
         yield found;
@@ -50,8 +50,8 @@ final class Selections {
 
   static Optional<?> member(Map<?, ?> map, Object key) {
     Object found = Numbers.isNaN(Masked.refuse(key)) ? null : map.get(key);
-    if (found != null) {
-      return Optional.of(found);
+    if (found != null || (map instanceof SortedMembers object && object.hasOnlyTextKeys())) {
+      return Optional.ofNullable(found);
     }
     for (Map.Entry<?, ?> member : map.entrySet()) {
       if (member.getKey() instanceof Masked(String masked)) {

@@ -29,6 +29,10 @@ final class SortedMembers extends AbstractMap<Object, Object> {
     return object.size();
   }
 
+  boolean hasOnlyTextKeys() {
+    return Masks.keysOf(object).isEmpty();
+  }
+
   @Override
   public boolean containsKey(@Nullable Object key) {
     return key instanceof Masked(String text)
