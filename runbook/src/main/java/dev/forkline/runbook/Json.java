@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import dev.forkline.runbook.json.HalfPairs;
 import dev.forkline.runbook.json.JsonText;
 import dev.forkline.runbook.json.Usage;
 import java.io.ByteArrayOutputStream;
@@ -70,7 +71,7 @@ public final class Json {
   }
 
   public static Json parse(String text) {
-    return parse(text.getBytes(UTF_8));
+    return parse(HalfPairs.escapedIn(text));
   }
 
   /**

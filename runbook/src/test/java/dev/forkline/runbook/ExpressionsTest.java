@@ -3,11 +3,16 @@ package dev.forkline.runbook;
 import static dev.forkline.runbook.Fixtures.json;
 import static dev.forkline.runbook.Fixtures.runbook;
 import static dev.forkline.runbook.Fixtures.scope;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.testkit.KnownBug;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,5 +205,67 @@ class ExpressionsTest {
   @KnownBug("WI14")
   void aLoopOverAnObjectThatAnExpressionBuildsIsSorted() {
     assertThat(evaluate("${{ {'b': 1, 'a': 2}.map(k, k) }}", "{}")).isEqualTo("[\"a\",\"b\"]");
+  }
+
+  @Test
+  void distinctIsQuickThoughAllItsItemsHashAlike() {
+    int count = 120_000;
+    String pairs =
+        IntStream.range(0, count)
+            .mapToObj(i -> List.of(10 * i + 1, 310 * (count - i) + 1))
+            .toList()
+            .toString();
+
+    // It takes a second. Comparing each pair with every other takes many minutes.
+    assertThat(
+            assertTimeoutPreemptively(
+                Duration.ofMinutes(1), () -> evaluate("${{ size(steps.a.distinct()) }}", pairs)))
+        .isEqualTo("120000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+  [[1], [1.0], [1u], [-0.0], [0]] -> 2
+  [[9007199254740993], [9007199254740992], [9007199254740992.0], [9007199254740993u]] -> 2
+  [[0.0 / 0.0], [0.0 / 0.0], [1.0 / 0.0], [2.0 / 0.0]] -> 3
+  [{'a': 1, 'b': 2}, {'b': 2.0, 'a': 1}, {'a': 2, 'b': 1}] -> 2
+  [['a', 'b'], ['ab'], ['a,b'], [['a'], 'b'], [['a', 'b']], [b'ab'], [b'ab']] -> 6
+  [[null], ['null'], [true], ['true'], [], {}, [duration('1s')], [duration('1000ms')]] -> 7
+  """)
+  void distinctKeepsOneOfEachValue(String list, String size) {
+    assertThat(evaluate("${{ size(" + list + ".distinct()) }}", "{}")).isEqualTo(size);
+  }
+
+  @Test
+  void halfASurrogatePairNeverBecomesAnotherCharacter() {
+    String half = "{'s':'\\ud83d'}";
+    String quoted = "json.encode('x').replace('x', steps.a.s)";
+
+    assertThat(evaluate("${{ json.decode(" + quoted + ") == steps.a.s }}", half)).contains("true");
+  }
+
+  @Test
+  void halfASurrogatePairHasNoBytes() {
+    assertThat(evaluate("${{ bytes(steps.a.s) }}", "{'s':'\\ud83d'}")).contains("surrogate");
+    assertThat(evaluate("${{ bytes(bytes(steps.a.s)) }}", "{'s':'?'}")).contains("Pw==");
+  }
+
+  @Test
+  void askingForAnAbsentKeyDoesNotGoThroughTheObject() {
+    String object =
+        IntStream.range(0, 200_000).mapToObj("'k%d':1"::formatted).collect(joining(",", "{", "}"));
+    String reply = "{'m':" + object + ",'l':[" + "0,".repeat(90_000) + "0]}";
+
+    assertThat(
+            assertTimeoutPreemptively(
+                Duration.ofMinutes(1),
+                () ->
+                    evaluate(
+                        "${{ cel.bind(m, steps.a.m, steps.a.l.all(i, !has(m.gone))) }}", reply)))
+        .isEqualTo("true");
   }
 }

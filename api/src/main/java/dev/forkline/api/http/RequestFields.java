@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import dev.forkline.runbook.Durations;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.json.HalfPairs;
 import io.vertx.core.MultiMap;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
@@ -86,6 +87,9 @@ public final class RequestFields {
     String text = has(name) ? text(name) : "";
     if (text.length() > ApiLimits.MAX_COMMENT_CHARS) {
       throw wrong(name, "must have at most " + ApiLimits.MAX_COMMENT_CHARS + " characters");
+    }
+    if (HalfPairs.occurIn(text)) {
+      throw wrong(name, "must not hold half a surrogate pair");
     }
     return text;
   }

@@ -6,6 +6,7 @@ import dev.cel.common.internal.DateTimeHelpers;
 import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.json.HalfPairs;
 import dev.forkline.runbook.json.JsonScan;
 import dev.forkline.runbook.json.JsonText;
 import dev.forkline.runbook.json.Usage;
@@ -42,6 +43,15 @@ final class Conversions {
       case CelByteString _ -> throw new ExpressionException("the bytes are not valid UTF-8");
       case Object number when Numbers.isNumber(number) -> Numbers.text(number);
       default -> throw Functions.misfit("string");
+    };
+  }
+
+  static CelByteString toBytes(Object value) {
+    return switch (value) {
+      case CelByteString bytes -> bytes;
+      case String text when !HalfPairs.occurIn(text) -> CelByteString.copyFromUtf8(text);
+      case String _ -> throw new ExpressionException("the text holds half a surrogate pair");
+      default -> throw Functions.misfit("bytes");
     };
   }
 
@@ -84,7 +94,7 @@ final class Conversions {
 
     Object decode(String text, String what) {
       try {
-        byte[] json = JsonText.checked(text.getBytes(UTF_8));
+        byte[] json = JsonText.checked(HalfPairs.escapedIn(text));
         values += JsonScan.valuesRead(Usage.whole(), json);
         Budget.CURRENT.get().foresee(WorkCosts.ELEMENT * values);
         return Values.toCel(Usage.whole().readCompact(json));

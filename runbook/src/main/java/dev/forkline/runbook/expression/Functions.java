@@ -111,6 +111,7 @@ final class Functions {
     unary("double", Conversions::toFraction);
     unary("int", Conversions::toInteger);
     unary("string", Conversions::toText);
+    unary("bytes", Conversions::toBytes);
     unary("timestamp", Times::timestamp);
     unary("duration", Times::duration);
 

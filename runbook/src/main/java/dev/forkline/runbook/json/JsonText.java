@@ -254,10 +254,8 @@ public final class JsonText {
 
   /** Jackson would write such a key, and then fail to read it. */
   private static void checkKey(String key) {
-    for (int i = 0; i < key.length(); i++) {
-      if (Character.isSurrogate(key.charAt(i)) && Character.isBmpCodePoint(key.codePointAt(i++))) {
-        throw new IllegalArgumentException("not JSON: a key holds half a surrogate pair");
-      }
+    if (HalfPairs.occurIn(key)) {
+      throw new IllegalArgumentException("not JSON: a key holds half a surrogate pair");
     }
   }
 

@@ -1,10 +1,9 @@
 package dev.forkline.worker.mcp;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.json.HalfPairs;
 import dev.forkline.runbook.tool.Payload;
 import dev.forkline.runbook.tool.ToolReply;
 import dev.forkline.worker.call.Verdicts;
@@ -47,7 +46,7 @@ public record McpResults(Verdicts verdicts) {
         && "text".equals(block.get("type"))
         && block.get("text") instanceof String text) {
       return !verdicts.tool().endpoint().textReplies() && isStructure(text)
-          ? text.getBytes(UTF_8)
+          ? HalfPairs.escapedIn(text)
           : McpJson.encode(text);
     }
     return McpJson.encode(content);
