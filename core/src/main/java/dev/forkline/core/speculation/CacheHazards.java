@@ -1,37 +1,32 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.tool.PathPattern;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Finds the guesses whose replies a cache could give to a read that must follow a barrier. A plain
  * nginx keeps the reply to a GET whatever that asks, and shows no sign of itself. Immutable.
  */
 final class CacheHazards {
-  /** No path holds it. */
-  private static final String PLACEHOLDER = "\n";
-
   private final BitSet mayBeKept = new BitSet();
   private final BitSet askedAgain = new BitSet();
 
   CacheHazards(Function<Step, Tool> tools, List<Step> steps) {
     // The last step of each tool, by whether a barrier holds it back from where we stand.
     var free = new LinkedHashMap<String, Step>();
-    var heldBack = new LinkedHashMap<String, Target>();
+    var heldBack = new LinkedHashMap<String, PathPattern>();
     for (Step step : steps.reversed()) {
       if (!step.isEnd() && Ordering.isBarrier(tools, step)) {
         free.forEach(
             (name, read) -> {
               if (Ordering.holdsBack(tools, step, read)) {
-                heldBack.computeIfAbsent(name, _ -> Target.of(tools.apply(read)));
+                heldBack.computeIfAbsent(name, _ -> PathPattern.of(tools.apply(read)));
               }
             });
         free.keySet().removeIf(heldBack::containsKey);
@@ -40,7 +35,7 @@ final class CacheHazards {
       if (tool != null && isGet(tool)) {
         mayBeKept.set(step.index());
         askedAgain.set(
-            step.index(), heldBack.values().stream().anyMatch(Target.of(tool)::overlaps));
+            step.index(), heldBack.values().stream().anyMatch(PathPattern.of(tool)::overlaps));
         free.putIfAbsent(tool.name(), step);
       } else if (tool != null && tool.endpoint().job() != null) {
         mayBeKept.set(step.index()); // Equal queries may get one id, whose result is a GET.
@@ -60,25 +55,5 @@ final class CacheHazards {
 
   private static boolean isGet(Tool tool) {
     return tool.endpoint().method().equals("GET") || tool.endpoint().method().equals("HEAD");
-  }
-
-  private record Target(Destination server, List<String> segments) {
-    static Target of(Tool tool) {
-      Template.Text more = tool.endpoint().path();
-      String path =
-          tool.url().getRawPath() + (more == null ? "" : String.join(PLACEHOLDER, more.pieces()));
-      return new Target(Destination.of(tool.url()), List.of(("/" + path).split("/+")));
-    }
-
-    boolean overlaps(Target other) {
-      return server.equals(other.server)
-          && segments.size() == other.segments.size()
-          && IntStream.range(0, segments.size())
-              .allMatch(at -> mayBeEqual(segments.get(at), other.segments.get(at)));
-    }
-
-    private static boolean mayBeEqual(String segment, String other) {
-      return segment.equals(other) || segment.contains(PLACEHOLDER) || other.contains(PLACEHOLDER);
-    }
   }
 }
