@@ -7,7 +7,6 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +18,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A worker with a small heap outlives replies that would take many times their size there. */
 @Tag("long")
@@ -33,7 +34,6 @@ class CostlyRepliesTest {
   CostlyRepliesTest() throws IOException {}
 
   @Test
-  @KnownBug("WI3")
   void chunksOfOneByte() throws Exception {
     byte[] reply =
         (CHUNKED + "\r\n" + "1\r\nx\r\n".repeat(5_000_000) + "0\r\n\r\n").getBytes(UTF_8);
@@ -43,11 +43,61 @@ class CostlyRepliesTest {
   }
 
   @Test
-  @KnownBug("HE4")
   void manyShortHeaders() throws Exception {
     answerTogether(200, CHUNKED + "a:b\r\n".repeat(24_000), "\r\n0\r\n\r\n");
 
     assertThat(read(200, "")).allMatch(it -> it.toString().contains("more than 256 headers"));
+  }
+
+  @Test
+  void manyShortTrailers() throws Exception {
+    answerTogether(200, CHUNKED + "\r\n0\r\n" + "a:b\r\n".repeat(24_000), "\r\n");
+
+    assertThat(read(200, "")).allMatch(it -> it.toString().contains("more than 256 headers"));
+  }
+
+  @Test
+  void longHeaders() throws Exception {
+    answerTogether(600, CHUNKED + "a:" + "b".repeat(130_000) + "\r\n\r\n", "0\r\n\r\n");
+
+    assertThat(read(600, "")).containsOnly(Rig.success("null"));
+  }
+
+  @Test
+  void largeErrorsOfControlCharacters() throws Exception {
+    byte[] body = "\u0001".repeat(5_000_000).getBytes(UTF_8);
+    server.script = request -> request.reply(400, body);
+
+    assertThat(read(10, "output: size(body)"))
+        .containsOnly(new Outcome.Rejected("HTTP 400", false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mcpResultsOfManyValues(boolean compressed) throws Exception {
+    String result = "{\"structuredContent\":[" + "{},".repeat(400_000) + "{}]}";
+    server.script =
+        request -> {
+          if (!request.body().contains("\"id\"")) {
+            request.reply(202, "");
+            return;
+          }
+          String answer =
+              "{\"id\":%s,\"result\":%s}"
+                  .formatted(
+                      Json.parse(request.body()).tree().path("id"),
+                      request.body().contains("tools/call")
+                          ? result
+                          : "{\"protocolVersion\":\"2025-06-18\"}");
+          if (compressed) {
+            request.reply(200, ScriptedTool.gzip(answer), "Content-Encoding: gzip");
+          } else {
+            request.reply(200, answer);
+          }
+        };
+
+    assertThat(read(compressed ? 100 : 20, "mcp: {tool: t}\noutput: size(body)"))
+        .containsOnly(Rig.success("400001"));
   }
 
   /** No reply ends before all have begun. */
@@ -55,11 +105,8 @@ class CostlyRepliesTest {
     var begun = new CountDownLatch(calls);
     server.script =
         request -> {
-          try {
-            request.write(start);
-          } finally {
-            begun.countDown();
-          }
+          begun.countDown();
+          request.write(start);
           begun.await();
           request.write(end);
         };

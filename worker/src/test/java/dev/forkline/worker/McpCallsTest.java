@@ -154,7 +154,6 @@ class McpCallsTest extends Rig {
   }
 
   @Test
-  @KnownBug("WI12")
   void logLinesDoNotCountAgainstTheSizeOfAResult() throws Exception {
     String log =
         "data: {\"method\":\"notifications/message\",\"x\":\"%s\"}\n\n"

@@ -192,7 +192,6 @@ class UnusualRepliesTest extends Rig {
   }
 
   @ParameterizedTest
-  @KnownBug("WI10")
   @ValueSource(
       strings = {
         "HTTP/1.1 200 OK\r\nContent-Length: 1",

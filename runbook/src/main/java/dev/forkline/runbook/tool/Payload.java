@@ -85,6 +85,14 @@ public sealed interface Payload {
 
   /** Reads a program's standard output, which declares no type. */
   static Payload ofCommand(Tool tool, byte[] output) {
+    try {
+      return ofOutput(tool, output);
+    } catch (IllegalArgumentException e) {
+      return new Unreadable("the output cannot be decoded: " + e.getMessage());
+    }
+  }
+
+  private static Payload ofOutput(Tool tool, byte[] output) {
     if (tool.endpoint().textReplies()) {
       return new Value(quoted(new String(output, UTF_8)));
     }
@@ -211,6 +219,12 @@ public sealed interface Payload {
   }
 
   private static Json quoted(String text) {
+    // In JSON, each takes six bytes.
+    int allowed = Math.max(1_000_000, text.length() / 5);
+    if (text.length() > allowed
+        && text.chars().filter(it -> it < ' ' && "\t\n\r".indexOf(it) < 0).count() > allowed) {
+      throw new IllegalArgumentException("it has more than " + allowed + " control characters");
+    }
     return Json.of(TextNode.valueOf(text));
   }
 }

@@ -40,6 +40,16 @@ public final class Codings {
         .toList();
   }
 
+  /** Whether the body can be decoded, and is at most this large then. */
+  public static boolean fit(RequestEnding.Replied reply, int maxBytes) {
+    try {
+      var _ = decoded(reply, maxBytes);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /**
    * @throws IOException with a message for the user, if it is damaged or too large
    */

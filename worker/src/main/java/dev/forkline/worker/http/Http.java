@@ -22,6 +22,7 @@ public final class Http {
   private final Resolutions resolutions;
   private final Connections connections;
   private final PacedTasks dialling;
+  private final PacedTasks decoding;
 
   public Http(Bootstrap bootstrap, Proxies proxies, EventLoop loop, LongSupplier clock) {
     this(bootstrap, proxies, LinkLocal.BARRED, loop, clock);
@@ -38,6 +39,7 @@ public final class Http {
     this.loop = loop;
     this.clock = clock;
     this.dialling = new PacedTasks(loop);
+    this.decoding = new PacedTasks(loop);
     this.resolutions = new Resolutions(bootstrap.config().resolver(), loop, clock);
     this.connections = new Connections(bootstrap, resolutions, linkLocal, backlogs, loop, clock);
   }
@@ -112,7 +114,16 @@ public final class Http {
     BiConsumer<ToolConnection, Consumer<RequestEnding>> exchange =
         (connection, heard) ->
             new HttpExchange(
-                    order, halfTime, connection, tap, heard, connections, backlogs, loop, clock)
+                    order,
+                    halfTime,
+                    connection,
+                    new ReplyIntake(order, connection, decoding, loop),
+                    tap,
+                    heard,
+                    connections,
+                    backlogs,
+                    loop,
+                    clock)
                 .start();
     ToolTls tls = order.origin().tls();
     Address to = order.origin().address();

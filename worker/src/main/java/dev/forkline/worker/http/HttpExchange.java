@@ -3,9 +3,7 @@ package dev.forkline.worker.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.tool.ToolRequest;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -21,9 +19,6 @@ import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -35,11 +30,6 @@ final class HttpExchange {
    * The side that closes first holds the port for a minute, and a tool has no ports to run out of.
    */
   private static final long LET_TOOL_CLOSE_MILLIS = 1_000;
-
-  /**
-   * A reply keeps room for bytes that have not come only while it would fill that in 16 of these.
-   */
-  private static final long PACE_MILLIS = 250;
 
   private enum Stage {
     CONNECTING,
@@ -61,29 +51,23 @@ final class HttpExchange {
   private final UnacceptedWrites backlogs;
   private final ToolConnection connection;
   private final long timeoutAt;
-  private final int maxBytes;
   private final ReplyRoom room;
   private final Sending sending;
   private final @Nullable BodySink tap;
-  private final List<byte[]> body = new ArrayList<>(1);
-  private int bodyBytes;
-  private int takenBytes;
-  private boolean waitsForRoom;
-  private boolean watchesPace;
-  private boolean slow;
-  private boolean dropping;
-  private boolean tapped;
+  private final ReplyIntake intake;
   private Stage stage = Stage.CONNECTING;
   private Future<?> timer;
   private @Nullable Long placeInBacklog;
   private @Nullable ToolRequest unsent;
   private @Nullable ChannelFuture writing;
   private @Nullable HttpResponse head;
+  private long declaredBytes;
 
   HttpExchange(
       Order order,
       long halfTime,
       ToolConnection connection,
+      ReplyIntake intake,
       @Nullable BodySink tap,
       Consumer<RequestEnding> listener,
       Connections connections,
@@ -96,7 +80,7 @@ final class HttpExchange {
     this.sendBy = order.sendBy();
     this.halfTime = halfTime;
     this.timeoutAt = order.timeoutAt();
-    this.maxBytes = order.maxBytes();
+    this.intake = intake;
     this.room = order.room();
     this.sending = order.sending();
     this.tap = tap;
@@ -158,19 +142,19 @@ final class HttpExchange {
     if (part instanceof HttpResponse response) {
       // A 1xx is not the reply, which comes after it.
       head = response.status().code() < 200 ? null : response;
+      declaredBytes = HttpUtil.getContentLength(response, 0L);
       if (response.status().codeClass() == HttpStatusClass.SUCCESS) {
         if (!isWritten()) {
           hangUp(new RequestEnding.Broken("the tool answered before the request was all sent"));
           return;
         }
-        tapped = tap != null && tap.takes(response.headers());
+        if (tap != null && tap.takes(response.headers())) {
+          intake.passBodyTo(tap);
+        }
       }
     }
     if (head != null && part instanceof HttpContent content) {
-      bodyBytes += content.content().readableBytes();
-      // An unwanted reply is read to its end, since until then it counts against the tool's limit.
-      dropping = bodyBytes > ByteBudget.SMALL_BYTES && room.dropsReplies();
-      if (bodyBytes > maxBytes || (dropping && tapped)) {
+      if (!intake.add(content.content(), declaredBytes)) {
         hangUp(
             new RequestEnding.Replied(
                 head.status().code(),
@@ -179,98 +163,20 @@ final class HttpExchange {
                 true,
                 RequestEnding.End.MARKED,
                 mayBeRepeated));
-        return;
-      }
-      if (dropping) {
-        body.clear();
-      } else {
-        keep(ByteBufUtil.getBytes(content.content()));
-        askForRoom(head);
-      }
-      if (part instanceof LastHttpContent) {
+      } else if (part instanceof LastHttpContent) {
         replied(head);
       }
     }
   }
 
-  private void keep(byte[] bytes) {
-    if (tapped) {
-      requireNonNull(tap).received(bytes);
-    } else if (bytes.length > 0) {
-      body.add(bytes);
-    }
-  }
-
-  /** For all of it at once where its length is known, so that what has room can also finish. */
-  private void askForRoom(HttpResponse reply) {
-    long declared = bodyBytes == 0 ? 0 : HttpUtil.getContentLength(reply, 0L);
-    if (Math.max(bodyBytes, declared) <= ByteBudget.SMALL_BYTES || bodyBytes <= takenBytes) {
-      return;
-    }
-    long expected = declared >= bodyBytes ? declared : Long.MAX_VALUE;
-    int wanted =
-        (int)
-            Math.min(
-                maxBytes,
-                slow || declared < bodyBytes ? Math.min(expected, 2L * bodyBytes) : declared);
-    if (wanted <= ByteBudget.SMALL_BYTES) {
-      return;
-    }
-    int more = wanted - takenBytes;
-    takenBytes = wanted;
-    waitsForRoom = !room.take(more, () -> loop.execute(this::readOn));
-    if (waitsForRoom) {
-      connection.setReading(false);
-    } else {
-      watchPace();
-    }
-  }
-
-  private void readOn() {
-    if (stage != Stage.ENDED) {
-      waitsForRoom = false;
-      connection.setReading(true);
-      watchPace();
-    }
-  }
-
-  private void watchPace() {
-    if (!watchesPace && takenBytes > bodyBytes) {
-      watchesPace = true;
-      int before = bodyBytes;
-      loop.schedule(() -> checkPace(before), PACE_MILLIS, MILLISECONDS);
-    }
-  }
-
-  /** A tool that stalls in mid-reply must not keep others from room that it does not use. */
-  private void checkPace(int bytesBefore) {
-    watchesPace = false;
-    if (stage == Stage.ENDED || waitsForRoom) {
-      return;
-    }
-    if (16L * (bodyBytes - bytesBefore) >= takenBytes - bodyBytes) {
-      watchPace();
-      return;
-    }
-    int kept = bodyBytes > ByteBudget.SMALL_BYTES ? bodyBytes : 0;
-    room.giveBack(takenBytes - kept);
-    takenBytes = kept;
-    slow = true;
+  void headIsLarge() {
+    intake.headIsLarge();
   }
 
   private void abandon() {
     if (stage != Stage.ENDED) {
       hangUp(new RequestEnding.Broken("no more of the reply is wanted"));
     }
-  }
-
-  private byte[] wholeBody() {
-    if (body.size() == 1) {
-      return body.getFirst();
-    }
-    var whole = ByteBuffer.allocate(tapped || dropping ? 0 : bodyBytes);
-    body.forEach(whole::put);
-    return whole.array();
   }
 
   private void replied(HttpResponse reply) {
@@ -283,14 +189,14 @@ final class HttpExchange {
     connection.release();
     if (write) {
       loop.schedule(connection::close, LET_TOOL_CLOSE_MILLIS, MILLISECONDS);
-    } else if (HttpUtil.isKeepAlive(reply) && isWritten()) {
+    } else if (HttpUtil.isKeepAlive(reply) && isWritten() && connection.isFitForReuse()) {
       connections.giveBack(origin, connection);
     } else {
       connection.close();
     }
     end(
         new RequestEnding.Replied(
-            reply.status().code(), reply.headers(), wholeBody(), false, end, mayBeRepeated));
+            reply.status().code(), reply.headers(), intake.wholeBody(), false, end, mayBeRepeated));
     if (write && isWritten()) {
       connection.dropUnsentOnClose(false); // The tool would log a reset.
     }
@@ -344,7 +250,7 @@ final class HttpExchange {
     Stage before = stage;
     stage = Stage.ENDED;
     timer.cancel(false);
-    body.clear();
+    intake.close();
     if (before != Stage.ENDED
         && (before != Stage.LINGERING || ending instanceof RequestEnding.Replied)) {
       listener.accept(ending);

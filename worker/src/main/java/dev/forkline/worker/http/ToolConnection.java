@@ -9,10 +9,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.proxy.ProxyConnectionEvent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
@@ -24,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection to a tool, which passes what happens on it to the exchange that holds it. */
 final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
-  private static final int MAX_HEAD_BYTES = 128 << 10;
+  static final int MAX_HEAD_BYTES = 128 << 10;
+
+  /** With the slice in which it ends, which may be mostly body. */
+  private static final int USUAL_HEAD_BYTES = 24 << 10;
 
   /** Small, so that a request counts as sent only when the tool has nearly all of it. */
   private static final int SEND_BUFFER_BYTES = 64 << 10;
@@ -35,6 +40,12 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private List<InetSocketAddress> addresses;
   private @Nullable Channel channel;
   private @Nullable SslHandler tls;
+  private final ReplyValve valve = new ReplyValve(this::countAsHead);
+
+  /** What has come since the last piece of a body: a head, trailers, or a chunk's extension. */
+  private int headBytes;
+
+  private boolean fitForReuse = true;
   private boolean ready;
   private boolean used;
   private boolean saidGoodbye;
@@ -79,9 +90,12 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
             .setMaxInitialLineLength(MAX_HEAD_BYTES)
             .setMaxHeaderSize(MAX_HEAD_BYTES)
             .setMaxChunkSize(MAX_HEAD_BYTES)
+            .setHeadersFactory(ReplyHeaders.FACTORY)
+            .setTrailersFactory(ReplyHeaders.FACTORY)
+            .setUseRfc9112TransferEncoding(false)
             .setStrictLineParsing(false)
             .setAllowDuplicateContentLengths(true);
-    opened.pipeline().addLast(new HttpClientCodec(lenient, false, false), this);
+    opened.pipeline().addLast(valve, new HttpClientCodec(lenient, false, false), this);
     if (origin.tls() == null && !tunnel) {
       becomeReady();
     }
@@ -152,7 +166,27 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void setReading(boolean reading) {
-    requireNonNull(channel).config().setAutoRead(reading);
+    valve.setOpen(reading);
+  }
+
+  /**
+   * Not once its decoder's buffer has grown, which never shrinks. Nor after a reply that was framed
+   * in two ways: bytes of it might yet come, and pass for the next.
+   */
+  boolean isFitForReuse() {
+    return fitForReuse;
+  }
+
+  private void countAsHead(int bytes) {
+    headBytes += bytes;
+    if (headBytes > USUAL_HEAD_BYTES) {
+      fitForReuse = false;
+      if (holder == null) {
+        close();
+      } else {
+        holder.headIsLarge();
+      }
+    }
   }
 
   boolean isUsed() {
@@ -203,8 +237,17 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
       // Such as a 408 before closing. It must not pass for the next request's reply.
       close();
     } else if (part.decoderResult().isFailure()) {
-      fail("the reply is cut short, or is not HTTP");
+      fail(
+          part.decoderResult().cause() instanceof TooLongFrameException excess
+              ? "the reply is refused: " + excess.getMessage()
+              : "the reply is cut short, or is not HTTP");
     } else {
+      if (part instanceof HttpResponse head && head.headers() instanceof ReplyHeaders headers) {
+        fitForReuse &= !headers.areFramedTwice();
+        countAsHead(headers.size() * ReplyHeaders.BYTES_A_LINE);
+      } else {
+        headBytes = 0;
+      }
       holder.received(part);
     }
   }

@@ -56,6 +56,8 @@ final class McpCall {
         outcome = call(client);
       } catch (RuntimeException | StackOverflowError e) {
         outcome = Verdicts.unreadable(e);
+      } finally {
+        session.dropResult();
       }
       if (verdicts.write() && outcome instanceof Outcome.Unknown) {
         session.abandon();
@@ -72,7 +74,6 @@ final class McpCall {
       var request = CallToolRequest.builder(verdicts.tool().mcpTool()).arguments(arguments).build();
       client.callTool(request);
     } catch (IOException | RuntimeException e) {
-      // The SDK also throws at a kind of content that it does not know.
       if (session.result() == null) {
         return session.called() ? ofFailedCall(e) : ofFailedHandshake(e);
       }

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reactor.core.publisher.Mono;
@@ -45,12 +46,16 @@ final class Session implements McpClientTransport {
   private static final long MIN_RETRY_MILLIS = 50;
   private static final int MAX_FAILED_RESUMES = 3;
   private static final int MAX_REDIRECTS = 5;
+  private static final int MAX_OPEN_ANSWERS = 16;
+  private static final int MAX_NAME_CHARS = 1_024;
   private static final Set<String> RESULT_MEMBERS =
       Set.of("content", "structuredContent", "isError", "_meta");
 
   private final Http http;
   private final Order order;
   private final Signer signer;
+  private final ParsingTurn parsing;
+  private final Semaphore answering = new Semaphore(MAX_OPEN_ANSWERS);
   private final Runnable onWriteTimedOut;
   private final Map<String, String> sessionHeaders = new ConcurrentHashMap<>();
   private volatile Function<Mono<JSONRPCMessage>, Mono<JSONRPCMessage>> client =
@@ -68,6 +73,7 @@ final class Session implements McpClientTransport {
   /** {@code order} gives the target, headers and times. Only {@code tools/call} is its write. */
   Session(Http http, Order order, Signer signer, Runnable onWriteTimedOut) {
     this.signer = signer;
+    this.parsing = new ParsingTurn(order.room());
     this.http = http;
     this.order = order;
     this.base = order.request();
@@ -106,6 +112,12 @@ final class Session implements McpClientTransport {
   /** The result of {@code tools/call} as the server gave it, if one has come. */
   @Nullable Map<?, ?> result() {
     return result;
+  }
+
+  /** Lets go of the result, so that another large one may be read. */
+  void dropResult() {
+    result = null;
+    parsing.close();
   }
 
   /** The reply that brought the answer to {@code tools/call}, if it was no 2xx. */
@@ -149,7 +161,7 @@ final class Session implements McpClientTransport {
       open.close();
     }
     if (hasId() && !abandoned) {
-      aside(request("DELETE", new byte[0], false));
+      aside(request("DELETE", new byte[0], false), () -> {});
     }
     sessionHeaders.clear();
     return Mono.empty();
@@ -159,7 +171,7 @@ final class Session implements McpClientTransport {
     try {
       if (message instanceof JSONRPCResponse) {
         // Such as to a ping. Whatever comes of it says nothing about the call.
-        aside(request("POST", McpJson.encode(message), false));
+        aside(request("POST", McpJson.encode(message), false), answering::release);
       } else if (message instanceof JSONRPCRequest request) {
         JSONRPCResponse answer = ask(withLastingId(request));
         client
@@ -182,7 +194,7 @@ final class Session implements McpClientTransport {
    */
   private JSONRPCRequest withLastingId(JSONRPCRequest request) {
     String key = order.request().headers().get("Idempotency-Key");
-    return key != null && request.method().equals(McpSchema.METHOD_TOOLS_CALL)
+    return key != null && isCall(request)
         ? new JSONRPCRequest(
             request.jsonrpc(), request.method(), key.replace("\"", ""), request.params())
         : request;
@@ -201,7 +213,7 @@ final class Session implements McpClientTransport {
   }
 
   private JSONRPCResponse ask(JSONRPCRequest request) throws IOException, InterruptedException {
-    boolean isCall = request.method().equals(McpSchema.METHOD_TOOLS_CALL);
+    boolean isCall = isCall(request);
     if (isCall && called) {
       throw new IllegalStateException("a tool call is never reissued");
     }
@@ -244,6 +256,9 @@ final class Session implements McpClientTransport {
       }
       if (isCall && answer.result() instanceof Map<?, ?> given && isFinal(given)) {
         result = given;
+        // The SDK would copy it, and keep the copy for as long as the session's streams are open.
+        return new JSONRPCResponse(
+            answer.jsonrpc(), answer.id(), Map.of("content", List.of()), null);
       }
       return answer;
     }
@@ -316,16 +331,34 @@ final class Session implements McpClientTransport {
       if (text == null) {
         return null;
       }
-      for (JSONRPCMessage message : McpJson.decode(text)) {
-        if (message instanceof JSONRPCRequest) {
-          client.apply(Mono.just(message)).subscribe();
-        } else if (message instanceof JSONRPCResponse answer
-            && request != null
-            && request.id().equals(answer.id())) {
+      for (JSONRPCMessage message :
+          parsing.decode(text, it -> answers(it, request) && isCall(request))) {
+        if (message instanceof JSONRPCRequest asked) {
+          passToClient(asked);
+        } else if (message instanceof JSONRPCResponse answer && answers(answer, request)) {
           return answer;
         }
       }
     }
+  }
+
+  /** Each answer takes a connection, so a flood gets none. No answer depends on parameters. */
+  private void passToClient(JSONRPCRequest asked) {
+    if ((asked.id() + asked.method()).length() <= MAX_NAME_CHARS && answering.tryAcquire()) {
+      client
+          .apply(Mono.just(new JSONRPCRequest(asked.jsonrpc(), asked.method(), asked.id(), null)))
+          .subscribe();
+    }
+  }
+
+  private static boolean answers(JSONRPCMessage message, @Nullable JSONRPCRequest request) {
+    return message instanceof JSONRPCResponse answer
+        && request != null
+        && request.id().equals(answer.id());
+  }
+
+  private static boolean isCall(@Nullable JSONRPCRequest request) {
+    return request != null && request.method().equals(McpSchema.METHOD_TOOLS_CALL);
   }
 
   /** Gives the greeting less all but its version, since the SDK would refuse any odd part. */
@@ -380,10 +413,10 @@ final class Session implements McpClientTransport {
   }
 
   /** Sends a request whose reply does not matter. */
-  private void aside(ToolRequest request) {
+  private void aside(ToolRequest request, Runnable ended) {
     http.send(
         new Order(order.origin(), request, false, Long.MAX_VALUE, http.now() + ASIDE_MILLIS),
-        _ -> {});
+        _ -> ended.run());
   }
 
   private ToolRequest request(String method, byte[] body, boolean isCall) {

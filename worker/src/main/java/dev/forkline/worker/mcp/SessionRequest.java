@@ -3,6 +3,7 @@ package dev.forkline.worker.mcp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.worker.WorkerState;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.tool.MediaType;
@@ -11,6 +12,7 @@ import dev.forkline.worker.http.Codings;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.RequestEnding;
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class SessionRequest implements BodySink, AutoCloseable {
   private sealed interface Part {}
 
-  private record Bytes(byte[] bytes) implements Part {}
+  private record MoreBytes() implements Part {}
 
   private record End(RequestEnding ending) implements Part {}
 
@@ -37,10 +39,12 @@ final class SessionRequest implements BodySink, AutoCloseable {
   private final SseReader events;
   private final Runnable onWriteTimedOut;
   private final BlockingQueue<Part> parts = new LinkedBlockingQueue<>();
+  private final StreamBuffer unread = new StreamBuffer();
   private final Queue<byte[]> messages = new ArrayDeque<>();
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private final CountDownLatch heard = new CountDownLatch(1);
   private volatile HttpHeaders headers = EmptyHttpHeaders.INSTANCE;
+  private volatile int eventBytes;
   private @Nullable RequestEnding ending;
 
   private SessionRequest(Http http, Order order, SseReader events, Runnable onWriteTimedOut) {
@@ -70,7 +74,7 @@ final class SessionRequest implements BodySink, AutoCloseable {
       long left = order.dueAt() + WorkerState.LATE_REPLY_MILLIS - http.now();
       switch (parts.poll(left, MILLISECONDS)) {
         case null -> ending = left <= 0 ? new RequestEnding.TimedOut() : null;
-        case Bytes(var bytes) -> messages.addAll(events.read(bytes));
+        case MoreBytes() -> readEvents();
         case End(RequestEnding.TimedOut _) when order.write() && !order.sending().isWatched() ->
             onWriteTimedOut.run();
         case End(RequestEnding.Replied reply) when !reply.tooLarge() -> read(reply);
@@ -80,11 +84,34 @@ final class SessionRequest implements BodySink, AutoCloseable {
     return messages.poll();
   }
 
+  private void readEvents() {
+    messages.addAll(events.read(unread.take()));
+    eventBytes = events.heldBytes();
+    if (events.hasOverflowed()) {
+      ending = new RequestEnding.Replied(200, headers, new byte[0], true);
+      close();
+    }
+  }
+
+  /** It takes room before it lets a body grow large. */
+  private byte[] decoded(RequestEnding.Replied reply) throws IOException, InterruptedException {
+    if (!Codings.of(reply.headers()).isEmpty() && !Codings.fit(reply, ByteBudget.SMALL_BYTES)) {
+      var granted = new CountDownLatch(1);
+      if (!order.room().take(Limits.MAX_OUTPUT_BYTES, granted::countDown)) {
+        granted.await();
+      }
+      if (order.room().isUnwanted()) {
+        throw new IOException("the reply is no longer wanted");
+      }
+    }
+    return Codings.decoded(reply, Limits.MAX_OUTPUT_BYTES);
+  }
+
   /** Servers also send a tool's own error under a status such as 400 or 404. */
-  private void read(RequestEnding.Replied reply) {
+  private void read(RequestEnding.Replied reply) throws InterruptedException {
     ending = reply;
     try {
-      byte[] body = Codings.decoded(reply, Limits.MAX_OUTPUT_BYTES);
+      byte[] body = decoded(reply);
       if (!reply.isSuccess()) {
         // A stray byte in an error's text must not hide whose error it is.
         body = new String(body, UTF_8).getBytes(UTF_8);
@@ -135,10 +162,21 @@ final class SessionRequest implements BodySink, AutoCloseable {
   }
 
   @Override
-  public void received(byte[] bytes) {
-    if (!closed.isDone()) {
-      parts.add(new Bytes(bytes));
+  public int received(ByteBuf bytes) {
+    int count = bytes.readableBytes();
+    if (closed.isDone() || count == 0) {
+      return 0;
     }
+    int before = unread.add(bytes);
+    if (before == 0) {
+      parts.add(new MoreBytes());
+    }
+    return eventBytes + before + count;
+  }
+
+  @Override
+  public boolean fallsBehind(Runnable caughtUp) {
+    return unread.awaitIfFull(caughtUp);
   }
 
   @Override
@@ -149,5 +187,6 @@ final class SessionRequest implements BodySink, AutoCloseable {
   @Override
   public void close() {
     closed.complete(true);
+    var _ = unread.take();
   }
 }

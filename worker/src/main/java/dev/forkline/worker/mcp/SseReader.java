@@ -2,7 +2,9 @@ package dev.forkline.worker.mcp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
+import dev.forkline.runbook.Limits;
+import dev.forkline.worker.http.ByteBlocks;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class SseReader {
   private static final long DEFAULT_RETRY_MILLIS = 500;
 
-  private final ByteArrayOutputStream line = new ByteArrayOutputStream();
-  private final ByteArrayOutputStream data = new ByteArrayOutputStream();
+  /** More than an id that a header could take back. */
+  private static final int MAX_FIELD_BYTES = 64 << 10;
+
+  private final ByteBlocks line = new ByteBlocks();
+  private final ByteBlocks data = new ByteBlocks();
+  private boolean overflowed;
   private boolean afterReturn;
   private @Nullable String id;
   private @Nullable String lastId;
@@ -21,21 +27,39 @@ final class SseReader {
   /** The data of each event that these bytes make whole. */
   List<byte[]> read(byte[] bytes) {
     var events = new ArrayList<byte[]>();
-    for (byte each : bytes) {
+    int start = 0;
+    for (int at = 0; at < bytes.length && !overflowed; at++) {
+      byte each = bytes[at];
       if (each == '\r' || (each == '\n' && !afterReturn)) {
+        extendLine(bytes, start, at);
         endLine(events);
-      } else if (each != '\n') {
-        line.write(each);
       }
       afterReturn = each == '\r';
+      start = afterReturn || each == '\n' ? at + 1 : start;
     }
+    extendLine(bytes, start, bytes.length);
     return events;
+  }
+
+  /** Those of the event that is not whole yet. */
+  int heldBytes() {
+    return line.size() + data.size();
+  }
+
+  /** Whether an event was larger than a reply may be. It reads no more then. */
+  boolean hasOverflowed() {
+    return overflowed;
+  }
+
+  private void extendLine(byte[] bytes, int from, int to) {
+    line.add(Unpooled.wrappedBuffer(bytes, from, to - from));
+    overflowed |= heldBytes() > Limits.MAX_OUTPUT_BYTES;
   }
 
   /** Drops the event that a closed connection left unfinished. */
   void reconnect() {
-    line.reset();
-    data.reset();
+    line.clear();
+    data.clear();
     id = lastId;
   }
 
@@ -50,24 +74,23 @@ final class SseReader {
   }
 
   private void endLine(List<byte[]> events) {
-    byte[] bytes = line.toByteArray();
-    line.reset();
+    byte[] bytes = line.take();
     if (bytes.length == 0) {
       lastId = id;
       if (data.size() > 0) {
-        events.add(data.toByteArray());
-        data.reset();
+        events.add(data.take());
       }
       return;
     }
-    String[] parts = new String(bytes, UTF_8).split(": ?", 2);
+    String[] parts =
+        new String(bytes, 0, Math.min(bytes.length, MAX_FIELD_BYTES), UTF_8).split(": ?", 2);
     String value = parts.length > 1 ? parts[1] : "";
     switch (parts[0].replace("\uFEFF", "")) {
       case "data" -> {
         // As bytes, so that what is not UTF-8 is refused by the parser, and not mended here.
         int start = Math.min(parts[0].getBytes(UTF_8).length + 1, bytes.length);
-        data.write(bytes, start, bytes.length - start);
-        data.write('\n');
+        data.add(Unpooled.wrappedBuffer(bytes, start, bytes.length - start));
+        data.add(Unpooled.wrappedBuffer(new byte[] {'\n'}));
       }
       case "id" -> id = value.isEmpty() ? null : value;
       case "retry" ->

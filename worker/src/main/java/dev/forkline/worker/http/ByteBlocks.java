@@ -1,0 +1,52 @@
+package dev.forkline.worker.http;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Bytes that take about their own size on the heap, however small the pieces in which they come.
+ */
+public final class ByteBlocks {
+  private static final int MAX_SPARE_BYTES = 8 << 10;
+
+  private final List<byte[]> blocks = new ArrayList<>(1);
+  private int size;
+  private int spare;
+
+  /** Reads all that the buffer has. */
+  public void add(ByteBuf bytes) {
+    while (bytes.isReadable()) {
+      if (spare == 0) {
+        spare = Math.max(bytes.readableBytes(), Math.min(size, MAX_SPARE_BYTES));
+        blocks.add(new byte[spare]);
+      }
+      int count = Math.min(spare, bytes.readableBytes());
+      bytes.readBytes(blocks.getLast(), blocks.getLast().length - spare, count);
+      spare -= count;
+      size += count;
+    }
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Gives all of them, and keeps none. */
+  public byte[] take() {
+    boolean exact = blocks.size() == 1;
+    byte[] whole = exact ? blocks.getFirst() : new byte[size];
+    for (int index = 0, at = 0; !exact && at < size; at += blocks.get(index++).length) {
+      byte[] block = blocks.get(index);
+      System.arraycopy(block, 0, whole, at, Math.min(block.length, size - at));
+    }
+    clear();
+    return whole;
+  }
+
+  public void clear() {
+    blocks.clear();
+    size = 0;
+    spare = 0;
+  }
+}
