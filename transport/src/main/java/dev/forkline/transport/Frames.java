@@ -14,6 +14,9 @@ final class Frames extends SimpleChannelInboundHandler<ByteBuf> {
   /** Set in the length of a frame that holds a {@link Signal}. */
   private static final int SIGNAL = Integer.MIN_VALUE;
 
+  /** An event: bytes have come of a frame that is not empty. */
+  static final Object PROGRESS = new Object();
+
   private int maxBytes;
   private boolean signalsAllowed;
   private int length;
@@ -45,16 +48,21 @@ final class Frames extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    boolean progressed = false;
     while (in.isReadable() && context.channel().isOpen()) {
       if (frame == null) {
         readLength(in);
       }
       byte[] current = frame;
+      progressed |= current != null && current.length > 0;
       if (current != null && fill(current, in)) {
         frame = null;
         filled = 0;
         context.fireChannelRead(length < 0 ? Signal.read(current) : current);
       }
+    }
+    if (progressed) {
+      context.fireUserEventTriggered(PROGRESS);
     }
   }
 

@@ -65,6 +65,9 @@ public interface Link {
 
     void received(Link link, byte[] message);
 
+    /** A message has come, or a part of one. */
+    default void heard(Link link) {}
+
     /** Where the parcels that this link offers wait to be let in. */
     default ByteBudget room(Link link) {
       return ByteBudget.unlimited();

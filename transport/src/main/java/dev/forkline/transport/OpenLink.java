@@ -29,6 +29,9 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   /** Absent where the link's thread has no ticks. */
   static final AttributeKey<Cadence> CADENCE = AttributeKey.valueOf("cadence");
 
+  /** Absent inside the cluster, whose lines are fast. */
+  static final AttributeKey<LineWindow> WINDOW = AttributeKey.valueOf("window");
+
   private static final Logger LOG = LoggerFactory.getLogger(OpenLink.class);
   private static final long MAX_BACKLOG_BYTES = 256L << 20;
   private static final int PACKET_BYTES = 64 << 10;
@@ -46,6 +49,7 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   private final Handler handler;
   private final IntSupplier clusterFormat;
   private final @Nullable Cadence cadence;
+  private final @Nullable LineWindow window;
   private final Queue<Queued> backlog = new ConcurrentLinkedQueue<>();
   private final AtomicLong backlogBytes = new AtomicLong();
   private final Queue<Parcel> parcels = new ConcurrentLinkedQueue<>();
@@ -67,6 +71,7 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
     this.handler = handler;
     clusterFormat = channel.attr(CLUSTER_FORMAT).get();
     cadence = channel.attr(CADENCE).get();
+    window = channel.attr(WINDOW).get();
     outgoing = new OutgoingParcels(signals::add);
     incoming = new IncomingParcels(this, handler, this::signal);
   }
@@ -178,6 +183,13 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (open && Frames.PROGRESS.equals(event)) {
+      handler.heard(this);
+    }
+  }
+
+  @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable()) {
       queueFlush();
@@ -249,7 +261,14 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   private boolean hasAnyReady() {
-    return !backlog.isEmpty() || !signals.isEmpty() || outgoing.hasAnyReady();
+    return !backlog.isEmpty()
+        || !signals.isEmpty()
+        || (outgoing.hasAnyReady() && parcelBytes() > 0);
+  }
+
+  /** How much of the next packet parcels may fill. */
+  private int parcelBytes() {
+    return window == null ? Integer.MAX_VALUE : window.roomBytes();
   }
 
   /** Returns how many messages it wrote. */
@@ -282,8 +301,10 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
       signal.writeTo(packet);
     }
     int count = 0;
+    int room = parcelBytes();
     byte[] message;
-    while (packet.readableBytes() < PACKET_BYTES && (message = nextMessage()) != null) {
+    while (packet.readableBytes() < PACKET_BYTES
+        && (message = nextMessage(packet.readableBytes() < room)) != null) {
       count++;
       if (message.length > PACKET_BYTES) {
         channel.write(packet.writeInt(message.length), channel.voidPromise());
@@ -292,7 +313,7 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
       }
       Frames.write(packet, message);
     }
-    Signal.Piece piece = outgoing.nextPiece();
+    Signal.Piece piece = room > 0 ? outgoing.nextPiece(room) : null;
     if (piece != null) {
       piece.writeTo(packet);
     }
@@ -301,10 +322,10 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
     return count;
   }
 
-  private byte @Nullable [] nextMessage() {
+  private byte @Nullable [] nextMessage(boolean orParcel) {
     Queued next = backlog.poll();
     if (next == null) {
-      return outgoing.nextWhole();
+      return orParcel ? outgoing.nextWhole() : null;
     }
     backlogBytes.addAndGet(-next.message().length);
     return next.lastLook().apply(next.message());

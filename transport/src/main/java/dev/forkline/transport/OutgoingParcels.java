@@ -86,7 +86,7 @@ final class OutgoingParcels {
     }
   }
 
-  Signal.@Nullable Piece nextPiece() {
+  Signal.@Nullable Piece nextPiece(int roomBytes) {
     Transfer transfer = accepted.poll();
     if (transfer == null) {
       return null;
@@ -95,7 +95,7 @@ final class OutgoingParcels {
       transfer.rest = Unpooled.wrappedBuffer(transfer.parcel.content().get());
     }
     ByteBuf rest = transfer.rest;
-    ByteBuf part = rest.readSlice(Math.min(rest.readableBytes(), PIECE_BYTES));
+    ByteBuf part = rest.readSlice(Math.min(rest.readableBytes(), Math.min(roomBytes, PIECE_BYTES)));
     if (rest.isReadable()) {
       accepted.addFirst(transfer.parcel.line(), transfer);
     } else {

@@ -55,6 +55,7 @@ public final class PoolSocket {
       Channel channel, Handshake.Side side, LinkTerms terms, Link.Handler handler) {
     channel.attr(OpenLink.CLUSTER_FORMAT).set(() -> FORMAT);
     var stream = new WebSocketStream();
+    channel.attr(OpenLink.WINDOW).set(stream.window);
     channel.pipeline().addLast(stream);
     Handshake.begin(channel, side, terms, handler);
     channel.pipeline().context(stream).fireChannelActive();

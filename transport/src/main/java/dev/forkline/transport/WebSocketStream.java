@@ -1,6 +1,7 @@
 package dev.forkline.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.MessageToMessageCodec;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
@@ -10,17 +11,31 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.List;
 
-/** Carries a link's bytes in a WebSocket's binary frames, whose boundaries mean nothing. */
+/**
+ * Carries a link's bytes in a WebSocket's binary frames, whose boundaries mean nothing. Its pings
+ * are the receipts of a {@link LineWindow}, since any peer answers those.
+ */
 final class WebSocketStream extends MessageToMessageCodec<WebSocketFrame, ByteBuf> {
   /** A decoder holds a whole frame, and some load balancers pass no larger ones. */
   static final int FRAME_BYTES = 16 << 10;
 
+  private static final int RECEIPT_BYTES = 2 * Long.BYTES;
+
+  final LineWindow window = new LineWindow();
+
   @Override
   protected void encode(ChannelHandlerContext context, ByteBuf bytes, List<Object> out) {
+    long now = System.nanoTime();
+    boolean asks = window.sent(bytes.readableBytes(), now);
     do {
       int length = Math.min(bytes.readableBytes(), FRAME_BYTES);
       out.add(new BinaryWebSocketFrame(bytes.readRetainedSlice(length)));
     } while (bytes.isReadable());
+    if (asks) {
+      LineWindow.Receipt receipt = window.ask(now);
+      out.add(
+          new PingWebSocketFrame(Unpooled.copyLong(receipt.sentBytes(), receipt.askedAtNanos())));
+    }
   }
 
   @Override
@@ -30,6 +45,12 @@ final class WebSocketStream extends MessageToMessageCodec<WebSocketFrame, ByteBu
           out.add(frame.content().retain());
       case PingWebSocketFrame _ when context.channel().isWritable() ->
           context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+      case PongWebSocketFrame _ when frame.content().readableBytes() == RECEIPT_BYTES -> {
+        ByteBuf receipt = frame.content();
+        window.received(
+            new LineWindow.Receipt(receipt.readLong(), receipt.readLong()), System.nanoTime());
+        context.fireChannelWritabilityChanged();
+      }
       case PingWebSocketFrame _, PongWebSocketFrame _ -> {}
       default -> context.close();
     }

@@ -159,6 +159,14 @@ final class Gateway implements Link.Handler {
   }
 
   @Override
+  public void heard(Link link) {
+    PoolLink worker = byLink.get(link);
+    if (worker != null) {
+      worker.onBytes();
+    }
+  }
+
+  @Override
   public ByteBudget room(Link link) {
     requireNonNull(byLink.get(link)).offers.incrementAndGet();
     return arriving;

@@ -42,6 +42,7 @@ final class PoolLink {
   private final LinkOrders orders;
   private final Queue<CompletableFuture<Nothing>> probes = new ConcurrentLinkedQueue<>();
   private final AtomicInteger pulsesLeft = new AtomicInteger(IDLE_PULSES);
+  private final AtomicInteger unechoedPulses = new AtomicInteger();
   private @Nullable Member member;
 
   PoolLink(Link link, PoolAccount account, BiConsumer<WorkerId, FromWorker> leaders) {
@@ -72,8 +73,7 @@ final class PoolLink {
   /** Returns what the other coordinators must be told, if anything. On the link's thread. */
   @Nullable Member onHeartbeat(Uplink.Heartbeat beat, long now) {
     pulsesLeft.set(beat.openCalls() > 0 ? BUSY_PULSES : IDLE_PULSES);
-    link.send(ECHO);
-    orders.reportDelays();
+    echo();
     for (var probe = probes.poll(); probe != null; probe = probes.poll()) {
       if (beat.draining()) {
         probe.completeExceptionally(new UnavailableException("The worker is draining."));
@@ -92,8 +92,23 @@ final class PoolLink {
     return member;
   }
 
+  /** On a slow line its heartbeats may wait behind these, so they stand in for one. */
+  void onBytes() {
+    pulsesLeft.accumulateAndGet(BUSY_PULSES, Math::max);
+    if (unechoedPulses.get() > Pulse.count(2 * Uplink.HEARTBEAT_MILLIS)) {
+      echo();
+    }
+  }
+
+  private void echo() {
+    unechoedPulses.set(0);
+    link.send(ECHO);
+    orders.reportDelays();
+  }
+
   /** Counts a pulse, and says whether that was one too many. */
   boolean fallsSilent() {
+    unechoedPulses.incrementAndGet();
     return pulsesLeft.decrementAndGet() < 0;
   }
 

@@ -1,0 +1,84 @@
+package dev.forkline.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A pool's link over a line of 512 kbit/s, behind a balancer with large buffers. */
+@Tag("long")
+@EnabledOnOs(OS.LINUX)
+class SlowLineTest {
+  private static final int BYTES_A_MILLISECOND = 64;
+  private static final int LARGE_BYTES = 1_000_000;
+  private static final InetAddress HERE = InetAddress.getLoopbackAddress();
+
+  @AutoClose private final ServerSocket line = new ServerSocket(0, 0, HERE);
+  @AutoClose private final Site site;
+  private final AtomicLong carried = new AtomicLong();
+
+  SlowLineTest(@TempDir Path directory) throws IOException {
+    site = new Site(directory);
+    Files.writeString(directory.resolve("large"), "x".repeat(LARGE_BYTES));
+    Thread.ofPlatform().daemon().start(this::accept);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'[cat, large]', 0, 1000000", "'[wc, -c]', 1000000, 7"})
+  void aLargeValueArrivesAndSoDoesAWriteBesideIt(String run, int argumentChars, int replyChars)
+      throws IOException {
+    String commands = "commands: {large: {effect: read, run: %s}, c: {effect: write, run: [echo]}}";
+    site.start(site.configure(line.getLocalPort(), commands.formatted(run)));
+    Client team = site.team;
+    team.put("/tools/large", "{pool: site, command: large, effect: read}").expect(201);
+    team.put("/runbooks/large", "steps: [{id: a, tool: large, args: {q: '${{ input.q }}'}}]");
+    String input = "{'runbook': 'large', 'input': {'q': '" + "q".repeat(argumentChars) + "'}}";
+    team.put("/workflows/large", input).expect(201);
+    Rig.until(() -> carried.get() > LARGE_BYTES / 10);
+
+    assertThat(site.run("effect: write").get("status").asText()).isEqualTo("completed");
+
+    assertThat(team.settled("large").at("/steps/0/output").asText().length()).isEqualTo(replyChars);
+  }
+
+  private void accept() {
+    try {
+      while (true) {
+        Socket near = line.accept();
+        var far = new Socket(HERE, Rig.shared().port);
+        Thread.ofPlatform().daemon().start(() -> carry(near, far));
+        Thread.ofPlatform().daemon().start(() -> carry(far, near));
+      }
+    } catch (IOException closed) {
+      // The test is over.
+    }
+  }
+
+  private void carry(Socket from, Socket to) {
+    try (InputStream in = from.getInputStream();
+        OutputStream out = to.getOutputStream()) {
+      var chunk = new byte[4 << 10];
+      for (int count = in.read(chunk); count >= 0; count = in.read(chunk)) {
+        Thread.sleep(count / BYTES_A_MILLISECOND);
+        out.write(chunk, 0, count);
+        carried.addAndGet(count);
+      }
+    } catch (IOException | InterruptedException closed) {
+      // Its other half ends too.
+    }
+  }
+}
