@@ -2,7 +2,7 @@ package dev.forkline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
+import dev.forkline.runbook.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,26 +25,33 @@ class PoolSecretsTest {
   }
 
   @Test
-  @KnownBug("SI7")
-  void anErrorIsTheSameWhetherATestOfASecretHoldsOrNot() throws IOException {
-    Files.writeString(directory.resolve("KEY"), "a-secret");
-    site.start(site.configure(Rig.shared().port, "allow: [127.0.0.1]"));
-    define(
-        """
-        headers:
-          A: "${{ secrets.KEY.startsWith(args.q) ? 'é' + args.q : 'x' }}"
-          B: "${{ args.q + 'é' }}"
-        """);
+  void aToolThatTestsASecretIsRefused() {
+    String test = "headers: {A: \"${{ secrets.KEY.startsWith(args.q) ? args.q : 'x' }}\"}";
 
-    assertThat(errorOf("right", "a")).isNotEmpty().isEqualTo(errorOf("wrong", "b"));
+    assertThat(define(test).detail(400)).contains("give away a secret");
   }
 
-  private void define(String request) {
-    String tool = "effect: read\npool: site\nurl: http://127.0.0.1:" + Rig.shared().port + "\n";
-    site.team.send("PUT", "/tools/t", tool + request).expect(201);
-    site.team
-        .put("/runbooks/r", "steps: [{id: a, tool: t, args: {q: '${{ input.q }}'}}]")
-        .expect(201);
+  @Test
+  void aLimitRefusesTheSameArgumentsBesideASecretOfAnyLength() throws IOException {
+    site.start(site.configure(Rig.shared().port, "allow: [127.0.0.1]"));
+    Files.writeString(directory.resolve("SHORT"), "s".repeat(10));
+    Files.writeString(directory.resolve("LONG"), "s".repeat(30));
+    String q = "q".repeat(Limits.MAX_REQUEST_LINE_CHARS - 20);
+
+    define("headers: {A: '${{ secrets.LONG + args.q }}'}").expect(201);
+    site.team.put("/runbooks/r", "steps: [{id: a, tool: t, args: {q: '${{ input.q }}'}}]");
+    String besideLong = errorOf("long", q);
+    define("headers: {A: '${{ secrets.SHORT + args.q }}'}").expect(200);
+
+    assertThat(errorOf("short", q)).isEqualTo(besideLong).contains("would pass the limit");
+    assertThat(errorOf("fits", "q")).contains("HTTP 40");
+  }
+
+  private Client.Response define(String request) {
+    String tool =
+        "effect: read\npool: site\nurl: http://127.0.0.1:%d/v1/nothing\n%s"
+            .formatted(Rig.shared().port, request);
+    return site.team.send("PUT", "/tools/t", tool);
   }
 
   private String errorOf(String id, String q) {

@@ -8,6 +8,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.KnownTools;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Mistake;
+import dev.forkline.runbook.PoolSecrets;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.StaleTime;
 import dev.forkline.runbook.SuspectExpressions;
@@ -318,10 +319,15 @@ public final class Documents {
 
   private void checkArgs(Function<String, @Nullable Tool> tools) {
     for (Document document : List.copyOf(documents)) {
-      UncheckedDocument draft = defined.get(label(Document.Kind.RUNBOOK, document.name()));
-      if (draft != null && document.kind() == Document.Kind.RUNBOOK) {
-        var mistakes = new ArrayList<>(UnusedArgs.in(document.source(), tools));
-        mistakes.addAll(StaleTime.in(document.source(), tools));
+      UncheckedDocument draft = defined.get(label(document.kind(), document.name()));
+      if (draft != null) {
+        var mistakes = new ArrayList<Mistake>();
+        if (document.kind() == Document.Kind.RUNBOOK) {
+          mistakes.addAll(UnusedArgs.in(document.source(), tools));
+          mistakes.addAll(StaleTime.in(document.source(), tools));
+        } else if (document.kind() == Document.Kind.TOOL && !draft.text("pool").isEmpty()) {
+          mistakes.addAll(PoolSecrets.misusedBy(Tool.of(document.source())));
+        }
         for (Mistake mistake : mistakes) {
           problems.add(draft.problem(mistake));
           documents.remove(document);

@@ -49,7 +49,7 @@ public record MediaType(String name, String parameters) {
   }
 
   /** The same, but null if Java does not know it. */
-  @Nullable Charset knownCharset() {
+  public @Nullable Charset knownCharset() {
     return parameters.isEmpty() ? UTF_8 : Charset.forName(charsetName(), null);
   }
 

@@ -1,6 +1,7 @@
 package dev.forkline.worker.call;
 
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.runbook.Tool;
 import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.Sending;
 import java.util.function.LongConsumer;
@@ -23,4 +24,11 @@ record CallPart(
     Verdicts.AnswerReader reader,
     LongConsumer askedToWait,
     long sendBy,
-    long timeoutAt) {}
+    long timeoutAt) {
+  CallPart {
+    Tool tool = verdicts.tool();
+    if (tool.pool() != null && !tool.endpoint().secrets().isEmpty()) {
+      maker = new BlindRequests(tool, verdicts.keyring(), maker);
+    }
+  }
+}

@@ -1,6 +1,7 @@
 package dev.forkline.worker.call;
 
 import dev.forkline.runbook.Destination;
+import dev.forkline.runbook.PoolSecrets;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.transport.config.CommandConfig;
@@ -29,7 +30,10 @@ public record OwnersRules(@Nullable PoolConfig pool) {
         }
       }
     }
-    return null;
+    return PoolSecrets.misusedBy(tool).stream()
+        .map(mistake -> "in %s, %s %s".formatted(tool, mistake.cause(), mistake.fix()))
+        .findFirst()
+        .orElse(null);
   }
 
   private static @Nullable String objection(Tool tool, @Nullable CommandConfig command) {

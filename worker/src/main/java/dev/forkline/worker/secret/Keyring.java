@@ -36,14 +36,24 @@ public final class Keyring {
 
   private final Set<SecretEcho> spellings = new TreeSet<>(LONGEST_FIRST);
   private final Set<String> shortOnes = new HashSet<>();
+  private boolean standIns;
 
   Keyring(Function<String, @Nullable String> source) {
     this.source = source;
   }
 
+  /** While this is set, each secret that the worker has is given as a stand-in. */
+  public void giveStandIns(boolean standIns) {
+    this.standIns = standIns;
+  }
+
   /** The value, or null if this worker has none. */
   public @Nullable String get(String name) {
     String value = source.apply(name);
+    if (value != null && standIns) {
+      // As long as any secret of so many KiB can be, once it is escaped for a URL.
+      return "x".repeat(3 * 1024 * (value.getBytes(UTF_8).length / 1024 + 1));
+    }
     if (value != null) {
       remember(value);
     }
