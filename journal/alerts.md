@@ -65,6 +65,8 @@ The 503 asks the sender. It gives a stale delivery up after 10 s, and sends a li
 
 A new span's `start` is unique, so it keys the choice and the note of a workflow, and late word of the last span cannot count for this one. The id keeps the delivered start time, with `.2` if that is taken.
 
+A real pair later needed two more waits, [ON1](bugs/ON1.md) and [ON3](bugs/ON3.md). The model below had missed both.
+
 ### In a model
 
 `FiringRuleTest` drives the rule through 4,000 outages for each row. Each server pauses and restarts, each Alertmanager restarts, and a silence begins, about once in 5,000 s. One delivery in 50 has a copy that is up to 7 minutes late.

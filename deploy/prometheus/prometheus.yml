@@ -1,4 +1,5 @@
 # Scrapes three coordinators. Workers have no port; their calls show in the coordinators' metrics.
+# Start Prometheus with the flags in prometheus.env.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

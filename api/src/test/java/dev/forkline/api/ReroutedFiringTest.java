@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -274,7 +273,6 @@ class ReroutedFiringTest {
   }
 
   @Test
-  @KnownBug("ON9")
   void aResolvedNoticeEndsItsFiringThoughNoRouteMatches() {
     deliverTo("usual", PAGES);
     team.put("/alert-routes", "{'routes': []}").expect(200);

@@ -99,16 +99,16 @@ public final class Webhook {
   }
 
   private Outcome take(ApiRequest apiRequest, Alert alert) {
-    AlertRoute route = route(apiRequest, alert);
-    if (route == null) {
-      return new Taken(
-          alert.fingerprint(), alert.firing() ? Result.NO_ROUTE : Result.RESOLVED, null);
-    }
+
     var memory =
         new AlertMemory(apiRequest.coordinator(), catalogAlerts, apiRequest.namespace(), alert);
     if (!alert.firing()) {
-      memory.resolved();
+      memory.resolved(); // Even with no route now, or its relapse could pass for a repeat.
       return new Taken(alert.fingerprint(), Result.RESOLVED, null);
+    }
+    AlertRoute route = route(apiRequest, alert);
+    if (route == null) {
+      return new Taken(alert.fingerprint(), Result.NO_ROUTE, null);
     }
     AlertMemory.Known known = memory.fires();
     Firing firing = known.firing();

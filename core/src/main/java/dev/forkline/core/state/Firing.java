@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * it. A delivered start time names no firing, since a restart of the monitoring changes it and a
  * server that slept through a recovery keeps it.
  *
- * <p>Only release 0.2 fills {@code revivedAt} and the three lists.
+ * <p>Only release 0.2 fills the three lists.
  *
  * @param alert the namespace and the alert's fingerprint
  * @param startsAt where the span begins. That is after the last firing's end, so it tells this
@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param otherStarts further start times that senders have given it
  * @param earlierStarts those of the alert's firings before this one, which had their workflows
  * @param chosen the id of its next workflow, from before that starts until it is the response
+ * @param revivedAt when an earlier firing's resolved notice last came, on the cluster's clock.
+ *     Release 0.2 kept another time of that clock here, which is as harmless once it is minutes
+ *     old.
  * @param endsAt what its resolved notice said, unless that came before the fourth format
  */
 @Since(Formats.SECOND)
@@ -116,6 +119,23 @@ public record Firing(
 
   public Firing endedAt(long end, long heardAt) {
     return with(latestStartsAt, RESOLVED, heardAt, end, response, chosen);
+  }
+
+  public Firing withEarlierEndHeardAt(long heardAt) {
+    return new Firing(
+        alert,
+        startsAt,
+        latestStartsAt,
+        lastedUntil,
+        firstHeardAt,
+        lastHeardAt,
+        response,
+        otherStarts,
+        earlierStarts,
+        chosen,
+        heardAt,
+        earlierChoices,
+        endsAt);
   }
 
   /** As the third format can hold it, where the end passes for one of the firing's start times. */

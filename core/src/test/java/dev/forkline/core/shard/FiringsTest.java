@@ -323,7 +323,6 @@ class FiringsTest {
   }
 
   @Test
-  @KnownBug("ON1")
   void aPeerThatRepeatsItsOldEndBeforeItSeesTheRelapseDoesNotPageAgain() {
     fires(START, START);
     story.pass(10_000);
@@ -339,7 +338,6 @@ class FiringsTest {
   }
 
   @Test
-  @KnownBug("ON3")
   void aPeerThatEvaluatesAScrapeFromBeforeTheEndHasTimeForItsNextEvaluation() {
     long lag = 59_000;
     long end = seenForFiveMinutesAndResolved();
@@ -351,7 +349,6 @@ class FiringsTest {
   }
 
   @Test
-  @KnownBug("ON10")
   void aCopyOfAnyEarlierEndDoesNotEndAFiringThatWasSeenAfterIt() {
     long end = seenForFiveMinutesAndResolved();
     story.pass(MINUTE);
@@ -364,5 +361,36 @@ class FiringsTest {
     story.pass(MINUTE);
 
     assertThat(fires(START, end + 3 * MINUTE)).isEqualTo(Answer.REPEAT);
+  }
+
+  @Test
+  void aLaterStartThatMayBeThePeersPagesOnceTheFirstServerHasHadTimeToSpeak() {
+    fires(START, START);
+    resolves(START - 10 * MINUTE, START - 5 * MINUTE);
+    long relapse = START + 30_000;
+    story.pass(30_000 + 74_000);
+    assertThat(fires(relapse, relapse)).isEqualTo(Answer.ASK_AGAIN);
+
+    story.pass(1_000);
+    assertThat(fires(relapse, relapse)).isEqualTo(Answer.PAGE);
+  }
+
+  @Test
+  @KnownBug("ON6")
+  void aFiringThatWasSilencedWhileTheMonitoringRestartedDoesNotPageAgain() {
+    fires(START, START);
+    story.pass(10 * MINUTE);
+
+    assertThat(fires(START + 5 * MINUTE, START + 10 * MINUTE)).isEqualTo(Answer.REPEAT);
+  }
+
+  @Test
+  @KnownBug("KN43")
+  void norDoesOneWithoutTheAnnotationThatWasDeliveredThroughTheRestarts() {
+    fires(START - 10 * MINUTE, null);
+    story.pass(MINUTE);
+    fires(START - 10 * MINUTE, null);
+
+    assertThat(fires(START + 2_000, null)).isEqualTo(Answer.REPEAT);
   }
 }

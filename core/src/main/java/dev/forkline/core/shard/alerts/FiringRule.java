@@ -14,10 +14,22 @@ import org.jspecify.annotations.Nullable;
  * span, since a delivery does not say how late it is. A delivery that may be a late copy or a
  * relapse is turned away for a minute. The sender then shows which it is, since it gives a copy up
  * and goes on sending what still fires.
+ *
+ * <p>Alertmanager passes on whichever server of a pair spoke last, and one may lag the other. A
+ * delivery that may be the laggard's is turned away until the next word is due.
  */
 final class FiringRule {
   /** The shipped alertmanager.yml gives a delivery up after ten seconds. */
   static final long DOUBT_MILLIS = 60_000;
+
+  /** By default Prometheus scrapes, evaluates and repeats an alert this often. */
+  private static final long INTERVAL_MILLIS = 60_000;
+
+  /** Alertmanager passes a change on within this time, though it is retrying a delivery. */
+  private static final long RELAY_MILLIS = 15_000;
+
+  /** A server that has more to say does so within an interval, and Alertmanager passes that on. */
+  private static final long NEXT_WORD_MILLIS = INTERVAL_MILLIS + RELAY_MILLIS;
 
   /** A time that is further past the cluster's comes from a wrong clock. */
   private static final long MAX_AHEAD_MILLIS = 60_000;
@@ -33,7 +45,9 @@ final class FiringRule {
     Long seenAt = seenAt(notice, now);
     long firedAt = Math.max(startsAt, requireNonNullElse(seenAt, startsAt));
     if (known == null || startsAt > reach(known, startsAt, now)) {
-      return new Firing(notice.key(), startsAt, startsAt, firedAt, now, now, null);
+      return known != null && mayBeALateStart(known, startsAt, firedAt, now)
+          ? null
+          : new Firing(notice.key(), startsAt, startsAt, firedAt, now, now, null);
     }
     boolean justHeard = now - known.lastHeardAt() < DOUBT_MILLIS;
     // It may be an earlier firing, which must not run in this one's place with its own input.
@@ -45,7 +59,9 @@ final class FiringRule {
           : known.lastingUntil(Math.max(known.until(), firedAt), now);
     }
     long end = reach(known, startsAt, now);
-    if (justHeard || (seenAt != null && seenAt <= lastSeenBy(known, end))) {
+    if (justHeard
+        || (seenAt != null
+            && (seenAt <= lastSeenBy(known, end) || mayBeALateEnd(known, seenAt - end, now)))) {
       // Even a late copy shows that a firing which has had no workflow is owed one.
       return known.response() == null && !mayDisplace ? known : null;
     }
@@ -53,12 +69,37 @@ final class FiringRule {
     return new Firing(notice.key(), end + 1, startsAt, Math.max(end + 1, firedAt), now, now, null);
   }
 
+  /**
+   * A server that has yet to see this firing repeats the end of the last, which takes this one out
+   * of Alertmanager. Its own start is then merged with nothing, until the first server speaks
+   * again.
+   */
+  private static boolean mayBeALateStart(Firing known, long startsAt, long firedAt, long now) {
+    Long displacedAt = known.revivedAt();
+    return displacedAt != null
+        && !known.hasEnded()
+        && startsAt - known.startsAt() <= 2 * INTERVAL_MILLIS // A scrape and an evaluation
+        && firedAt - startsAt < INTERVAL_MILLIS
+        && known.lastHeardAt() < displacedAt + RELAY_MILLIS
+        && now - known.lastHeardAt() < INTERVAL_MILLIS + NEXT_WORD_MILLIS
+        && now - known.firstHeardAt() < startsAt - known.startsAt() + NEXT_WORD_MILLIS;
+  }
+
+  /**
+   * A server may have evaluated a scrape from before the end. It then resolves at its next turn.
+   */
+  private static boolean mayBeALateEnd(Firing ended, long seenPastEnd, long now) {
+    return seenPastEnd < INTERVAL_MILLIS
+        && now - ended.lastHeardAt() < seenPastEnd + NEXT_WORD_MILLIS;
+  }
+
   /** The same firing, if the notice has no news of it. */
   static Firing onResolved(Firing known, Request.AlertResolved notice, long now) {
     long end = requireNonNullElse(notice.endsAt(), known.until());
-    return isOfAnEarlierFiring(known, notice, now) || (known.hasEnded() && end <= known.until())
-        ? known
-        : known.endedAt(end, now);
+    if (isOfAnEarlierFiring(known, notice, now)) {
+      return known.hasEnded() ? known : known.withEarlierEndHeardAt(now);
+    }
+    return known.hasEnded() && end <= known.until() ? known : known.endedAt(end, now);
   }
 
   private static boolean isOfAnEarlierFiring(Firing known, Request.AlertResolved notice, long now) {
@@ -68,8 +109,9 @@ final class FiringRule {
       return startsAt != null && startsAt < Math.min(known.startsAt(), known.latestStartsAt());
     }
     if (startsAt != null && startsAt == known.latestStartsAt() && !known.hasEnded()) {
-      // A slow clock's firing can end before its span begins. Only the last end itself is a copy.
-      return endsAt == known.startsAt() - 1;
+      // A slow clock's firing can end before its span begins, unless it was seen firing after that.
+      return endsAt == known.startsAt() - 1
+          || (endsAt < known.startsAt() && known.until() > known.startsAt());
     }
     boolean believed = comparable(known.startsAt(), known.firstHeardAt(), endsAt, now);
     return endsAt < (believed ? known.startsAt() : known.firstHeardAt());

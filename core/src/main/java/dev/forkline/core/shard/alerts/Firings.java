@@ -16,8 +16,8 @@ public final class Firings {
   private static final Reply IN_DOUBT =
       new Reply.Refused(
           Reply.Cause.CONFLICT,
-          "This may be a late copy of a firing that is over. If the alert still fires, send it"
-              + " again: it gets a workflow within a minute.");
+          "This may belong to a firing that has had its workflow. If the alert still fires, send"
+              + " it again: a new firing gets a workflow within 75 s.");
   private static final Reply REPLACED =
       new Reply.Refused(Reply.Cause.CONFLICT, "The alert has just fired anew. Ask again.");
 
@@ -42,7 +42,11 @@ public final class Firings {
       return new Reply.Heard(null);
     }
     Firing firing = FiringRule.onResolved(known, notice, context.now());
-    return keep(context.hasFormat(Formats.FOURTH) ? firing : firing.inThirdFormat());
+    if (context.hasFormat(Formats.FOURTH)) {
+      return keep(firing);
+    }
+    // Release 0.2 would misread the note of an earlier firing's end.
+    return keep(firing.hasEnded() ? firing.inThirdFormat() : known);
   }
 
   public Reply on(Request.AlertChooses proposal) {

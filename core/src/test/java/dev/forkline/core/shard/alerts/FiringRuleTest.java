@@ -1,12 +1,14 @@
 package dev.forkline.core.shard.alerts;
 
 import static dev.forkline.core.shard.alerts.MonitoringModel.MINUTE;
+import static dev.forkline.core.shard.alerts.MonitoringModel.SECOND;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.alerts.MonitoringModel.Layout;
 import dev.forkline.core.shard.alerts.MonitoringModel.Notice;
+import dev.forkline.core.shard.alerts.MonitoringModel.Pace;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
@@ -82,15 +84,32 @@ class FiringRuleTest {
     assertThat(tally.repeated()).isLessThanOrEqualTo(bare.repeated());
   }
 
+  @ParameterizedTest
+  @CsvSource({"60, 60", "15, 15", "15, 60", "60, 15"})
+  void aPairThatScrapesAtItsOwnTimesAndRepeatsItsEndsPagesExactlyOnce(
+      long evaluation, long scrape) {
+    var pace = new Pace(evaluation * SECOND, scrape * SECOND, 90 * SECOND);
+    Tally tally = run(Production::new, Layout.PAIR, pace, true, false);
+
+    assertThat(tally.missed()).isZero();
+    assertThat(tally.repeated()).isZero();
+    assertThat(run(Bare::new, Layout.PAIR, pace, true, false).repeated()).isPositive();
+  }
+
   @Test
   void knowingAFiringByItsStartTimeLosesPagesHere() {
     assertThat(run(ByStartTime::new, Layout.ONE_SERVER, true, true).lost()).isPositive();
   }
 
   private static Tally run(Supplier<Rule> rules, Layout layout, boolean annotated, boolean faults) {
+    return run(rules, layout, Pace.IDEAL, annotated, faults);
+  }
+
+  private static Tally run(
+      Supplier<Rule> rules, Layout layout, Pace pace, boolean annotated, boolean faults) {
     var total = new Tally(0, 0, 0, 0);
     for (int seed = 0; seed < SEEDS; seed++) {
-      var model = new MonitoringModel(seed, layout, faults);
+      var model = new MonitoringModel(seed, layout, pace, faults);
       var pager = new Pager(rules.get(), annotated);
       // The outages after the last one that counts give its late deliveries time.
       while (model.outages() <= OUTAGES_PER_SEED + 2) {
@@ -109,6 +128,7 @@ class FiringRuleTest {
     private final BitSet covered = new BitSet();
     private final Map<Integer, Long> partedAt = new HashMap<>();
     private long latestSeen;
+
     private long pagedAt;
     private long resolvedAt;
     private boolean resolvedSincePage;
@@ -120,6 +140,7 @@ class FiringRuleTest {
 
     boolean takes(Notice notice, long now) {
       Long endsAt = notice.endsAt();
+
       if (endsAt != null) {
         rule.resolved(notice.startsAt(), endsAt, now);
         resolvedAt = now;
@@ -150,6 +171,7 @@ class FiringRuleTest {
       for (int outage = 1; outage <= OUTAGES_PER_SEED; outage++) {
         int promised = covered.get(outage) ? 1 : 0;
         int missed = pages[outage] == 0 ? 1 : 0;
+
         total =
             total.plus(
                 new Tally(promised, promised * missed, missed, Math.max(0, pages[outage] - 1)));

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class MonitoringModel {
   static final long SECOND = 1_000;
   static final long MINUTE = 60 * SECOND;
-  private static final long EVALUATION = 15 * SECOND;
+  private static final long RESOLVED_KEPT = 15 * MINUTE;
   private static final long RESEND = MINUTE;
   private static final long GROUP_INTERVAL = 2 * SECOND;
   private static final long REPEAT_INTERVAL = 30 * SECOND;
@@ -25,6 +25,15 @@ final class MonitoringModel {
     PAIR,
     /** Each server has an Alertmanager of its own. */
     PAIR_APART
+  }
+
+  /**
+   * The servers' intervals, and the shortest outage or recovery.
+   *
+   * @param scrape 0 for servers that see the service directly, and send each end only once
+   */
+  record Pace(long evaluation, long scrape, long shortestSpell) {
+    static final Pace IDEAL = new Pace(15 * SECOND, 0, 90 * SECOND);
   }
 
   /**
@@ -44,6 +53,7 @@ final class MonitoringModel {
   private final SplittableRandom world;
   private final SplittableRandom network;
   private final boolean faults;
+  private final Pace pace;
   private final List<Prometheus> servers = new ArrayList<>();
   private final List<Alertmanager> managers = new ArrayList<>();
   private final List<Copy> copies = new ArrayList<>();
@@ -53,7 +63,8 @@ final class MonitoringModel {
   private boolean broken;
   private int outage;
 
-  MonitoringModel(long seed, Layout layout, boolean faults) {
+  MonitoringModel(long seed, Layout layout, Pace pace, boolean faults) {
+    this.pace = pace;
     world = new SplittableRandom(seed);
     network = world.split();
     this.faults = faults;
@@ -82,7 +93,7 @@ final class MonitoringModel {
     if (now >= changesAt) {
       broken = !broken;
       outage += broken ? 1 : 0;
-      changesAt = now + world.nextLong(90 * SECOND, 15 * MINUTE);
+      changesAt = now + world.nextLong(pace.shortestSpell(), 15 * MINUTE);
     }
     if (strikes()) {
       silencedUntil = faultsEnd();
@@ -98,14 +109,25 @@ final class MonitoringModel {
     return faults && world.nextInt(5_000) == 0;
   }
 
+  private long phaseIn(long interval) {
+    return world.nextLong(interval / SECOND) * SECOND;
+  }
+
   private long faultsEnd() {
     return now + world.nextLong(5 * SECOND, 15 * MINUTE);
   }
 
   private final class Prometheus {
     private final List<Alertmanager> targets;
-    private final long phase = world.nextLong(EVALUATION / SECOND) * SECOND;
+    private final long phase = phaseIn(pace.evaluation());
+    private final long scrapePhase = pace.scrape() == 0 ? 0 : phaseIn(pace.scrape());
+
+    /** The outage that its last scrape saw, or 0. */
+    private int scraped;
+
     private @Nullable Alert active;
+    private @Nullable Alert resolved;
+    private long sentAt;
     private long awayUntil;
 
     Prometheus(List<Alertmanager> targets) {
@@ -119,24 +141,35 @@ final class MonitoringModel {
       if (strikes()) {
         awayUntil = now + world.nextLong(5 * SECOND, 6 * MINUTE);
         active = null;
+        resolved = null;
       }
-      if (now >= awayUntil && now % EVALUATION == phase) {
+      if (pace.scrape() == 0 || (now >= awayUntil && now % pace.scrape() == scrapePhase)) {
+        scraped = broken ? outage : 0;
+      }
+      if (now >= awayUntil && now % pace.evaluation() == phase) {
         evaluate();
       }
     }
 
     private void evaluate() {
       Alert last = active;
-      if (broken && (last == null || now - last.seenAt() > RESEND)) {
+      if (scraped > 0 && (last == null || now - sentAt > RESEND)) {
+        resolved = null;
         active =
-            send(new Alert(last == null ? now : last.startsAt(), now + 4 * RESEND, now, outage));
-      } else if (!broken && last != null) {
-        send(new Alert(last.startsAt(), now, last.seenAt(), last.outage()));
+            send(new Alert(last == null ? now : last.startsAt(), now + 4 * RESEND, now, scraped));
+      } else if (scraped == 0 && last != null) {
+        resolved = send(new Alert(last.startsAt(), now, last.seenAt(), last.outage()));
         active = null;
+      } else if (resolved != null
+          && pace.scrape() > 0
+          && now - sentAt > RESEND
+          && now - resolved.endsAt() <= RESOLVED_KEPT) {
+        send(resolved);
       }
     }
 
     private Alert send(Alert alert) {
+      sentAt = now;
       targets.forEach(target -> target.put(alert));
       return alert;
     }
@@ -145,6 +178,10 @@ final class MonitoringModel {
   private final class Alertmanager {
     private final long phase;
     private @Nullable Alert held;
+
+    /** Its store still merges with a resolved alert that its group has dropped. */
+    private @Nullable Alert stored;
+
     private @Nullable Copy sending;
     private long downUntil;
 
@@ -158,16 +195,19 @@ final class MonitoringModel {
     }
 
     void put(Alert alert) {
-      Alert old = held;
+      Alert old = pace.scrape() == 0 ? held : stored;
       if (now < downUntil) {
         return;
       }
       boolean overlap =
           old != null && (within(alert.endsAt(), old) || within(alert.startsAt(), old));
       long start = old != null && overlap ? old.startsAt() : alert.startsAt();
-      held =
-          new Alert(
-              Math.min(start, alert.startsAt()), alert.endsAt(), alert.seenAt(), alert.outage());
+      long end =
+          old != null && overlap && old.endsAt() <= now
+              ? Math.max(old.endsAt(), alert.endsAt())
+              : alert.endsAt();
+      held = new Alert(Math.min(start, alert.startsAt()), end, alert.seenAt(), alert.outage());
+      stored = held;
     }
 
     private static boolean within(long time, Alert alert) {
@@ -178,6 +218,7 @@ final class MonitoringModel {
       if (strikes()) {
         downUntil = now + world.nextLong(5 * SECOND, 2 * MINUTE);
         held = null;
+        stored = null;
         sending = null;
       }
       if (sending == null && now % GROUP_INTERVAL == phase) {

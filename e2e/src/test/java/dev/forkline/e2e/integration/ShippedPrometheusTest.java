@@ -1,0 +1,62 @@
+package dev.forkline.e2e.integration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.forkline.runbook.Json;
+import dev.forkline.testkit.FreePorts;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real Prometheus with the shipped flags. */
+@Tag("long")
+class ShippedPrometheusTest {
+  private final String url = "http://127.0.0.1:" + FreePorts.one();
+
+  @Test
+  void aRestartDoesNotMakeAFiringAlertWaitOutItsForAgain(@TempDir Path directory) throws Exception {
+    try (var machine = new Machine(directory)) {
+      machine.write(
+          "rules.yml", "groups: [{name: all, rules: [{alert: Down, expr: vector(1), for: 2s}]}]");
+      machine.write(
+          "prometheus.yml", "{global: {evaluation_interval: 1s}, rule_files: [rules.yml]}");
+      Machine.Server first = start(machine);
+      String fired = URLEncoder.encode("timestamp(ALERTS_FOR_STATE) - ALERTS_FOR_STATE > 3", UTF_8);
+      machine.until(
+          "it has stored that the alert fires",
+          () -> Stub.get(url + "/api/v1/query?query=" + fired).contains("Down"));
+      List<Long> since = activeSince();
+
+      first.stop();
+      start(machine);
+
+      machine.until("the alert is active since its old time", () -> activeSince().equals(since));
+    }
+  }
+
+  private Machine.Server start(Machine machine) throws IOException {
+    return machine.serve(
+        machine.command(
+            "sh",
+            "-c",
+            ". \"$0\" && exec prometheus $ARGS \"$@\"",
+            Machine.ROOT.resolve("deploy/prometheus/prometheus.env"),
+            "--config.file=prometheus.yml",
+            "--storage.tsdb.path=prometheus",
+            "--web.listen-address=" + Monitoring.address(url)));
+  }
+
+  private List<Long> activeSince() throws IOException, InterruptedException {
+    String alerts = Stub.get(url + "/api/v1/alerts");
+    return !alerts.contains("Down")
+        ? List.of()
+        : Json.parse(alerts).tree().findValuesAsText("activeAt").stream()
+            .map(time -> Instant.parse(time).getEpochSecond())
+            .toList();
+  }
+}
