@@ -7,13 +7,20 @@ import dev.forkline.runbook.Destination;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.charset.Charset;
+import java.util.ArrayDeque;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.regex.Pattern;
 
 /** Follows the addresses that a reply gives, but never out of the tool's origin. */
 public final class Links {
   /** Servers leave these unescaped, as in a PromQL query. */
   private static final Pattern UNESCAPED = Pattern.compile("[ \"<>\\\\^`{|}\\P{ASCII}]");
+
+  /** From RFC 3986, appendix B. It leaves out the fragment. */
+  private static final Pattern REFERENCE =
+      Pattern.compile(
+          "(?<scheme>[^:/?#]++:)?(?<authority>//[^/?#]*+)?(?<path>[^?#]*+)(?<query>\\?[^#]*+)?");
 
   private Links() {}
 
@@ -42,12 +49,7 @@ public final class Links {
     String escaped = escaped(address, UTF_8);
     URI url;
     try {
-      URI base = new URI(home + request.target());
-      // URI follows an older RFC, by which a bare query would lose the path's last segment.
-      url =
-          new URI(
-              base.resolve(new URI(escaped.startsWith("?") ? base.getRawPath() + escaped : escaped))
-                  .toString());
+      url = new URI(resolved(escaped, home, request.target()));
     } catch (URISyntaxException e) {
       throw new IllegalArgumentException("it is not a URL", e);
     }
@@ -58,5 +60,42 @@ public final class Links {
     }
     return new ToolRequest(
         request.method(), ToolRequest.targetOf(url), request.headers(), request.body());
+  }
+
+  /** By RFC 3986, section 5.2. {@link URI#resolve} follows an older one, and asks elsewhere. */
+  private static String resolved(String address, Destination home, String target) {
+    var parts = REFERENCE.matcher(address).results().findFirst().orElseThrow();
+    String ownScheme = home.tls() ? "https:" : "http:";
+    String scheme = Objects.toString(parts.group("scheme"), ownScheme);
+    String path = parts.group("path");
+    String query = Objects.toString(parts.group("query"), "");
+    String ownPath = target.replaceFirst("\\?.*", "");
+    if (parts.group("authority") != null) {
+      return scheme + parts.group("authority") + withoutDotSegments(path) + query;
+    } else if (!scheme.equalsIgnoreCase(ownScheme)) {
+      return address;
+    } else if (path.isEmpty()) {
+      return home + (query.isEmpty() ? target : ownPath + query);
+    }
+    String directory =
+        path.startsWith("/") ? "" : ownPath.substring(0, ownPath.lastIndexOf('/') + 1);
+    return home + withoutDotSegments(directory + path) + query;
+  }
+
+  /** For a path that is empty, or begins with a slash. */
+  private static String withoutDotSegments(String path) {
+    var kept = new ArrayDeque<String>();
+    String[] segments = path.split("/", -1);
+    for (int at = 1; at < segments.length; at++) {
+      if (segments[at].equals("..")) {
+        kept.pollLast();
+      }
+      if (!segments[at].equals("..") && !segments[at].equals(".")) {
+        kept.add(segments[at]);
+      } else if (at == segments.length - 1) {
+        kept.add("");
+      }
+    }
+    return "/" + String.join("/", kept);
   }
 }

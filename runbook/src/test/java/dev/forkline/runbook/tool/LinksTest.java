@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.runbook.Destination;
-import dev.forkline.testkit.KnownBug;
 import java.net.URI;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -36,7 +35,6 @@ class LinksTest {
   }
 
   @Test
-  @KnownBug("WI11")
   void anAddressIsResolvedByRfc3986() {
     assertThat(follow("")).isEqualTo("/b/c/d;p?q");
     for (String example : (RFC_3986 + OTHERS).strip().split(" \\| |\n", -1)) {
