@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +39,6 @@ class KeyringTest {
   }
 
   @ParameterizedTest
-  @KnownBug("WI7")
   @CsvSource(
       delimiter = '|',
       textBlock =
