@@ -6,7 +6,6 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.TlsFiles;
 import dev.forkline.transport.certs.CertificateAuthority;
 import io.netty.handler.ssl.JdkSslContext;
@@ -49,10 +48,9 @@ class TlsCallsTest extends Rig {
   }
 
   @Test
-  @KnownBug("CA3")
   void soDoesOneThatNeverAnswersItsHello() throws Exception {
     tls = ONE_WAY;
-    Json tool = StandInLeader.tool("write", serveTls("127.0.0.1"), tls, "timeout: 8s");
+    Json tool = StandInLeader.tool("write", serveTls("127.0.0.1"), tls, "timeout: 16s");
     server.ignoredConnections = 1;
 
     assertThat(leader.write(tool, "{}")).isEqualTo(success("{}"));
@@ -64,6 +62,15 @@ class TlsCallsTest extends Rig {
     Json tool = StandInLeader.tool("write", serveTls("localhost"), MUTUAL);
 
     assertThat(leader.write(tool, "{}")).isEqualTo(success("{}"));
+  }
+
+  @Test
+  void soDoesANameOfOneLabelWithoutOne() throws Exception {
+    tls = ONE_WAY;
+
+    assertThat(leader.write(StandInLeader.tool("write", serveTls("localhost"), tls), "{}"))
+        .isEqualTo(success("{}"));
+    assertThat(server.connections).hasSize(1);
   }
 
   @Test

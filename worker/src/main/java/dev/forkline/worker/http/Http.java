@@ -134,9 +134,7 @@ public final class Http {
     }
     ToolConnection first =
         tunnels ? connections.tunnel(order.origin(), addresses) : connection(order, addresses);
-    if (tunnels) {
-      first.loseHopeAfter((order.dueAt() - now()) / 4, loop);
-    }
+    first.loseHopeAfter((order.dueAt() - now()) / 4, loop);
     // No byte has left when a tunnel or a handshake fails, so even a write may go the other way.
     exchange.accept(
         first,

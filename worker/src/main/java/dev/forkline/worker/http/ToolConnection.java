@@ -3,6 +3,7 @@ package dev.forkline.worker.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.forkline.transport.ServerNames;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,6 +23,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.List;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a tool, which passes what happens on it to the exchange that holds it. */
@@ -114,8 +116,17 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** For a way of connecting that some networks drop in silence, while another is left to try. */
   void loseHopeAfter(long millis, EventLoop loop) {
     if (!ready && failure == null) {
-      patience =
-          loop.schedule(() -> fail("the proxy gave no tunnel in time"), millis, MILLISECONDS);
+      patience = loop.schedule(() -> loseHope(millis, loop), millis, MILLISECONDS);
+    }
+  }
+
+  private void loseHope(long millis, EventLoop loop) {
+    if (channel == null) {
+      loseHopeAfter(Math.max(millis, 1), loop); // The other way would have got no further.
+    } else if (tls == null) {
+      fail("the proxy gave no tunnel in time");
+    } else if (ToolTls.isQuick(tls)) {
+      fail(new SSLException("the handshake got no answer in time"));
     }
   }
 
@@ -214,7 +225,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent handshake) {
-      String host = origin.address().host();
+      String host = ServerNames.of(origin.address());
       if (!handshake.isSuccess()) {
         fail(handshake.cause());
       } else if (UnderscoredHosts.include(host)

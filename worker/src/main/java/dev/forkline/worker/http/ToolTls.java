@@ -3,8 +3,10 @@ package dev.forkline.worker.http;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.forkline.transport.Address;
+import dev.forkline.transport.ServerNames;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * The JDK checks the server's certificate in both. Thread-safe.
  */
 public final class ToolTls {
+  /** A post-quantum share would take the hello past one packet, which some firewalls drop. */
+  private static final String[] GROUPS = {"x25519", "secp256r1", "secp384r1", "secp521r1"};
+
   private final SslContext general;
   private final @Nullable SslContext quick;
   private final Cache<Address, Boolean> needGeneral =
@@ -31,19 +36,26 @@ public final class ToolTls {
     quick =
         hasCertificate || !OpenSsl.isAvailable()
             ? null
-            : client.sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3").build();
+            : client
+                .sslProvider(SslProvider.OPENSSL)
+                .protocols("TLSv1.3")
+                .option(OpenSslContextOption.GROUPS, GROUPS)
+                .build();
   }
 
   SslHandler newHandler(ByteBufAllocator allocator, Address to) {
     if (UnderscoredHosts.include(to.host())) {
       return UnderscoredHosts.handler(general, allocator);
     }
-    return (quick == null || needsGeneral(to) ? general : quick)
-        .newHandler(allocator, to.host(), to.port());
+    return ServerNames.handler(quick == null || needsGeneral(to) ? general : quick, allocator, to);
+  }
+
+  static boolean isQuick(SslHandler handler) {
+    return handler.engine() instanceof ReferenceCountedOpenSslEngine;
   }
 
   void handshakeFailed(SslHandler handler, Address to) {
-    if (handler.engine() instanceof ReferenceCountedOpenSslEngine) {
+    if (isQuick(handler)) {
       needGeneral.put(to, true);
     }
   }

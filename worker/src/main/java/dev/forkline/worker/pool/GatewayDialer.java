@@ -10,6 +10,7 @@ import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.Peer;
 import dev.forkline.transport.PoolSocket;
+import dev.forkline.transport.ServerNames;
 import dev.forkline.transport.WorkerToken;
 import dev.forkline.transport.config.PoolConfig;
 import dev.forkline.worker.http.Proxies;
@@ -167,7 +168,9 @@ public final class GatewayDialer {
             if (to.tls()) {
               channel
                   .pipeline()
-                  .addLast(tls.get().newHandler(channel.alloc(), to.host(), to.port()));
+                  .addLast(
+                      ServerNames.handler(
+                          tls.get(), channel.alloc(), new Address(to.host(), to.port())));
             }
             request.addTo(channel.pipeline());
           }

@@ -3,7 +3,6 @@ package dev.forkline.worker.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.Address;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -16,13 +15,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ToolTlsTest {
   @Test
-  @KnownBug("CA3")
   void aHelloLeavesRoomForATicketInOnePacket() throws SSLException {
     assertThat(hello("pager.shop.test", false).length()).isLessThan(700);
+    assertThat(hello("pager", false).length()).isLessThan(700);
   }
 
   @ParameterizedTest
-  @KnownBug("CA4")
   @CsvSource({"pager.shop.test., pager.shop.test", "pager., pager", "pager, pager"})
   void aNameIsAnnouncedWithoutItsLastDot(String host, String announced) throws SSLException {
     String withLength = Character.toString(announced.length()) + announced;
@@ -36,6 +34,20 @@ class ToolTlsTest {
   void anAddressIsNot(String host, boolean hasCertificate) throws SSLException {
     assertThat(hello(host, hasCertificate))
         .doesNotContain("\0" + Character.toString(host.length()) + host);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pager, true", "pager, false"})
+  void aNameThatIsSetByHandIsStillLookedForInTheCertificate(String host, boolean hasCertificate)
+      throws SSLException {
+    var tls = new ToolTls(SslContextBuilder.forClient(), hasCertificate);
+
+    assertThat(
+            tls.newHandler(ByteBufAllocator.DEFAULT, new Address(host, 443))
+                .engine()
+                .getSSLParameters()
+                .getEndpointIdentificationAlgorithm())
+        .isEqualTo("HTTPS");
   }
 
   private static String hello(String host, boolean hasCertificate) throws SSLException {
