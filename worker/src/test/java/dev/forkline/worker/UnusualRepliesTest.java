@@ -169,7 +169,6 @@ class UnusualRepliesTest extends Rig {
   }
 
   @ParameterizedTest
-  @KnownBug("WI8")
   @CsvSource({"us-ascii, \u0081", "windows-1252, \u0081", "utf8mb4, \u0081", "utf-8, ÿþ"})
   void aStrayByteHidesNoTextUnderAnyCharset(String charset, String stray) throws Exception {
     byte[] body = (stray + " is down.").getBytes(ISO_8859_1);

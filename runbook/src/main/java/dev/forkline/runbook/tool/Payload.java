@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Utf8;
@@ -53,7 +54,7 @@ public sealed interface Payload {
   static Payload of(Tool tool, Dialect dialect, int status, MediaType type, byte[] body) {
     boolean asText = tool.endpoint().textReplies();
     try {
-      byte[] utf8 = inUtf8(type, body);
+      byte[] utf8 = asText ? mended(type, body) : inUtf8(type, body);
       if (asText) {
         // A log may hold any bytes, and one stray byte must not hide the rest.
         return new Value(quoted(new String(utf8, UTF_8)));
@@ -164,16 +165,39 @@ public sealed interface Payload {
 
   /** A byte order mark overrides the declared charset, and is dropped. */
   private static byte[] inUtf8(MediaType type, byte[] body) {
+    Charset marked = markedCharset(body);
+    if (marked != null) {
+      return recoded(Arrays.copyOfRange(body, marked.equals(UTF_8) ? 3 : 2, body.length), marked);
+    }
+    return body.length == 0 || isMislabelled(type, body) ? body : recoded(body, type.charset());
+  }
+
+  /** The same, but a byte that has no meaning becomes U+FFFD. */
+  private static byte[] mended(MediaType type, byte[] body) {
+    try {
+      return inUtf8(type, body);
+    } catch (IllegalArgumentException strayByte) {
+      Charset marked = markedCharset(body);
+      Charset declared = requireNonNullElse(type.knownCharset(), UTF_8);
+      // In a text with no zero, what looks like the mark of UTF-16 is itself stray.
+      String text =
+          marked != null && Bytes.contains(body, (byte) 0)
+              ? new String(body, marked).substring(1)
+              : new String(body, declared);
+      return text.getBytes(UTF_8);
+    }
+  }
+
+  private static @Nullable Charset markedCharset(byte[] body) {
     if (body.length > 0 && body[0] < 0) {
       String start = new String(body, 0, Math.min(body.length, 3), ISO_8859_1);
       for (Charset charset : List.of(UTF_8, UTF_16BE, UTF_16LE)) {
-        String mark = new String("\uFEFF".getBytes(charset), ISO_8859_1);
-        if (start.startsWith(mark)) {
-          return recoded(Arrays.copyOfRange(body, mark.length(), body.length), charset);
+        if (start.startsWith(new String("\uFEFF".getBytes(charset), ISO_8859_1))) {
+          return charset;
         }
       }
     }
-    return body.length == 0 || isMislabelled(type, body) ? body : recoded(body, type.charset());
+    return null;
   }
 
   /** JSON has no charset but UTF-8, though frameworks add their default. Some make up a name. */
