@@ -14,7 +14,6 @@ import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.SourceFile;
 import dev.forkline.testkit.FreePorts;
-import dev.forkline.testkit.KnownBug;
 import dev.forkline.worker.mcp.McpListing;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -181,7 +180,6 @@ class McpCallsTest extends Rig {
   }
 
   @Test
-  @KnownBug("WI13")
   void anOutcomeJudgesAToolsErrorWhateverNotAppliedLists() throws Exception {
     onCall(call -> answer(call, "\"result\":{\"isError\":true,\"content\":[]}"));
 
@@ -223,6 +221,8 @@ class McpCallsTest extends Rig {
           """
           {"content":null}                                   | Succeeded[output=[]
           {}                                                 | Succeeded[output=[]
+          {"content":[],"resultType":"input_required"}       | Unknown
+          {"content":[],"resultType":"complete"}             | Succeeded[output=[]
           {"task":{"taskId":"1"}}                            | Unknown
           {"isError":true,"structuredContent":{},"content":[{"type":"text","text":"no quota"}]} | no quota
           """)

@@ -7,7 +7,6 @@ import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.ToolCredentials;
 import dev.forkline.runbook.tool.ToolRequest;
-import dev.forkline.testkit.KnownBug;
 import dev.forkline.worker.auth.AwsSigner;
 import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;
@@ -70,6 +69,9 @@ class TokensTest extends Rig {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "\"expires_in\":\"\"",
+        "\"expires_in\":\"3599.5\"",
+        "\"issued_token_type\":\"an odd one\",\"authorization_details\":1",
         "\"expires_in\":null",
         "\"expires_in\":-1",
         "\"expires_in\":\"-1\"",
@@ -113,7 +115,6 @@ class TokensTest extends Rig {
   }
 
   @ParameterizedTest
-  @KnownBug("LE9")
   @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
   void aTokensReplyMayBeginWithAByteOrderMark(Charset charset) throws Exception {
     issuer.script =

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
-import dev.forkline.testkit.KnownBug;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -180,7 +179,6 @@ class UnusualRepliesTest extends Rig {
   }
 
   @ParameterizedTest
-  @KnownBug("WI9")
   @ValueSource(strings = {"Retry-After: ", "Retry-After: Thu, 01 Jan 2015 00:00:00 GMT\r\nDate: "})
   void aDateThatCannotBeReadAsksForNoPause(String header) throws Exception {
     String date = "Thu Jan 01 2015 00:00:00 GMT+0000 (Western European Standard Time)";

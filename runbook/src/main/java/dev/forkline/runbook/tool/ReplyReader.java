@@ -89,7 +89,8 @@ public record ReplyReader(
    */
   public @Nullable WriteVerdict outcome(ToolReply reply) {
     OnReply outcome = tool.endpoint().outcome();
-    if (outcome == null || tool.notApplied(reply.status())) {
+    // The status of an MCP result is made up, and not_applied is about real ones.
+    if (outcome == null || (tool.mcpTool() == null && tool.notApplied(reply.status()))) {
       return null;
     }
     try {

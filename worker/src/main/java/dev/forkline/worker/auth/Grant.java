@@ -2,6 +2,7 @@ package dev.forkline.worker.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Doubles;
 import com.nimbusds.oauth2.sdk.ClientCredentialsGrant;
 import com.nimbusds.oauth2.sdk.ParseException;
 import com.nimbusds.oauth2.sdk.TokenRequest;
@@ -13,6 +14,8 @@ import com.nimbusds.oauth2.sdk.token.BearerAccessToken;
 import com.nimbusds.oauth2.sdk.util.JSONObjectUtils;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.ToolCredentials;
+import dev.forkline.runbook.tool.MediaType;
+import dev.forkline.runbook.tool.Payload;
 import dev.forkline.runbook.tool.ToolRequest;
 import dev.forkline.worker.http.Codings;
 import dev.forkline.worker.http.RequestEnding;
@@ -21,6 +24,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 
 /** One client's request for a token, and what the answer means. */
 record Grant(String namespace, ToolCredentials.OAuth client, String secret) {
@@ -60,7 +64,10 @@ record Grant(String namespace, ToolCredentials.OAuth client, String secret) {
       throw new NoTokenException(ending.summary(), false, 0);
     }
     try {
-      String body = new String(Codings.decoded(reply, Limits.MAX_OUTPUT_BYTES), UTF_8);
+      var type = MediaType.of(reply.header("Content-Type"));
+      String body =
+          new String(
+              Payload.quotable(type, Codings.decoded(reply, Limits.MAX_OUTPUT_BYTES)), UTF_8);
       if (!reply.isSuccess()) {
         throw new NoTokenException(
             reply.summary() + ": " + body,
@@ -68,13 +75,10 @@ record Grant(String namespace, ToolCredentials.OAuth client, String secret) {
             RetryAfter.millis(reply::header));
       }
       var fields = JSONObjectUtils.parse(body);
-      // Servers leave out the type, spell it in their own ways, and give a list as the scope.
+      Double seconds = Doubles.tryParse(String.valueOf(fields.get("expires_in")));
+      // Servers leave out the type, spell it in their own ways, and misshape the other fields.
       fields.values().removeIf(Objects::isNull);
-      fields.remove("scope");
-      // One that never expires may have -1, which the parser refuses.
-      if (String.valueOf(fields.get("expires_in")).startsWith("-")) {
-        fields.remove("expires_in");
-      }
+      fields.keySet().retainAll(Set.of("access_token", "token_type"));
       if (fields
           .getOrDefault("token_type", "bearer")
           .toString()
@@ -83,7 +87,10 @@ record Grant(String namespace, ToolCredentials.OAuth client, String secret) {
         fields.put("token_type", "Bearer");
       }
       BearerAccessToken token = BearerAccessToken.parse(fields);
-      long life = Math.min(token.getLifetime(), Limits.MAX_DURATION_MILLIS / 1000) * 1000;
+      long life =
+          seconds == null
+              ? 0
+              : (long) Math.min(seconds * 1000, (double) Limits.MAX_DURATION_MILLIS);
       return new AccessToken(token.getValue(), askedAt, life > 0 ? life : DEFAULT_LIFE_MILLIS);
     } catch (IOException | ParseException e) {
       // The parser's message is left out, since it may quote the token.

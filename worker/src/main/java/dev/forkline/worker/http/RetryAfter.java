@@ -17,6 +17,9 @@ public final class RetryAfter {
   private static final Pattern BETWEEN_VALUES =
       Pattern.compile("(?i)(?<!mon|tue|wed|thu|fri|sat|sun|day),");
 
+  /** Netty throws at more. */
+  private static final int MAX_DATE_CHARS = 64;
+
   private RetryAfter() {}
 
   /** The longest, if a tool and its gateway give one each. 0 if there is none that can be read. */
@@ -47,7 +50,7 @@ public final class RetryAfter {
   }
 
   private static @Nullable Instant date(String text) {
-    var date = DateFormatter.parseHttpDate(text);
+    var date = text.length() > MAX_DATE_CHARS ? null : DateFormatter.parseHttpDate(text);
     return date == null ? null : date.toInstant();
   }
 }

@@ -266,6 +266,9 @@ final class Session implements McpClientTransport {
 
   /** Go writes an empty list as null, or not at all. Other members may say that more is to come. */
   private static boolean isFinal(Map<?, ?> result) {
+    if (result.get("resultType") instanceof String type && !type.equals("complete")) {
+      return false;
+    }
     return result.get("content") instanceof List
         || result.get("structuredContent") != null
         || (result.get("content") == null && RESULT_MEMBERS.containsAll(result.keySet()));
