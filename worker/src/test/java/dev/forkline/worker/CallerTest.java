@@ -1,9 +1,11 @@
 package dev.forkline.worker;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
 import dev.forkline.testkit.KnownBug;
@@ -231,5 +233,46 @@ class CallerTest {
 
     assertThat(ended.get()).asString().startsWith(outcome);
     assertThat(server.seen).hasSize(requests);
+  }
+
+  @Test
+  void aJobTimesOutAlthoughItsWorkerIsAlwaysLate() throws Exception {
+    server.script =
+        request -> {
+          clock.addAndGet(100_000);
+          request.reply(200, "{\"id\": 1, \"done\": false}");
+        };
+
+    assertThat(readJobWhileStalled().get(60, SECONDS).toString()).contains("did not finish");
+    assertThat(server.seen).anyMatch(seen -> seen.line().startsWith("DELETE"));
+  }
+
+  @Test
+  void aPauseOfItsWorkerDoesNotTimeAJobOut() throws Exception {
+    server.script =
+        request -> {
+          clock.addAndGet(server.seen.size() == 2 ? 3_600_000 : 0);
+          request.reply(200, "{\"id\": 1, \"done\": %s}".formatted(server.seen.size() > 2));
+        };
+
+    assertThat(readJobWhileStalled().get(60, SECONDS)).isInstanceOf(Outcome.Succeeded.class);
+  }
+
+  private CompletableFuture<Outcome> readJobWhileStalled() {
+    String job =
+        """
+        job: {id: body.id, done: body.done, every: 10ms, poll: {path: "/${{ job_id }}"}, \
+        cancel: {method: DELETE, path: "/${{ job_id }}"}}""";
+    var portion = ByteBudget.unlimited().portion(new ByteBudget.Line("", ""));
+    var ended = new CompletableFuture<Outcome>();
+    caller(Map.of())
+        .read(
+            call(StandInLeader.tool("read", server.url(), job, "timeout: 10m"), null),
+            SEND_BY,
+            new ReplyRoom(portion, clock::get, clock::get, _ -> {}),
+            new CompletableFuture<>(),
+            _ -> {},
+            ended::complete);
+    return ended;
   }
 }

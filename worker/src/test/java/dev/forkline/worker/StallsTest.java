@@ -39,4 +39,15 @@ class StallsTest {
       assertThat(stalls.millis()).isZero();
     }
   }
+
+  @Test
+  void aStallDuringAWaitCountsOnce() {
+    var portion = ByteBudget.unlimited().portion(new ByteBudget.Line("", ""));
+    var room = new ReplyRoom(portion, clock::get, clock::get, _ -> {});
+    room.beginWait();
+    clock.addAndGet(1_000);
+    room.endWait();
+
+    assertThat(room.waitedMillis()).isEqualTo(1_000);
+  }
 }

@@ -122,7 +122,11 @@ public final class JobMachine {
       return NEVER;
     }
     long limit = timeoutAt + (!timedOut ? 0 : reported ? LINGER_MILLIS : LAST_CANCEL_MILLIS);
-    return Math.min(limit, Math.min(stageAt, cancelAt));
+    return Math.min(limit, nextRequestAt());
+  }
+
+  public long nextRequestAt() {
+    return Math.min(stageAt, cancelAt);
   }
 
   private void next(JobRequest request, long at) {

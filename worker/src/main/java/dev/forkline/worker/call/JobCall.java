@@ -56,6 +56,7 @@ final class JobCall implements JobMachine.Shell {
   private final Keyring keyring;
   private final LongConsumer askedToWait;
   private final Consumer<Outcome> report;
+  private final JobClock clock;
   private final JobMachine machine;
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
 
@@ -83,19 +84,15 @@ final class JobCall implements JobMachine.Shell {
     args = call.args();
     job = requireNonNull(tool.endpoint().job());
     keyring = newKeyring();
-    machine = new JobMachine(tool, this, now());
+    clock = new JobClock(means.clock(), room);
+    machine = new JobMachine(tool, this, clock.now());
   }
 
   /** Completes {@code over} once it makes no more requests, which may be after its report. */
   void start(long deadline, CompletableFuture<Outcome> stopped, CompletableFuture<Boolean> over) {
     var _ = finished.thenAccept(over::complete);
     onLoop(() -> machine.start(deadline - room.waitedMillis()));
-    var _ = stopped.thenAccept(outcome -> onLoop(() -> machine.stop(outcome, now())));
-  }
-
-  /** The machine's clock stands still while the call waits for room, as any time-out does. */
-  private long now() {
-    return means.clock().getAsLong() - room.waitedMillis();
+    var _ = stopped.thenAccept(outcome -> onLoop(() -> machine.stop(outcome, clock.now())));
   }
 
   private void onLoop(Runnable event) {
@@ -105,17 +102,23 @@ final class JobCall implements JobMachine.Shell {
             () -> {
               event.run();
               timer.cancel(false);
-              if (machine.nextWakeAt() != JobMachine.NEVER) {
-                timer =
-                    means.loop().schedule(this::wake, machine.nextWakeAt() - now(), MILLISECONDS);
+              long dueAt = machine.nextWakeAt();
+              if (dueAt != JobMachine.NEVER) {
+                timer = means.loop().schedule(() -> wake(dueAt), dueAt - clock.now(), MILLISECONDS);
               } else {
                 finished.complete(true);
               }
             });
   }
 
-  private void wake() {
-    onLoop(() -> machine.timePassed(now()));
+  private void wake(long dueAt) {
+    onLoop(
+        () -> {
+          if (dueAt == machine.nextRequestAt()) {
+            clock.pausedUntil(dueAt);
+          }
+          machine.timePassed(clock.now());
+        });
   }
 
   @Override
@@ -126,8 +129,10 @@ final class JobCall implements JobMachine.Shell {
   @Override
   public void send(JobRequest request, long sendBy, long timeoutAt) {
     room.setNeeded(request != JobRequest.FETCH);
-    long deadline = sendBy == JobMachine.NEVER ? sendBy : sendBy + room.waitedMillis();
-    ASIDE.of(call.line()).execute(() -> new RoundTrip(request).send(deadline, timeoutAt));
+    long deadline =
+        sendBy == JobMachine.NEVER ? sendBy : clock.forRequest(sendBy) + clock.delayMillis();
+    long dueAt = clock.forRequest(timeoutAt);
+    ASIDE.of(call.line()).execute(() -> new RoundTrip(request).send(deadline, dueAt));
   }
 
   private Keyring newKeyring() {
@@ -137,6 +142,7 @@ final class JobCall implements JobMachine.Shell {
   /** One request, and what its reply says of the job. */
   private final class RoundTrip {
     private final JobRequest request;
+    private final long delayBeforeMillis = clock.delayMillis();
     private volatile @Nullable JobNews news;
 
     RoundTrip(JobRequest request) {
@@ -180,7 +186,15 @@ final class JobCall implements JobMachine.Shell {
       JobNews heard = newsOf(outcome);
       // Otherwise the room of every poll's reply would be held until the job ends.
       room.hold(heard instanceof JobNews.Over(Outcome last) ? last.bytes() : 0);
-      onLoop(() -> machine.heard(request, heard, now()));
+      onLoop(
+          () -> {
+            if (heard instanceof JobNews.Running && request == JobRequest.SUBMIT) {
+              clock.jobStarted();
+            } else if (heard instanceof JobNews.Running) {
+              clock.jobOutlasted(delayBeforeMillis);
+            }
+            machine.heard(request, heard, clock.now());
+          });
     }
 
     private JobNews newsOf(Outcome outcome) {

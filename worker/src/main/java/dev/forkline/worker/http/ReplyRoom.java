@@ -116,17 +116,19 @@ public final class ReplyRoom implements AutoCloseable {
   }
 
   public synchronized void beginWait() {
-    waits.begin(clock.getAsLong());
+    waits.begin(clock.getAsLong() - stalledMillis.getAsLong());
     onWait.accept(true);
   }
 
   public synchronized void endWait() {
-    waits.end(clock.getAsLong());
+    waits.end(clock.getAsLong() - stalledMillis.getAsLong());
     onWait.accept(false);
   }
 
+  /** Its waits and the worker's stalls. A stall during a wait counts once. */
   public synchronized long waitedMillis() {
-    return waits.millis(clock.getAsLong()) + stalledMillis.getAsLong();
+    long stalled = stalledMillis.getAsLong();
+    return waits.millis(clock.getAsLong() - stalled) + stalled;
   }
 
   /** Nobody will use the reply, so it need not be kept. */
