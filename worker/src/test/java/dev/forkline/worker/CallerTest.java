@@ -8,7 +8,6 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
@@ -178,7 +177,6 @@ class CallerTest {
   }
 
   @Test
-  @KnownBug("WI15")
   void aProxysPasswordIsMaskedInErrorsButSpoilsNoOutput() throws Exception {
     assertThat(writeThroughProxy("POST", 403, 407))
         .isEqualTo(new Outcome.Rejected("HTTP 407: \"[secret]\"", false));

@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -161,6 +162,11 @@ public final class Http {
    */
   public List<String> secretsFor(Origin origin) throws IOException {
     return proxies.secretsFor(origin);
+  }
+
+  /** Its proxy's password. It throws as {@link #secretsFor} does. */
+  public Optional<String> passwordFor(Origin origin) throws IOException {
+    return proxies.passwordFor(origin);
   }
 
   /** Keeps an unused connection ready for the next few seconds. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,15 @@ public final class Proxies {
     }
     String login = proxy.authorization().substring(BASIC.length());
     return List.of(login, new String(Base64.getDecoder().decode(login), UTF_8));
+  }
+
+  /** The part of that login after its user's name, if there is one. */
+  Optional<String> passwordFor(Origin origin) throws IOException {
+    return secretsFor(origin).stream()
+        .filter(login -> login.contains(":"))
+        .map(login -> login.substring(login.indexOf(':') + 1))
+        .filter(password -> !password.isEmpty())
+        .findAny();
   }
 
   private static Proxy proxy(String text) throws IOException {

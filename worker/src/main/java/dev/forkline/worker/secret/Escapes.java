@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a secret of which any characters are escaped: for a URL, for JSON or for HTML. */
 final class Escapes {
+  /** No escape is longer. */
+  static final int MAX_CHARS_FOR_ONE = 64;
+
   /**
    * A text that is escaped again has its backslashes doubled, its percent signs as %25, and its
    * ampersands escaped for HTML or JSON.

@@ -27,6 +27,9 @@ public final class Keyring {
   /** A skim copies the reply. */
   private static final int MAX_SKIMMED_BYTES = 1 << 20;
 
+  /** Far more than an error quotes. Masking all of a large text would copy it many times. */
+  private static final int ERROR_CHARS = 64 << 10;
+
   /** So that a secret that holds another goes whole. */
   private static final Comparator<SecretEcho> LONGEST_FIRST =
       Comparator.<SecretEcho>comparingInt(it -> -it.text().length())
@@ -35,6 +38,7 @@ public final class Keyring {
   private final Function<String, @Nullable String> source;
 
   private final Set<SecretEcho> spellings = new TreeSet<>(LONGEST_FIRST);
+  private final Set<SecretEcho> onlyInErrors = new TreeSet<>(LONGEST_FIRST);
   private final Set<String> shortOnes = new HashSet<>();
   private boolean standIns;
 
@@ -71,9 +75,27 @@ public final class Keyring {
     return value;
   }
 
-  /** For an error. Undeclared UTF-16 has a zero beside each letter. */
+  /** For an error, so of a long text it gives only the start. */
   public String scrub(String text) {
-    return mask(text.replace("\0", ""), 1);
+    var echoes = new TreeSet<>(LONGEST_FIRST);
+    echoes.addAll(spellings);
+    echoes.addAll(onlyInErrors);
+    long unsafe = longestEchoChars();
+    int end = (int) Math.min(text.length(), ERROR_CHARS + unsafe);
+    // Undeclared UTF-16 has a zero beside each letter.
+    String masked = mask(text.substring(0, end).replace("\0", ""), echoes, 1);
+    // A secret that the cut has halved is not found, so all that could be of one goes too.
+    return end == text.length()
+        ? masked
+        : masked.substring(0, (int) Math.max(0, masked.length() - unsafe));
+  }
+
+  private long longestEchoChars() {
+    return Stream.concat(spellings.stream(), onlyInErrors.stream())
+            .mapToLong(it -> it.text().length())
+            .max()
+            .orElse(0)
+        * Escapes.MAX_CHARS_FOR_ONE;
   }
 
   /** For a reply. What is masked in it is marked, so that no expression takes it for the truth. */
@@ -99,6 +121,11 @@ public final class Keyring {
 
   /** For a body that an error will quote. JSON can spell a string in many ways. */
   public byte[] scrub(byte[] body) {
+    // A character has at most three bytes, so this start is still long enough to be cut safely.
+    long enough = 4 * (ERROR_CHARS + longestEchoChars());
+    if (body.length > enough) {
+      return scrub(new String(body, 0, (int) enough, UTF_8)).getBytes(UTF_8);
+    }
     if (spellings.isEmpty()) {
       return body;
     }
@@ -116,12 +143,12 @@ public final class Keyring {
             && whole.length() < MIN_SECRET_CHARS
             && spellings.stream().anyMatch(it -> it.text().equals(whole))
         ? Masks.TEXT
-        : mask(text, MIN_SECRET_CHARS);
+        : mask(text, spellings, MIN_SECRET_CHARS);
   }
 
-  private String mask(String text, int minChars) {
+  private static String mask(String text, Set<SecretEcho> echoes, int minChars) {
     String masked = text;
-    for (SecretEcho spelling : spellings) {
+    for (SecretEcho spelling : echoes) {
       if (spelling.text().length() >= minChars) {
         masked = Escapes.replace(/* text= */ masked, spelling.text(), Masks.TEXT);
       }
@@ -134,6 +161,11 @@ public final class Keyring {
     if (value.length() < MIN_SECRET_CHARS) {
       shortOnes.add(value);
     }
+  }
+
+  /** For one that may be a common word, which would spoil every output that holds it. */
+  public void rememberForErrors(String value) {
+    onlyInErrors.addAll(SecretEcho.allOf(value));
   }
 
   /**

@@ -1,11 +1,13 @@
 package dev.forkline.worker.secret;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Json;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,5 +64,19 @@ class KeyringTest {
     assertThat(keyring.scrub("bad " + echo + "!")).isEqualTo("bad [secret]!");
     assertThat(keyring.scrub(Json.of(TextNode.valueOf(echo))).tree().asText())
         .isEqualTo("[secret]");
+  }
+
+  @Test
+  void ofALargeErrorOnlyTheStartIsMaskedAndNoHalfOfASecretIsLeftAtTheCut() {
+    var keyring = new Keyring(_ -> null);
+    keyring.remember("QQQQQQQQ-token");
+    for (int spaces = 65_000; spaces < 67_000; spaces += 7) {
+      String text = " ".repeat(spaces) + "QQQQQQQQ-token" + " ".repeat(300_000);
+
+      assertThat(keyring.scrub(text)).hasSizeLessThan(70_000).doesNotContain("Q");
+      assertThat(new String(keyring.scrub(text.getBytes(UTF_8)), UTF_8))
+          .hasSizeLessThan(70_000)
+          .doesNotContain("Q");
+    }
   }
 }
