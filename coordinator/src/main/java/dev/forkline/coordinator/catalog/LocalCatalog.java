@@ -3,6 +3,7 @@ package dev.forkline.coordinator.catalog;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.port.Catalog;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Json;
@@ -185,6 +186,11 @@ public final class LocalCatalog implements Catalog {
   public boolean holds(String namespace, String runbook, String tool) {
     Set<Level> held = index.held;
     return !held.isEmpty() && !Collections.disjoint(held, levels(namespace, runbook, tool));
+  }
+
+  @Override
+  public @Nullable String holderOf(PoolId pool) {
+    return state().tokenTable().holderOf(pool);
   }
 
   @Override

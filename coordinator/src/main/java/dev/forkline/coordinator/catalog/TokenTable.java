@@ -79,8 +79,13 @@ public final class TokenTable extends AbstractMap<String, Token> {
   /** Whether this worker of a pool holds the token that the pool has now. */
   public boolean admits(WorkerId worker) {
     PoolId pool = worker.pool();
-    String hash = pool == null ? null : hashByName.get(pool.tokenName());
-    return pool != null && hash != null && pool.holderOf(hash).equals(worker.token());
+    String holder = pool == null ? null : holderOf(pool);
+    return holder != null && holder.equals(worker.token());
+  }
+
+  @Nullable String holderOf(PoolId pool) {
+    String hash = hashByName.get(pool.tokenName());
+    return hash == null ? null : pool.holderOf(hash);
   }
 
   /** Whether a worker that names this hash may link as one of the cluster's own. */

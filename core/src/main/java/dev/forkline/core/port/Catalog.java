@@ -1,6 +1,7 @@
 package dev.forkline.core.port;
 
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Json;
@@ -64,6 +65,17 @@ public interface Catalog {
   /** Whether the tool's hosts are allowed. A call needs no look, as the node checks each order. */
   default boolean mayCall(String namespace, Tool tool) {
     return true;
+  }
+
+  /** The {@link PoolId#holderOf holder} of a pool's present token, or null if it has none. */
+  default @Nullable String holderOf(PoolId pool) {
+    return null;
+  }
+
+  /** The same for the pool that calls a tool. A reply counts only while this stays the same. */
+  default @Nullable String holderFor(String namespace, Tool tool) {
+    PoolId pool = PoolId.of(namespace, tool);
+    return pool == null ? null : holderOf(pool);
   }
 
   /** The calls that may be open at once, by host and port, where an operator has said so. */

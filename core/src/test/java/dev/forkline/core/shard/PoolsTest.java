@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.NextStep;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Allowance;
+import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Status;
 import java.util.List;
@@ -184,5 +187,57 @@ class PoolsTest {
     Map.of("logs", EAST, "page", EAST, "owners", WEST, "scarce", WEST)
         .forEach((tool, pool) -> story.stage.redefine(tool, "pool", pool.name()));
     return story;
+  }
+
+  @Test
+  void aSharedReplyOfADeletedPoolIsNotUsed() {
+    Story story = story(READ);
+    story.stage.redefine("logs", "share_for", "1m");
+    story.submit("a");
+    story.pass(100);
+    end(story, EAST, story.reads.getLast());
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+
+    story.stage.pool(EAST).remake();
+    story.submit("b");
+
+    assertAsksTheNewPool(story, "b");
+  }
+
+  @Test
+  void norIsOneThatWaitsForItsTurn() {
+    Story story = story("steps: [{id: slow, tool: owners}, {id: one, tool: logs}]");
+    story.submit("a");
+    story.guess("a", "one", "{}");
+    end(story, EAST, story.reads.getLast());
+
+    story.stage.pool(EAST).remake();
+    end(story, WEST, story.reads.getFirst());
+
+    assertAsksTheNewPool(story, "a");
+  }
+
+  @Test
+  void norOneThatWasPrepared() {
+    Story story = story("prepare: true\n" + READ);
+    var labels = Map.of("alertname", "Down");
+    story.ask(
+        new Request.Prepare(
+            Story.key("pending"), "story", Story.json("{}"), Mode.SPECULATIVE, labels, 0));
+    end(story, EAST, story.reads.getLast());
+    var claimed =
+        (Reply.Prepared) story.ask(new Request.ClaimPreparation(Story.key("pending"), labels, "a"));
+
+    story.stage.pool(EAST).remake();
+    story.ask(Story.submission("a", "{}").withHandover(claimed.handover()));
+
+    assertAsksTheNewPool(story, "a");
+  }
+
+  private static void assertAsksTheNewPool(Story story, String id) {
+    story.pass(100);
+    assertThat(story.status(id)).isEqualTo(Status.RUNNING);
+    end(story, EAST, story.reads.getLast());
+    assertThat(story.status(id)).isEqualTo(Status.COMPLETED);
   }
 }

@@ -247,6 +247,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   }
 
   @Override
+  public @Nullable String holderOf(PoolId pool) {
+    return pool(pool).deleted ? null : pool(pool).worker.token();
+  }
+
+  @Override
   public boolean isBelieved(WorkerId worker) {
     PoolId pool = worker.pool();
     return pool == null || !pool(pool).deleted;

@@ -1,5 +1,7 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
@@ -8,13 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A story's pool, with one worker. */
 final class StagePool implements WorkerGroup {
-  final WorkerId worker;
+  WorkerId worker;
   boolean linked = true;
   boolean cutOff;
   boolean deleted;
 
   StagePool(PoolId pool) {
     worker = new WorkerId("w0", "1", pool.holderOf("0123456789abcdef"));
+  }
+
+  /** It is deleted, and made again with another token. */
+  void remake() {
+    worker = new WorkerId("w0", "2", requireNonNull(worker.pool()).holderOf("fedcba9876543210"));
   }
 
   @Override

@@ -9,17 +9,21 @@ import dev.forkline.core.shard.planning.RunOutlook;
 import dev.forkline.core.shard.reads.ReadCall;
 import dev.forkline.core.shard.reads.ReadParts;
 import dev.forkline.core.shard.reads.WorkflowReads;
+import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.Digests;
 import dev.forkline.core.speculation.FirstReads;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,13 +78,21 @@ public final class Preparation extends EarlyReader {
     bid = CallGate.Bid.ofPreparation(odds);
     this.review = review;
     endsAt = submission.startedAt() + LIFE_MILLIS;
-    request = request(program, submission.input());
+    request = request(context, submission.key(), program, submission.input());
     plan = new FirstReads(new RunOutlook(context, prefix, reads));
   }
 
-  /** What a submission must have in common with a preparation, besides its name. */
-  static String request(Program program, Json input) {
-    return Digests.of(program.digest(), Digests.ofValue(input));
+  /**
+   * What a submission must have in common with a preparation, besides its name. That includes its
+   * pools' tokens.
+   */
+  static String request(Context context, WorkflowKey key, Program program, Json input) {
+    return program.tools().values().stream()
+        .flatMap(
+            tool ->
+                Stream.ofNullable(context.node.catalog().holderFor(key.namespace(), Tool.of(tool))))
+        .sorted()
+        .reduce(Digests.of(program.digest(), Digests.ofValue(input)), Digests::of);
   }
 
   @Override

@@ -84,7 +84,7 @@ public final class Preparations {
     var name = new Name(request.key(), request.labels());
     Preparation earlier = shelf.get(name);
     if (earlier != null
-        && earlier.isFor(Preparation.request(program, request.input()))
+        && earlier.isFor(Preparation.request(context, request.key(), program, request.input()))
         && !earlier.isClaimed()
         && earlier.ageMillis() < Preparation.LIFE_MILLIS / 2) {
       return;
@@ -133,7 +133,7 @@ public final class Preparations {
     if (own == null && handover == null) {
       return null;
     }
-    String request = Preparation.request(program, submit.input());
+    String request = Preparation.request(context, submit.key(), program, submit.input());
     boolean may = !resumed && submit.mode() != Mode.SERIAL;
     boolean came = may && own != null && own.isFor(request);
     if (own != null) {

@@ -28,6 +28,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a read: it sends attempts until one of them gives its real result. */
@@ -52,6 +53,9 @@ public final class ReadCall implements Outlook.Call {
   /** Null unless its workflow may share the calls of this tool. */
   private @Nullable Sharer sharer;
 
+  /** Who speaks for its tool's pool, if that has one. */
+  private @Nullable String holder;
+
   private GateQueue.@Nullable Ticket ticket;
   private @Nullable ReadResult result;
   private @Nullable JsonNode view;
@@ -70,6 +74,7 @@ public final class ReadCall implements Outlook.Call {
     retries = new ReadRetries(reads, limits);
     speculation = new ReadSpeculation(this, attempts, reads, context);
     unsendable = reads.droppedArgument(step, tool, version);
+    holder = presentHolder();
     sharer = unsendable == null ? reads.sharer(this, tool) : null;
   }
 
@@ -86,6 +91,7 @@ public final class ReadCall implements Outlook.Call {
    * end by {@code endsBy}.
    */
   public void takeTurn(long freshFrom, long endsBy) {
+    followPool();
     if (!inTurn) {
       inTurn = true;
       attempts.requireFreshFrom(freshFrom);
@@ -94,12 +100,31 @@ public final class ReadCall implements Outlook.Call {
         retries.pauseUntil(hold(true).until(), context.now());
       }
       if ((sharer != null && sharer.dropIfSentBefore(freshFrom)) || hasStaleResult()) {
-        result = null;
-        view = null;
-        account();
+        dropResult();
       }
     }
     require();
+  }
+
+  private void dropResult() {
+    result = null;
+    view = null;
+    account();
+  }
+
+  @Nullable String presentHolder() {
+    return context.node.catalog().holderFor(version.workflow().namespace(), tool);
+  }
+
+  /** Nothing that a deleted pool has said counts, to this call or to any that it may share. */
+  private void followPool() {
+    String present = presentHolder();
+    if (!Objects.equals(holder, present)) {
+      holder = present;
+      stopSeeking();
+      sharer = sharer == null ? null : reads.sharer(this, tool);
+      dropResult();
+    }
   }
 
   private boolean hasStaleResult() {
@@ -157,6 +182,9 @@ public final class ReadCall implements Outlook.Call {
     if (now < retries.retryAt()) {
       leaveQueue();
       reads.wakeAt(retries.retryAt());
+      if (now < hold.until()) {
+        reads.watchPaused(version);
+      }
       return;
     }
     Sharer sharing = sharer;

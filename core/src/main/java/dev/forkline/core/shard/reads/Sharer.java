@@ -66,7 +66,8 @@ final class Sharer {
     Version version = call.version();
     query =
         SharedQuery.of(
-            version.workflow().namespace(), version.tool(), reads.dialect(), version.args());
+                version.workflow().namespace(), version.tool(), reads.dialect(), version.args())
+            .answeredBy(call.presentHolder());
   }
 
   /**

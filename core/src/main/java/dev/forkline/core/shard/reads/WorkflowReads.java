@@ -78,6 +78,7 @@ public final class WorkflowReads {
   /** In serial mode, the latest term whose reply a step has used. Older calls came before it. */
   private long serialTerm;
 
+  private @Nullable PausedVersions paused;
   private ReadsOwner owner;
   private Prefix prefix;
 
@@ -202,12 +203,19 @@ public final class WorkflowReads {
     }
   }
 
+  void watchPaused(Version version) {
+    if (paused == null) {
+      paused = new PausedVersions(this, context);
+    }
+    paused.watch(version);
+  }
+
   boolean isToCome(Version version) {
     return version.step() >= prefix.length();
   }
 
   /** A call must use the definition that its name says, and the catalog can change at any time. */
-  private boolean isCurrent(Version version) {
+  boolean isCurrent(Version version) {
     Step step = prefix.runbook().steps().get(version.step());
     return prefix.tool(step).digest().equals(version.tool());
   }

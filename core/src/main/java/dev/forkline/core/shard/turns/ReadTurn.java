@@ -8,6 +8,7 @@ import dev.forkline.core.shard.reads.ItemCalls;
 import dev.forkline.core.shard.reads.ReadCall;
 import dev.forkline.core.shard.reads.RetryLog;
 import dev.forkline.core.shard.term.Alarms;
+import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.speculation.EqualItems;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
@@ -102,9 +103,16 @@ final class ReadTurn implements Turn {
         Math.max(
             lastRoundEndedAt(),
             roundAt - freshFor + Math.min(freshFor / 4, FRESHNESS_SLACK_MILLIS));
+    // A catalog that is behind may not know that the pool of a kept reply has been deleted.
+    boolean believes =
+        host.prefix().tool(step).pool() == null || entry.context().node.catalog().isCurrent();
     List<ReadCall> calls = items.advance(call -> giveTurn(call, freshFrom));
     boolean polls = step.poll() != null && !calls.isEmpty();
     log.note(calls, polls ? crowdedMillis + calls.getFirst().crowdedMillis() : 0);
+    if (!believes) {
+      host.wakeAt(entry.context().now() + Backoff.RECHECK_MILLIS);
+      return Verdict.RUNNING;
+    }
     var outputs = new ArrayList<Json>(calls.size());
     long bytes = 0;
     ItemRows roster = demand.roster();

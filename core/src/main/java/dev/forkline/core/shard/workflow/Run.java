@@ -176,16 +176,19 @@ public final class Run implements ReadsOwner, TurnHost {
   private void beginNow() {
     if (!parksAsSuspect() && !prefix.isRead(prefix.next())) {
       Demand demand =
-          orPark(
-              () ->
-                  requireNonNullElseGet(
-                      turns.loggedDemand(),
-                      () -> prefix.runbook().evaluateTurn(prefix.next(), prefix.scope())));
+          orPark(() -> requireNonNullElseGet(turns.loggedDemand(), this::evaluateAtOnce));
       if (demand != null) {
         begin(demand);
         claimant.insist(this::advance);
       }
     }
+  }
+
+  private Demand evaluateAtOnce() {
+    return context
+        .node
+        .timeshare()
+        .atOnce(() -> prefix.runbook().evaluateTurn(prefix.next(), prefix.scope()));
   }
 
   /** Half a move must never be committed, so an exception in one ends the leader's term. */
