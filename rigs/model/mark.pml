@@ -8,6 +8,8 @@
  * time. A check-in or a showing may arrive at any later time. A power cut deletes the mark.
  *
  * With MEMBERS, a change of members may commit, after which a poll needs none of these peers.
+ * It may end, and another begin. A peer forgets at the first passing of its entry. Sending that entry
+ * again once the change has ended is no step here, so the search shows that it needs none.
  * With IMAGE, the machine's memory is copied at any time, and put back while the replica is down.
  * That sets its clock back. If it does not, a peer can tell only by a check-in since the copy, so
  * the search then lets only such peers answer: the rest is a stated limit.
@@ -114,6 +116,7 @@ end:
        if :: home -> rename() :: else fi
 #endif
      }
+  :: d_step { CHANGED -> changing = 0; changingHere = false }
 #endif
 #ifdef IMAGE
   :: d_step { exists && !imaged && !clockKept && onTheWay == 0 ->
@@ -134,7 +137,8 @@ end:
 
   /* The mark is raised before a check-in, which is how a stale one becomes good again. */
   :: d_step { replica == TRUSTED && home && SETTLED(changingHere) ->
-       exists = true; stale = false; ADD(ticket, p); ADD(onTheWay, p) }
+       exists = true; stale = false; ADD(onTheWay, p);
+       if :: SETTLED(HAS(changing, p)) -> ADD(ticket, p) :: else fi }
   :: d_step { HAS(onTheWay, p) ->
        if
 #ifdef BUG_CHECK_IN_ARRIVES_LATE

@@ -195,6 +195,28 @@ class MarkTest extends ClusterStory {
   }
 
   @Test
+  void refillingAReplicaOverAnOldChangeOfMembersVoidsNoOthersMark() throws Exception {
+    cluster.found("a", "b");
+    cluster.start("c");
+    cluster.changeMembers("a", "b", "c");
+    cluster.assertNothingLost("a", "b", "c");
+    kill("b"); // So that its next check-in is surely from after the change.
+    cluster.start("b");
+    cluster.assertNothingLost("a", "b", "c");
+    awaitKnown("b", "a");
+    cluster.wires.drop(call -> call.request() instanceof Message.CheckIn);
+
+    kill("c");
+    cluster.wipe("c");
+    cluster.start("c");
+    cluster.assertNothingLost("a", "b", "c");
+
+    cluster.kill("b", "c");
+    cluster.start("b");
+    cluster.assertNothingLost("a", "b");
+  }
+
+  @Test
   void aCleanStopLeavesNoMarkBesideItsFarewell() throws Exception {
     cluster.found("a", "b", "c");
     awaitKnown("b", "a");

@@ -148,6 +148,7 @@ final class MarkExchange {
   void membersMayChange() throws IOException {
     mark.rename();
     known.forgetAll();
+    tickets.clear(); // A peer that is asked for a ticket tells of its own mark again at once.
     lastTried.clear();
   }
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongPredicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
@@ -193,9 +194,11 @@ final class TrustFilter {
     return !stale && trust() instanceof Trust.Whole && engine.membersSettled();
   }
 
-  private void beforeItPasses(AppendEntriesRequestProto request) throws IOException {
+  private void beforeItPasses(AppendEntriesRequestProto request, LongPredicate isOldNews)
+      throws IOException {
     for (LogEntryProto entry : request.getEntriesList()) {
-      if (entry.getConfigurationEntry().getOldPeersCount() > 0) {
+      if (entry.getConfigurationEntry().getOldPeersCount() > 0
+          && !isOldNews.test(entry.getIndex())) {
         recovery.marks().membersMayChange();
       }
     }
@@ -217,7 +220,7 @@ final class TrustFilter {
     if (refusal != null) {
       return refusal;
     }
-    beforeItPasses(request);
+    beforeItPasses(request, _ -> false);
     engine.hearOfCommit(request.getLeaderCommit());
     // Entries can arrive faster than they are applied, and only applied ones can be purged.
     boolean glutted = engine.unapplied() > MAX_UNAPPLIED_WITHOUT_ROOM && dir.room().isScarce();
@@ -321,7 +324,7 @@ final class TrustFilter {
   /** A peer that has lost its data may not know whom to poll, so this one introduces the group. */
   Message.Reply call(Member to, Message.Request request) throws IOException {
     if (request instanceof Message.Append append) {
-      beforeItPasses(append.raft());
+      beforeItPasses(append.raft(), engine::hasEnded);
     }
     engine.promise();
     Message.Reply reply = peers.call(to, request);

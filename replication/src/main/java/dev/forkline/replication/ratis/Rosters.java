@@ -40,7 +40,16 @@ final class Rosters {
   }
 
   boolean committed() {
+    return isCommitted(division.getRaftConf());
+  }
+
+  /** Whether a change that was logged at this index has ended for good. */
+  boolean hasEnded(long change) {
     RaftConfiguration conf = division.getRaftConf();
+    return change < conf.getLogEntryIndex() && isCommitted(conf);
+  }
+
+  private boolean isCommitted(RaftConfiguration conf) {
     return conf.getPreviousPeers().isEmpty()
         && conf.getLogEntryIndex() <= division.getRaftLog().getLastCommittedIndex();
   }
