@@ -16,6 +16,7 @@ import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.Restore;
 import dev.forkline.transport.ClusterTokens;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param takenAt the backup may lack whatever happened from then on
  * @param files how many follow, so that a backup that was cut short is refused
- * @param tokenHash recognises the cluster's token without holding it
+ * @param tokenHash recognises each of the cluster's tokens without holding it. Spaces separate
+ *     them.
  * @param jumps of the clock on which its windows and timers were set
  */
 public record Manifest(
@@ -46,18 +48,18 @@ public record Manifest(
 
   static Manifest of(
       long takenAt, int files, String token, Metadata metadata, @Nullable Jumps jumps) {
-    return new Manifest(
-        takenAt, files, hash(new ClusterTokens(token).presented(), metadata), metadata, jumps);
+    return new Manifest(takenAt, files, String.join(" ", hashes(token, metadata)), metadata, jumps);
   }
 
   /** Whether the cluster had this token. */
   public boolean cameFrom(String token) {
-    return new ClusterTokens(token)
-        .accepted().stream().anyMatch(one -> tokenHash.equals(hash(one, metadata)));
+    return hashes(token, metadata).stream().anyMatch(tokenHash::contains);
   }
 
-  private static String hash(String token, Metadata metadata) {
-    return Token.hash(metadata.topology().clusterId() + "/" + token);
+  private static List<String> hashes(String tokens, Metadata metadata) {
+    String cluster = metadata.topology().clusterId();
+    return new ClusterTokens(tokens)
+        .accepted().stream().map(one -> Token.hash(cluster + "/" + one)).toList();
   }
 
   /** The metadata of a cluster restored from it, which holds every write. */
