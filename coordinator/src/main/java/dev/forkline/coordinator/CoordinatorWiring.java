@@ -65,6 +65,7 @@ import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.coordinator.workers.WorkerRelay;
 import dev.forkline.coordinator.workers.WorkerSilence;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.growth.Growth;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.speculation.Tactics;
@@ -278,7 +279,9 @@ final class CoordinatorWiring {
 
     var pulse = own(new Pulse());
     schedule(pulse);
-    pulse.every(Erasure.EVERY_MILLIS, new Erasure(mesh, host, stores, shards)::check);
+    var erasure =
+        new Erasure(mesh, host, stores, shards, this::deletedNamespaces, this::expiryClock);
+    pulse.every(Erasure.EVERY_MILLIS, erasure::check);
     metadataReplica.schedule(pulse);
     pools.schedule(pulse);
     pulse.start(network.bootstrap().config().group());
@@ -337,8 +340,7 @@ final class CoordinatorWiring {
     pulse.every(Upgrade.EVERY_MILLIS, upgrade::check);
     pulse.every(Grower.EVERY_MILLIS, grower::check);
     pulse.every(
-        Nursery.EVERY_MILLIS,
-        new Nursery(config.id(), host, metadata, data.root().toFile())::check);
+        Nursery.EVERY_MILLIS, new Nursery(mesh, host, metadata, data.root().toFile())::check);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));
     pulse.every(LeadRequests.EVERY_MILLIS, () -> leadRequests.check(hasCaughtUpToLead()));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
@@ -424,6 +426,10 @@ final class CoordinatorWiring {
     return clock.isAgreed() ? clock.now() : 0;
   }
 
+  private Set<String> deletedNamespaces() {
+    return metadata.catalog().state().removalsSoFar().deleted();
+  }
+
   private boolean staysHere(int shard) {
     Topology topology = metadata.topology();
     return topology != null
@@ -446,6 +452,9 @@ final class CoordinatorWiring {
       shards.workers().useKeys();
     }
     quotas.expect(namespace -> quotaIn(copy.catalog(), namespace) != null);
+    Growth growth = copy.topology().growth();
+    quotas.heed(
+        copy.topology().shards(), growth != null && growth.stage() == Growth.GrowthStage.SEALING);
     admission.closeFor(
         copy.catalog().awaitsRestoreDate()
             ? "The restored cluster is still forming: its coordinators have yet to agree on the time."

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.growth.Growth.GrowthStage;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class GrowthTest {
@@ -124,6 +127,43 @@ class GrowthTest {
       restored.change(new Change.ReleaseWrites(Level.CLUSTER));
       assertThat(runMany(restored, "later", "page")).allMatch(id -> old.tools.pages(id) == 1);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Tag("long")
+  void afterACancelInFoundingACoordinatorCanLeaveAndTheClusterGrow(boolean returns)
+      throws IOException {
+    try (var cluster = TestCluster.start(directory, 4, 1)) {
+      cancelWhileFoundingWaitsFor(cluster, "c2");
+      if (returns) {
+        cluster.start("c2");
+      }
+
+      RunningCoordinator asked = cluster.node("c0");
+      assertThat(asked.removeCoordinator("c2", UUID.randomUUID().toString()).join())
+          .isInstanceOf(Verdict.Accepted.class);
+
+      TestCluster.await("c2 to leave", () -> topologyOf(asked).coordinators().get("c2"));
+      assertThat(asked.grow(4, UUID.randomUUID().toString()).join())
+          .isInstanceOf(Verdict.Accepted.class);
+      awaitGrown(cluster);
+    }
+  }
+
+  private static Topology topologyOf(RunningCoordinator node) {
+    return node.parts.metadata.requireTopology();
+  }
+
+  /** That coordinator is stopped. It is given replicas, and never founds them. */
+  private static void cancelWhileFoundingWaitsFor(TestCluster cluster, String id) {
+    RunningCoordinator asked = cluster.node("c0");
+    cluster.node(id).parts.host.close();
+    assertThat(asked.grow(4, UUID.randomUUID().toString()).join())
+        .isInstanceOf(Verdict.Accepted.class);
+    asked.cancelGrowth().join();
+    assertThat(topologyOf(asked).isFounded(1)).isFalse();
+    cluster.stop(id);
   }
 
   private static Verdict order(TestCluster cluster, int shards) {

@@ -122,6 +122,11 @@ public final class Archive implements AutoCloseable {
     change(open -> open.delete(name.getBytes(UTF_8)));
   }
 
+  /** Takes what has been deleted out of the files. */
+  public void compact() {
+    change(RocksDB::compactRange);
+  }
+
   /** The names that start with {@code prefix}, in order. */
   public List<String> names(String prefix) {
     return attempt(

@@ -184,7 +184,7 @@ final class Database implements AutoCloseable {
    */
   void reclaim(Key from, Key to, long worthBytes) throws RocksDBException {
     ColumnFamilyHandle family = handle(from.family());
-    if (rocks.getLongProperty(family, "rocksdb.live-blob-file-size") > worthBytes) {
+    if (blobBytes(from.family()) > worthBytes) {
       try {
         compactMoving(from, to, 0);
         if (rocks.getLongProperty(family, "rocksdb.live-blob-file-garbage-size") > worthBytes) {
@@ -194,6 +194,19 @@ final class Database implements AutoCloseable {
         moveBlobsOutOf(family, RocksOptions.INDEX_BLOBS_MOVED);
       }
     }
+  }
+
+  /** Writes a range of the index anew with all its blobs, so that nothing deleted is left. */
+  void rewrite(Key from, Key to) throws RocksDBException {
+    try {
+      compactMoving(from, to, 1);
+    } finally {
+      moveBlobsOutOf(handle(from.family()), RocksOptions.INDEX_BLOBS_MOVED);
+    }
+  }
+
+  long blobBytes(Family family) throws RocksDBException {
+    return rocks.getLongProperty(handle(family), "rocksdb.live-blob-file-size");
   }
 
   private void compactMoving(Key from, Key to, double shareOfFiles) throws RocksDBException {

@@ -12,6 +12,7 @@ import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.store.Database.Change;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -116,6 +117,35 @@ final class Expiry {
       inChunks(change -> dropMoved(change, serving));
       tables.clearedUnder = serving;
       compact(1);
+    }
+  }
+
+  /**
+   * Drops the programs that nobody needs, and takes those and expired receipts out of the files.
+   */
+  void clearIndex(long appliedThrough, Predicate<String> isDeleted, CopyRoom room)
+      throws RocksDBException {
+    if (tables.remit instanceof Remit.Serving) { // A copy's later workflows rely on its programs.
+      inChunks(
+          change -> {
+            tables.programs.expire(change, appliedThrough, ages, isDeleted);
+            return false;
+          });
+    }
+    if (tables.indexHasDeleted.get()) {
+      long blobBytes = database.blobBytes(Family.INDEX);
+      if (room.allows(blobBytes, 0)) {
+        tables.indexHasDeleted.set(false);
+        tables.files.countCopied(blobBytes);
+        try {
+          database.rewrite(Keys.ALL_APPLIED_KEYS, Keys.ALL_PROGRAMS.end());
+          database.rewrite(Keys.ALL_KEY_EXPIRIES, Keys.ALL_KEY_EXPIRIES.end());
+        } catch (RocksDBException e) {
+          tables.indexHasDeleted.set(true);
+          throw e;
+        }
+        tables.dropped.set(true);
+      }
     }
   }
 
@@ -250,9 +280,10 @@ final class Expiry {
       excessBytes -= excessBytes > 0 ? bytesOf(ended) : 0;
       dropHistory(tables, change, ended);
     } catch (FileFailedException e) {
-      if (!(e.getCause() instanceof CorruptStoreException)) {
+      if (!e.isDamage()) {
         throw e;
       }
+      tables.hasOrphans = true;
       damage = e; // Where there is no other copy, the later ones must still expire.
     }
   }
@@ -281,6 +312,7 @@ final class Expiry {
       if (key != null && key.forgottenAt() < over) {
         change.delete(Keys.appliedKey(due.id()));
       }
+      tables.indexHasDeleted.set(true); // A later receipt may have replaced this one.
       keysFrom = Keys.keyExpiry(due.at(), due.id());
       change.delete(keysFrom);
     }

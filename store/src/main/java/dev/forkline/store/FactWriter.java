@@ -80,7 +80,7 @@ final class FactWriter {
   private void add(Fact fact) throws RocksDBException {
     switch (fact) {
       case Fact.ProgramLogged(var program) -> {
-        change.put(Keys.program(program.digest()), program);
+        tables.programs.put(change, program);
         programs.add(program.digest());
         undated.add(program.digest());
       }
@@ -107,7 +107,7 @@ final class FactWriter {
         takeId(new Fact.Advanced(key, runbook, startedAt, end));
       }
       case Fact.ProgramKept(var program, long at) -> {
-        change.put(Keys.program(program.digest()), program);
+        tables.programs.put(change, program);
         Programs.keep(change, program.digest(), at);
       }
       case Fact.WriteChanged(var write) -> tables.writes.change(change, write);
@@ -167,6 +167,7 @@ final class FactWriter {
     giveUp(key);
     dropEarlier(key);
     programs.add(submission.program());
+    tables.programs.usedBy(submission);
     if (undated.remove(submission.program())) {
       tables.programs.logged(change, submission.program(), programs, submission.startedAt());
     }

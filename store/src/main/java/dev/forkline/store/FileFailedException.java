@@ -14,4 +14,8 @@ final class FileFailedException extends UncheckedIOException {
     super(cause);
     this.file = file;
   }
+
+  boolean isDamage() {
+    return getCause() instanceof CorruptStoreException;
+  }
 }

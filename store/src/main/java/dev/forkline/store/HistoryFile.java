@@ -42,6 +42,14 @@ final class HistoryFile {
     return String.valueOf(file.getFileName()).startsWith(PREFIX);
   }
 
+  /** As it is now, whatever is released later. */
+  synchronized HistoryFile frozen() {
+    var same = new HistoryFile(number, runAddresses, runOffsets, size);
+    same.released.or(released);
+    same.releasedBytes = releasedBytes;
+    return same;
+  }
+
   long firstAddress() {
     return runAddresses[0];
   }
@@ -89,6 +97,33 @@ final class HistoryFile {
       released.set(offset / BYTES_PER_BIT);
       releasedBytes += extent.length();
     }
+  }
+
+  /**
+   * Adds a record to a set for {@link #keepOnly}. Returns false if it is there, or not kept here.
+   */
+  boolean mark(Extent extent, BitSet records) {
+    int offset = offsetOf(extent);
+    if (offset == ABSENT || records.get(offset / BYTES_PER_BIT)) {
+      return false;
+    }
+    records.set(offset / BYTES_PER_BIT);
+    return true;
+  }
+
+  /**
+   * Releases all others. Returns false, and does nothing, unless it still keeps {@code keptBefore}.
+   */
+  synchronized boolean keepOnly(BitSet records, int bytes, int keptBefore) {
+    if (keptBytes() != keptBefore) {
+      return false;
+    }
+    if (bytes < keptBefore) {
+      released.set(0, size / BYTES_PER_BIT + 1);
+      released.andNot(records);
+      releasedBytes = size - bytes;
+    }
+    return true;
   }
 
   synchronized void describe(DataOutput out) throws IOException {

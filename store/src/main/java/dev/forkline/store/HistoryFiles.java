@@ -212,6 +212,11 @@ final class HistoryFiles {
     erasedBytes.addAndGet(replaced.releasedBytes());
   }
 
+  /** For a copy that the database has made. */
+  void countCopied(long bytes) {
+    copiedBytes.addAndGet(bytes);
+  }
+
   /** What is on the disk twice: in the last snapshot's files, and in their copies. */
   long copiedBytes() {
     return copiedBytes.get();

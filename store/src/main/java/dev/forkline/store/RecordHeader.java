@@ -29,8 +29,11 @@ final class RecordHeader {
 
   /** A sound record can still be another one, if the disk has put a block in the wrong place. */
   static boolean isOf(Extent extent, ByteBuffer bytes) {
-    return isSound(bytes, 0, extent.length())
-        && bytes.getInt(2 * Integer.BYTES) == (int) extent.address();
+    return isSound(bytes, 0, extent.length()) && isAt(extent.address(), bytes, 0);
+  }
+
+  static boolean isAt(long address, ByteBuffer bytes, int at) {
+    return bytes.getInt(at + 2 * Integer.BYTES) == (int) address;
   }
 
   private static int checksum(ByteBuffer bytes, int at, int length) {

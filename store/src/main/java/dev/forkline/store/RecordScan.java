@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a whole file of records in order, and checks each. */
 final class RecordScan {
@@ -24,25 +26,48 @@ final class RecordScan {
   }
 
   static void of(Path file, Reader reader) throws IOException {
+    scan(file, null, reader);
+  }
+
+  /** Passes over damage, and goes on at the next record that is sound and in its place. */
+  static void ofSound(Path file, IntToLongFunction addressAt, Reader reader) throws IOException {
+    scan(file, addressAt, reader);
+  }
+
+  private static void scan(Path file, @Nullable IntToLongFunction addressAt, Reader reader)
+      throws IOException {
     try (FileChannel in = FileChannel.open(file)) {
       var scan = new RecordScan(file, in);
       long size = in.size();
-      for (int offset = 0; offset < size; ) {
-        ByteBuffer record = scan.next(size - offset);
-        reader.take(offset, record);
-        offset += record.capacity();
+      int offset = 0;
+      while (size - offset >= RecordHeader.BYTES) {
+        scan.fill(RecordHeader.BYTES);
+        boolean inPlace =
+            addressAt == null
+                || RecordHeader.isAt(
+                    addressAt.applyAsLong(offset), scan.chunk, scan.chunk.position());
+        ByteBuffer record = inPlace ? scan.peek(size - offset) : null;
+        scan.require(record != null || addressAt != null);
+        int passed = record == null ? 1 : record.capacity();
+        if (record != null) {
+          reader.take(offset, record);
+        }
+        scan.chunk.position(scan.chunk.position() + passed);
+        offset += passed;
       }
+      scan.require(offset == size || addressAt != null);
     }
   }
 
-  private ByteBuffer next(long bytesLeft) throws IOException {
-    fill(RecordHeader.BYTES);
+  /** Null unless a sound record follows. */
+  private @Nullable ByteBuffer peek(long bytesLeft) throws IOException {
     int length = RecordHeader.lengthAt(chunk, chunk.position());
-    require(length >= RecordHeader.BYTES && length <= bytesLeft);
+    if (length < RecordHeader.BYTES || length > bytesLeft) {
+      return null;
+    }
     fill(length);
     int at = chunk.position();
-    require(RecordHeader.isSound(chunk, at, length));
-    return chunk.position(at + length).slice(at, length);
+    return RecordHeader.isSound(chunk, at, length) ? chunk.slice(at, length) : null;
   }
 
   private void fill(int bytes) throws IOException {

@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,7 @@ public final class Stores implements AutoCloseable {
 
   private volatile boolean lacksRoom;
   private volatile IntPredicate isCharged = _ -> true;
+  private volatile Predicate<String> isDeleted = _ -> false;
   private volatile Ages ages = Ages.STEADY;
   private volatile BooleanSupplier waived = () -> false;
 
@@ -151,6 +153,11 @@ public final class Stores implements AutoCloseable {
     waived = condition;
   }
 
+  /** From now on, the programs go that only such namespaces have used. */
+  public void tellDeletedBy(Predicate<String> namespace) {
+    isDeleted = namespace;
+  }
+
   /** From now on, only these shards count against the budget, and lose history for it. */
   public void chargeOnly(IntPredicate shard) {
     isCharged = shard;
@@ -180,7 +187,10 @@ public final class Stores implements AutoCloseable {
       }
     }
     if (!onlyOverBudget) {
-      unthinned.addAll(shards.values());
+      for (ShardStore store : shards.values()) {
+        attempt(store, () -> store.clearIndex(clock.getAsLong(), ages, isDeleted));
+        unthinned.add(store);
+      }
     }
     thin(sizes(charged, ShardStore::diskBytes));
   }

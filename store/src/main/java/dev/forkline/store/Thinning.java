@@ -142,13 +142,19 @@ final class Thinning {
         if (Files.size(path) != source.size()) {
           throw new CorruptStoreException(path + " has the wrong size", null);
         }
-        RecordScan.of(
+        HistoryFile frozen = source.frozen();
+        int before = size;
+        RecordScan.ofSound(
             path,
+            source::addressAt,
             (offset, record) -> {
-              if (!source.isReleased(offset)) {
+              if (!frozen.isReleased(offset)) {
                 add(source.addressAt(offset), record);
               }
             });
+        if (size - before != frozen.keptBytes()) {
+          throw new CorruptStoreException(path + " fails its checksums", null);
+        }
       } catch (IOException e) {
         throw new FileFailedException(path, e);
       }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,15 @@ import org.jspecify.annotations.Nullable;
 public final class LiveCounts {
   /** A namespace that is left out has no live workflow in the shard. */
   @Since(Formats.THIRD)
-  record ShardCount(int shard, long term, Map<String, Integer> live) {}
+  record ShardCount(int shard, long term, Map<String, Integer> live) {
+    int of(String namespace) {
+      return live.getOrDefault(namespace, 0);
+    }
+
+    ShardCount copy() {
+      return new ShardCount(shard, term, new HashMap<>(live));
+    }
+  }
 
   /**
    * From the leader of these shards.
@@ -31,6 +40,15 @@ public final class LiveCounts {
   private Predicate<String> hasQuota;
   private final Map<Integer, ShardCount> newest = new HashMap<>();
   private final Map<Integer, ShardCount> led = new TreeMap<>();
+
+  /** While a growth seals, the last count of each term that it has found in office. */
+  private final Map<Integer, ShardCount> sealed = new HashMap<>();
+
+  /** By parent, of which there are {@link #parents}. */
+  private final Map<Integer, SplitCount> splits = new HashMap<>();
+
+  private int parents = 1;
+  private int inUse = Integer.MAX_VALUE;
 
   LiveCounts(Consumer<Census> broadcast, Predicate<String> hasQuota) {
     this.broadcast = broadcast;
@@ -61,6 +79,7 @@ public final class LiveCounts {
       synchronized (LiveCounts.this) {
         led.put(count.shard(), count);
         newest.merge(count.shard(), count, (was, _) -> was.term() > count.term() ? was : count);
+        noteForSplit(count);
         tell(null);
       }
     }
@@ -112,20 +131,60 @@ public final class LiveCounts {
     for (ShardCount told : census.shards()) {
       ShardCount known = newest.get(told.shard());
       if (census.only() == null && (known == null || known.term() <= told.term())) {
-        newest.put(
-            told.shard(), new ShardCount(told.shard(), told.term(), new HashMap<>(told.live())));
+        ShardCount count = told.copy();
+        newest.put(count.shard(), count);
+        sealed.computeIfPresent(
+            count.shard(), (_, was) -> was.term() == count.term() ? count : was);
+        noteForSplit(count);
       } else if (known != null && known.term() == told.term()) {
         known.live().putAll(told.live());
       }
     }
   }
 
-  /** How many shards have been heard of since this node started. */
+  /** Takes each copy of the metadata, before a leader can act on it. */
+  synchronized void heed(int shards, boolean isSealing) {
+    if (shards > inUse) {
+      parents = inUse;
+      splits.clear();
+      newest.forEach(
+          (shard, count) -> {
+            if (shard < parents) {
+              splits.put(
+                  shard, new SplitCount(sealed.getOrDefault(shard, count), shards / parents));
+            }
+          });
+    }
+    inUse = shards;
+    if (isSealing) {
+      newest.forEach(sealed::putIfAbsent);
+    } else {
+      sealed.clear();
+    }
+  }
+
+  private void noteForSplit(ShardCount count) {
+    splits.computeIfPresent(
+        count.shard() % parents,
+        (_, split) -> {
+          split.hear(count);
+          return split.isOver() ? null : split;
+        });
+  }
+
+  /** Of the shards in use whose own count stands. */
+  private Stream<ShardCount> standing() {
+    return newest.values().stream()
+        .filter(it -> it.shard() < inUse && !splits.containsKey(it.shard() % parents));
+  }
+
+  /** How many shards' workflows have been counted since this node started. */
   synchronized int shards() {
-    return newest.size();
+    return (int) standing().count() + splits.size() * (inUse / parents);
   }
 
   synchronized int live(String namespace) {
-    return newest.values().stream().mapToInt(it -> it.live().getOrDefault(namespace, 0)).sum();
+    return standing().mapToInt(it -> it.of(namespace)).sum()
+        + splits.values().stream().mapToInt(it -> it.live(namespace, newest)).sum();
   }
 }

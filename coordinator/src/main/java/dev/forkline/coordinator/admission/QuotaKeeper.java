@@ -94,6 +94,11 @@ public final class QuotaKeeper {
     counts.expect(willHaveQuota);
   }
 
+  /** Call it before a new topology takes effect. */
+  public void heed(int shardsInUse, boolean isSealing) {
+    counts.heed(shardsInUse, isSealing);
+  }
+
   /** Counts a new workflow in, or says which part of the quota it would pass. */
   @Nullable String take(String namespace, int liveHere, long now) {
     Book book = book(namespace);

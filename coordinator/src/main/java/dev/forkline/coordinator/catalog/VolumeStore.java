@@ -88,6 +88,9 @@ public final class VolumeStore {
         }
       }
     }
+    if (!unusedAtLastSweep.isEmpty()) {
+      archive.compact();
+    }
     unusedAtLastSweep = unused;
   }
 }

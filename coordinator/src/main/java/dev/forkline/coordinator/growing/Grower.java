@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.growing;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.forkline.coordinator.clock.ClusterClock;
@@ -53,35 +54,36 @@ public final class Grower {
 
   /** Called every {@link #EVERY_MILLIS}. It never blocks. */
   public void check() {
-    Growth growth = metadata.growth();
-    if (growth != null
-        && growth.isUnderWay()
+    Topology topology = metadata.topology();
+    if (topology != null
+        && topology.hasGrowthToTend()
         && asking.isDone()
         && peers.self().equals(peers.leader(Topology.METADATA))) {
-      asking = headway().thenAccept(reports -> advance(growth, reports));
+      asking = headway().thenAccept(reports -> advance(topology, reports));
     }
   }
 
   /** Empty if no growth was ever ordered. */
   public CompletableFuture<Optional<GrowthReport>> report() {
     Growth growth = metadata.growth();
-    return growth == null
-        ? completedFuture(Optional.empty())
-        : headway().thenApply(all -> Optional.of(GrowthReport.of(growth, all)));
+    if (growth == null) {
+      return completedFuture(Optional.empty());
+    }
+    CompletableFuture<List<Headway>> reports =
+        growth.isUnderWay() ? headway() : completedFuture(List.of());
+    return reports.thenApply(all -> Optional.of(GrowthReport.of(growth, all)));
   }
 
-  /** Of every group whose leader answers at once; of none unless the cluster is growing. */
+  /** Of every group whose leader answers at once. */
   private CompletableFuture<List<Headway>> headway() {
-    Growth growth = metadata.growth();
-    return growth == null || !growth.isUnderWay()
-        ? completedFuture(List.of())
-        : peers
-            .askAll(HEADWAY, new HowFar(), ASK_MILLIS)
-            .thenApply(all -> all.values().stream().flatMap(it -> it.groups().stream()).toList());
+    return peers
+        .askAll(HEADWAY, new HowFar(), ASK_MILLIS)
+        .thenApply(all -> all.values().stream().flatMap(it -> it.groups().stream()).toList());
   }
 
-  private void advance(Growth growth, List<Headway> reports) {
-    Growth next = growth.next(reports, clock.now());
+  private void advance(Topology topology, List<Headway> reports) {
+    Growth growth = requireNonNull(topology.growth());
+    Growth next = growth.next(reports, topology.shardGroups(), clock.now());
     if (!next.equals(growth)) {
       // Its answer would wait for a dead node's lease, and the next stage cannot.
       var _ = metadata.propose(new Proposal.AdvanceGrowth(growth, next));

@@ -83,6 +83,16 @@ public record Topology(
     return isInUse(group) || (growth != null && group < growth.founded());
   }
 
+  /** How many groups there are for shards, in use or not. */
+  public int shardGroups() {
+    return groups.size() - 1;
+  }
+
+  /** Whether a growth is under way, or has left groups that are still to be founded. */
+  public boolean hasGrowthToTend() {
+    return growth != null && (growth.isUnderWay() || growth.founded() < shardGroups());
+  }
+
   /** Why it cannot begin to grow to so many shards, in words for an operator; null if it can. */
   public @Nullable String objectionToGrowing(int to, Collection<String> live) {
     if (growth != null && growth.isUnderWay()) {

@@ -8,15 +8,19 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two nodes, two shards, and a quota of ten live workflows. */
 class LiveCountsTest {
   private final List<Node> nodes = new ArrayList<>();
   private long now;
+  private int shards = 2;
   private @Nullable NamespaceQuota quota = new NamespaceQuota(10, null);
 
   private final class Node {
-    final QuotaKeeper keeper = new QuotaKeeper(_ -> {}, this::tell, () -> 2, () -> 2, _ -> quota);
+    final QuotaKeeper keeper =
+        new QuotaKeeper(_ -> {}, this::tell, () -> 2, () -> shards, _ -> quota);
     final AdmissionController admission = new AdmissionController(() -> now, keeper);
 
     Node() {
@@ -114,5 +118,33 @@ class LiveCountsTest {
     pass(2_000);
 
     assertThat(real.fill(other)).isZero();
+  }
+
+  private void heed(int count, boolean isSealing) {
+    shards = count;
+    nodes.forEach(node -> node.keeper.heed(count, isSealing));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acrossAGrowthEachWorkflowCountsOnce(boolean parentIsFirst) {
+    var here = new Node();
+    var there = new Node();
+    heed(2, false);
+    var parents = List.of(here.lead(0, 1, 5), there.lead(1, 1, 2));
+    heed(2, true);
+    parents.forEach(LiveCounts.Seat::end);
+    heed(4, false);
+
+    LiveCounts.Seat first = here.lead(parentIsFirst ? 0 : 2, 2, 3);
+    assertThat(here.fill(first)).as("while the others have not counted").isEqualTo(3);
+
+    here.add(first, -2);
+    there.lead(3, 2, 1);
+    there.lead(parentIsFirst ? 2 : 0, 2, 2);
+    assertThat(here.fill(first)).as("while only a parent has not").isEqualTo(2);
+
+    there.lead(1, 2, 0);
+    assertThat(here.fill(first)).isOne();
   }
 }

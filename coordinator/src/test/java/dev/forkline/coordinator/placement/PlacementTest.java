@@ -2,6 +2,8 @@ package dev.forkline.coordinator.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.growth.Growth;
+import dev.forkline.testkit.KnownBug;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -233,5 +235,23 @@ class PlacementTest {
 
   private static Contact contact(int number, int zones) {
     return new Contact("c" + number, "zone" + number % zones, "host:1", "host:2");
+  }
+
+  /** An earlier release could leave it so. */
+  @Test
+  @KnownBug("GR2")
+  void aGroupThatLostItsMajorityBeforeItWasFoundedIsPlacedAnew() {
+    Topology first =
+        Topology.found("test", 1, 3, List.of(contact(0, 3), contact(1, 3), contact(2, 3)));
+    Topology stuck =
+        Placement.withGroupsFor(first, 2, first.staying())
+            .with(Growth.begin(null, 1, 2, 0).abandoned("cancelled", 0))
+            .with(contact(4, 3))
+            .with(contact(5, 3))
+            .removing(contact(1, 3).id())
+            .removing(contact(2, 3).id());
+
+    assertThat(Placement.withGroupsFor(stuck, 2, stuck.staying()).group(1).members())
+        .containsExactlyInAnyOrderElementsOf(stuck.staying());
   }
 }

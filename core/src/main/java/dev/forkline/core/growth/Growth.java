@@ -109,6 +109,15 @@ public record Growth(
     };
   }
 
+  /**
+   * Groups that a cancel has left half founded could never move, so they are founded all the same.
+   */
+  public Growth next(Collection<Headway> reports, int groups, long now) {
+    return !isUnderWay() && founded < groups && all(groups, reports, _ -> true)
+        ? new Growth(attempt, first, from, to, stage, since, groups, failures, setback)
+        : next(reports, now);
+  }
+
   private static boolean all(int shards, Collection<Headway> reports, Predicate<Headway> ready) {
     return reports.stream()
             .filter(ready)
