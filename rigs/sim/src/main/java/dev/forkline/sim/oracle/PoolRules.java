@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 
 /** A step fails for want of a worker only if its own pool had none, and its time is over. */
 record PoolRules(World world, History history) {
-  boolean explains(Course course, ScriptStep.Use use, String error) {
+  /** The step may have been committed since, if a resume has inherited one of its items. */
+  boolean explains(Course course, int step, ScriptStep.Use use, String error) {
     Tool pinned = Tool.of(requireNonNull(course.program.tools().get(use.tool())));
     List<Tool> definitions =
         Stream.concat(Stream.of(pinned), history.redefinitions.stream().map(it -> it.tool()))
@@ -25,8 +26,7 @@ record PoolRules(World world, History history) {
     // The replies of this step's other items have moved the former.
     long turnAt =
         Math.min(
-            course.earliestTurn,
-            course.committedAt.isEmpty() ? course.startedAt : course.committedAt.getLast());
+            course.earliestTurn, step == 0 ? course.startedAt : course.committedAt.get(step - 1));
     long overAt = Math.max(turnAt, course.startedAt) + allowed - world.maxSkewMillis();
     boolean explained =
         definitions.stream()

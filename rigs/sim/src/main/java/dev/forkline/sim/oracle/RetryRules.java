@@ -73,7 +73,7 @@ record RetryRules(World world, History history) {
    * A retry that is ordered at its step's time-out can wait for room until the attempt has ended.
    */
   private long patienceMillis(Exchange attempt, Course course) {
-    return attempt.call.idempotencyKey() == null
+    return attempt.step >= 0
             && world.mix().has(Fault.SHORT_OF_ROOM)
             && course.script.steps().get(attempt.step).action() instanceof ScriptStep.Use use
             && use.timeoutMillis() > 0
