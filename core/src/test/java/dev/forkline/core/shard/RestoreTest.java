@@ -10,6 +10,7 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.List;
@@ -240,7 +241,7 @@ class RestoreTest {
   }
 
   @Test
-  void butAPersonIsAskedIfANewWriteHasTakenTheKeySince() {
+  void evenIfANewWriteHasTakenTheKeySince() {
     Story story = heldAtAKey();
     submitUnheld(story);
     story.restore(story.batches.size());
@@ -250,10 +251,11 @@ class RestoreTest {
     Json input = Story.json("{}");
     story.ask(new Request.Submit(Story.key("new"), "story-2", input, Mode.SERIAL, false, "", null));
     story.endWrite(DONE);
+    story.failOver();
 
     releaseAfter(story, 20_000);
 
-    assertThat(story.status("held")).isEqualTo(Status.IN_DOUBT);
+    assertThat(story.get("held").steps()).extracting(StepRecord::sharedFrom).contains("other");
     assertThat(story.writes).noneMatch(it -> it.write().workflow().id().equals("held"));
   }
 

@@ -14,6 +14,7 @@ import dev.forkline.core.shard.term.ShardMail;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WriteId;
 import java.util.LinkedHashMap;
@@ -91,12 +92,21 @@ public final class KeyLocks {
     return new KeyId(key.namespace(), key.tool(), digest);
   }
 
+  /**
+   * The same for a write of the cluster of a backup, whose holder a held step has never heard of.
+   */
+  private static KeyId restoredId(KeyId key) {
+    return new KeyId(key.namespace(), key.tool(), Digests.of(key.digest(), "restored"));
+  }
+
   /** Answers a claim that waited on an earlier holder, whose receipt it has not logged. */
   private boolean sharesDisplaced(KeyMessage.Claim claim) {
-    if (claim.doubted() == null) {
-      return false;
-    }
-    SharedKey kept = displaced(claim.key(), claim.doubted());
+    return (claim.doubted() != null
+            && shares(claim, kept(displacedId(claim.key(), claim.doubted()))))
+        || (claim.restoredAt() != null && shares(claim, kept(restoredId(claim.key()))));
+  }
+
+  private boolean shares(KeyMessage.Claim claim, @Nullable SharedKey kept) {
     if (kept == null || !wasMadeWithin(claim, kept) || !isSurelyARepeat(claim, kept)) {
       return false;
     }
@@ -108,8 +118,7 @@ public final class KeyLocks {
     return true;
   }
 
-  private @Nullable SharedKey displaced(KeyId key, WriteId holder) {
-    KeyId id = displacedId(key, holder);
+  private @Nullable SharedKey kept(KeyId id) {
     Slot unstored = slots.get(id);
     return unstored != null ? unstored.key : context.store.key(id);
   }
@@ -133,11 +142,13 @@ public final class KeyLocks {
   private static long waitBegan(
       KeyMessage.Claim claim, long since, SharedKey.@Nullable Receipt receipt) {
     Long restoredAt = claim.restoredAt();
-    return restoredAt != null
-            && receipt != null
-            && (receipt.restored() != null || receipt.at() <= restoredAt)
+    return restoredAt != null && isFromBefore(restoredAt, receipt)
         ? Math.min(since, restoredAt)
         : since;
+  }
+
+  private static boolean isFromBefore(long restoredAt, SharedKey.@Nullable Receipt receipt) {
+    return receipt != null && (receipt.restored() != null || receipt.at() <= restoredAt);
   }
 
   private boolean isHeld(KeyMessage.Claim claim) {
@@ -335,15 +346,22 @@ public final class KeyLocks {
       if (key != null
           && (rival != null || context.now() < requireNonNullElse(key.keptUntil(), 0L))) {
         invariant(key.mayBeDisplaced(), "growth can tell what may be displaced", id);
-        Slot kept = slot(displacedId(id, key.holder()));
-        kept.change(key.movedTo(kept.id));
-        kept.dropIfSettled();
+        slot(displacedId(id, key.holder())).keep(key);
+        Restore restore = context.node.catalog().restore();
+        if (restore != null && isFromBefore(restore.at(), key.receipt())) {
+          slot(restoredId(id)).keep(key);
+        }
       }
       Boolean revised = (claim.spelling() != null && claim.spelling().older()) ? null : true;
       change(
           new SharedKey(
               id, claim.claimant(), claim.windowMillis(), null, revised, null, precursors));
       askHolder();
+    }
+
+    private void keep(SharedKey displaced) {
+      change(displaced.movedTo(id));
+      dropIfSettled();
     }
 
     void askHolder() {
@@ -412,7 +430,7 @@ public final class KeyLocks {
 
     private @Nullable SharedKey supplantedBy(SharedKey freed) {
       WriteId holder = freed.precursors() == null ? null : freed.precursors().supplanted();
-      SharedKey kept = holder == null ? null : displaced(id, holder);
+      SharedKey kept = holder == null ? null : kept(displacedId(id, holder));
       return kept == null ? null : kept.movedTo(id);
     }
 
