@@ -54,6 +54,15 @@ class LingeringTest extends Rig {
   }
 
   @Test
+  void aLateAnswerThatAsksForAnotherTryIsPassedOn() throws Exception {
+    CallId call = overdue();
+
+    server.seen.getFirst().reply(429, "");
+
+    assertThat(leader.outcomeOf(call)).isInstanceOf(Outcome.NotApplied.class);
+  }
+
+  @Test
   void aLateRefusalOnlyEndsIt() throws Exception {
     CallId call = overdue();
 

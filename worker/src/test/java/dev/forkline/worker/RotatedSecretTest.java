@@ -7,6 +7,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import dev.forkline.worker.secret.Secrets;
 import java.util.List;
 import java.util.Map;
@@ -78,12 +79,7 @@ class RotatedSecretTest extends Rig {
     String next = "the-next-cluster-token";
 
     for (String tokens : List.of(old + "\n" + next, next + "\n" + old, next)) {
-      worker.close();
-      leader.close();
-      leader = new StandInLeader("c1", tokens);
-      worker = leader.startWorker(new Secrets(directory, Map.of()), tokens);
-      leader.read(tool("read"), "{}"); // It takes the original's number.
-      leader.send(new Downlink.Compare(fingerprint));
+      restartWith(tokens, fingerprint);
       putSecret("KEY", "second-key");
       assertThat(resend(tool, original)).asString().contains("Rejected", "has changed");
       putSecret("KEY", "first-key");
@@ -195,5 +191,28 @@ class RotatedSecretTest extends Rig {
 
   private Outcome resend(Json tool, CallId original) throws Exception {
     return leader.outcomeOf(leader.release(tool, "{}", call -> call.asResend().like(original)));
+  }
+
+  @KnownBug("KN36")
+  @Test
+  void itLeavesAfterTheClustersTokenIsReplacedAtOneStroke() throws Exception {
+    Json tool = tool("write", "deduplicates: 1h", "body: {key: '${{ secrets.KEY }}'}");
+    server.script = request -> request.reply(502, "");
+    putSecret("KEY", "first-key");
+    Uplink.Fingerprint fingerprint = sendOriginal(tool);
+    leader.outcomeOf(fingerprint.original());
+
+    restartWith("the-next-cluster-token", fingerprint);
+
+    assertThat(resend(tool, fingerprint.original())).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  private void restartWith(String tokens, Uplink.Fingerprint logged) throws Exception {
+    worker.close();
+    leader.close();
+    leader = new StandInLeader("c1", tokens);
+    worker = leader.startWorker(new Secrets(directory, Map.of()), tokens);
+    leader.read(tool("read"), "{}"); // It takes the original's number.
+    leader.send(new Downlink.Compare(logged));
   }
 }

@@ -131,6 +131,11 @@ final class WriteAttempts {
     if (attempt.outcome == null) {
       open--;
     } else {
+      if (outcome instanceof Outcome.NotApplied refusal) {
+        // Its leader may have logged the time-out as its end, which only a success can follow.
+        ended(call, new Outcome.Unknown("after its time-out: " + refusal.reason(), 0), now);
+        return;
+      }
       invariant(
           outcome instanceof Outcome.Succeeded || outcome instanceof Outcome.Unknown,
           "a late reply settles a write only as applied",

@@ -2,10 +2,12 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -176,5 +178,20 @@ class StopAndHoldTest {
     story.pass(3000);
     story.replicating = true;
     story.pass(1);
+  }
+
+  @Test
+  void aLateAnswerThatAsksForAnotherTryNeedsNoPerson() {
+    Story story = writing("page");
+    var sent = story.writes.getLast();
+    story.report(new FromWorker.WriteOpen(sent.call().id(), sent.write(), 30_000L));
+    assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
+
+    story.endWrite(new Outcome.NotApplied("HTTP 429", 0, true));
+    story.pass(1000);
+    story.endWrite(Story.success("{}"));
+
+    assertThat(story.writes).filteredOn(it -> it.write().equals(sent.write())).hasSize(2);
+    assertThat(story.get("a").steps().getFirst().result()).isEqualTo(StepRecord.Result.COMPLETED);
   }
 }

@@ -107,9 +107,10 @@ final class HttpCall {
       return;
     }
     Consumer<Outcome> told =
-        outcome ->
-            report.accept(
-                late ? Verdicts.afterTimeOut(outcome) : Verdicts.unlessOfACopy(outcome, reply));
+        outcome -> {
+          Outcome own = Verdicts.unlessOfACopy(outcome, reply);
+          report.accept(late ? Verdicts.afterTimeOut(own) : own);
+        };
     ReplyRoom room = first.room();
     Executor reading = CallThreads.forReply(reply, room.line(), thread);
     // Only a redirect has an effect, since a tool with pages is never read inline.
