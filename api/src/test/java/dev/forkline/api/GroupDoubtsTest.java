@@ -66,4 +66,35 @@ class GroupDoubtsTest {
 
     assertThat(team.settled("w").at("/steps/0/output")).hasToString("[8,9]");
   }
+
+  @Test
+  void anEndedWorkflowListsEachDoubtThatHoldsAKey() {
+    run(
+        """
+    steps:
+      - {id: s, tool: flaky, for_each: [1, 2], at_once: 2, args: {n: "${{ item }}"},
+         idempotency_key: "${{ item }}", idempotency_window: 1h, on_doubt: continue}
+      - {id: t, tool: flaky, args: {n: 3}, idempotency_key: last, idempotency_window: 1h,
+         on_doubt: continue}
+    """);
+    JsonNode state = team.settled("w");
+    JsonNode doubts = state.path("doubts");
+
+    assertThat(state.path("status").asText()).isEqualTo("completed");
+    assertThat(state.has("next_step")).isFalse();
+    assertThat(doubts.findValuesAsText("n")).containsExactly("1", "2", "3");
+    assertThat(doubts.findValuesAsText("index")).containsExactly("0", "1");
+    assertThat(doubts.findValuesAsText("halted")).hasSize(3);
+    assertThat(doubts.findValuesAsText("idempotency_key")).hasSize(3).doesNotHaveDuplicates();
+
+    String word =
+        "{'step': 's', 'index': 1, 'attempt': %s, 'outcome': 'applied'}"
+            .formatted(doubts.at("/1/attempt"));
+    assertThat(
+            team.post("/workflows/w/resolve", word)
+                .expect(200)
+                .path("doubts")
+                .findValuesAsText("n"))
+        .containsExactly("1", "3");
+  }
 }

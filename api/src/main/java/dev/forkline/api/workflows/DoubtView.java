@@ -9,6 +9,7 @@ import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -107,10 +108,7 @@ record DoubtView(
       return List.of();
     }
     Doubt left = found.remarks().notice();
-    boolean halted =
-        left == null
-            ? found.progress().stop() != null
-            : !left.write().isNotice() || found.progress().wasCancelled();
+    boolean halted = left == null ? found.progress().stop() != null : isHalted(left, found);
     NextStep next = found.remarks().next();
     boolean toldByNext = next != null && next.doubts() == null;
     return shownBy(found).stream()
@@ -123,6 +121,26 @@ record DoubtView(
                     toldByNext ? List.of() : neededBySharers.apply(shown),
                     Details.of(found, shown)))
         .toList();
+  }
+
+  /** From the answer to {@link Request.Get#leftDoubts}. */
+  static List<DoubtView> allLeft(
+      Reply.Found left, Function<ShownDoubt, List<String>> neededBySharers) {
+    var byStep = new HashMap<String, List<String>>(); // No key's text is known, so items are alike.
+    return shownBy(left).stream()
+        .map(
+            shown ->
+                of(
+                    left.submission().key(),
+                    shown,
+                    isHalted(shown.doubt(), left),
+                    byStep.computeIfAbsent(shown.step(), _ -> neededBySharers.apply(shown)),
+                    Details.of(left, shown)))
+        .toList();
+  }
+
+  private static boolean isHalted(Doubt left, Reply.Found found) {
+    return !left.write().isNotice() || found.progress().wasCancelled();
   }
 
   /** Null unless the state shows the very doubt that this word is about. */

@@ -5,6 +5,7 @@ import dev.forkline.api.observe.TraceParent;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
@@ -70,7 +71,7 @@ record WorkflowView(
       Reply.Found found, @Nullable List<StepView> steps, ApiRequest apiRequest) {
     if (!NeededOutput.isAskedFor(found)) {
       return CompletableFuture.completedFuture(
-          view(found, steps, apiRequest.coordinator().lead(), _ -> List.of()));
+          view(found, steps, apiRequest.coordinator().lead(), null, _ -> List.of()));
     }
     LocalCatalog catalog = apiRequest.coordinator().catalog();
     return CompletableFuture.supplyAsync(
@@ -79,14 +80,28 @@ record WorkflowView(
                 found,
                 steps,
                 apiRequest.coordinator().lead(),
+                leftDoubts(found, apiRequest),
                 shown -> NeededOutput.ofSharers(found, shown, catalog)),
         Thread::startVirtualThread);
+  }
+
+  /** The state of an ended workflow has room for one doubt. Null if no more can be told. */
+  private static Reply.@Nullable Found leftDoubts(Reply.Found found, ApiRequest apiRequest) {
+    if (found.remarks().left() == null) {
+      return null;
+    }
+    Reply reply =
+        apiRequest.coordinator().ask(Request.Get.leftDoubts(found.submission().key())).join();
+    return reply instanceof Reply.Found left && left.progress().status() == Status.IN_DOUBT
+        ? left
+        : null;
   }
 
   private static WorkflowView view(
       Reply.Found found,
       @Nullable List<StepView> steps,
       Lead clock,
+      Reply.@Nullable Found left,
       Function<ShownDoubt, List<String>> neededBySharers) {
     Submission submission = found.submission();
     Progress progress = found.progress();
@@ -95,7 +110,10 @@ record WorkflowView(
     Json output = ended == null ? null : ended.output();
     int leftOut = steps == null ? 0 : progress.committed() - steps.size();
     long lead = submission.leadMillis();
-    List<DoubtView> doubts = DoubtView.all(found, neededBySharers);
+    List<DoubtView> doubts =
+        left == null
+            ? DoubtView.all(found, neededBySharers)
+            : DoubtView.allLeft(left, neededBySharers);
     return new WorkflowView(
         submission.key().id(),
         submission.key().namespace(),

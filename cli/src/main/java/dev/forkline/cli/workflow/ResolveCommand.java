@@ -10,6 +10,7 @@ import dev.forkline.client.ForklineException;
 import dev.forkline.client.Workflows;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -131,14 +132,18 @@ public final class ResolveCommand extends WorkflowCommand {
   }
 
   private JsonNode chosenDoubt(JsonNode state) {
+    // Once a workflow has ended, the attempts of its items have different numbers.
+    boolean byAttempt = attempt != null && Workflows.hasEnded(state);
     List<JsonNode> fitting =
         state
             .path("doubts")
             .valueStream()
             .filter(it -> step == null || step.equals(it.path("step").asText()))
             .filter(it -> index == null || index == it.path("index").asInt(-1))
+            .filter(it -> !byAttempt || Objects.equals(attempt, it.path("attempt").asInt()))
             .toList();
-    if (fitting.size() > 1 || (index == null && fitting.stream().anyMatch(it -> it.has("index")))) {
+    if (fitting.size() > 1
+        || (index == null && !byAttempt && fitting.stream().anyMatch(it -> it.has("index")))) {
       throw new IllegalArgumentException(
           fitting.stream()
               .map(WorkflowPrinter::optionsFor)

@@ -115,6 +115,14 @@ public sealed interface Request {
     public static Get now(WorkflowKey key) {
       return new Get(key, 0, 0, Status.RUNNING, Integer.MAX_VALUE);
     }
+
+    /**
+     * Reads all the doubts that an ended workflow has left, in the form of a group that waits at
+     * them. A leader of an earlier release gives the plain state, which has the first.
+     */
+    public static Get leftDoubts(WorkflowKey key) {
+      return new Get(key, Integer.MAX_VALUE, 0, Status.IN_DOUBT, Integer.MIN_VALUE);
+    }
   }
 
   /**

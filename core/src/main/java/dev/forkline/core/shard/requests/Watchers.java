@@ -101,6 +101,8 @@ public final class Watchers implements ProgressListener {
           AnswerPlan plan = plan(watcher.get().key(), watcher.get().fromStep(), false);
           if (plan != null && !isOver(watcher, plan.progress())) {
             watch(watcher);
+          } else if (plan != null && watcher.get().equals(Request.Get.leftDoubts(plan.key()))) {
+            show(watcher.id(), plan.key(), withLeftDoubts(plan));
           } else {
             show(watcher.id(), watcher.get().key(), plan);
           }
@@ -171,9 +173,27 @@ public final class Watchers implements ProgressListener {
             remarks(key, progress));
   }
 
+  private AnswerPlan withLeftDoubts(AnswerPlan plan) {
+    if (plan.remarks().notice() == null) {
+      return plan;
+    }
+    WorkflowKey key = plan.key();
+    Progress waiting =
+        plan.progress()
+            .withPhase(Phase.Doubting.of(LeftDoubts.of(context, key, writes.leftInDoubt(key))));
+    NextStep details = new GroupDoubts(context.store, writes, key, null, waiting).describe();
+    return new AnswerPlan(
+        key,
+        waiting,
+        plan.fromStep(),
+        false,
+        new Reply.Remarks(0, null, null, details, null, null));
+  }
+
   private Reply.Remarks remarks(WorkflowKey key, Progress committed) {
     // A live workflow's state has room for one doubt only, so any others wait for its end.
-    WriteDriver left = committed.status().isEnded() ? writes.leftInDoubt(key) : null;
+    WriteDriver left =
+        committed.status().isEnded() ? Iterables.getFirst(writes.leftInDoubt(key), null) : null;
     boolean fourth = context.hasFormat(Formats.FOURTH);
     return new Reply.Remarks(
         endings.committedAt(key),

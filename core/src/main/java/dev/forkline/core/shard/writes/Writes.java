@@ -175,13 +175,12 @@ public final class Writes {
         : of(workflow).stream().filter(WriteDriver::isNoticeKeptBack).toList();
   }
 
-  /** One whose doubt outlives its step. */
-  public @Nullable WriteDriver leftInDoubt(WorkflowKey workflow) {
+  /** Those whose doubts outlive their steps. */
+  public List<WriteDriver> leftInDoubt(WorkflowKey workflow) {
     return of(workflow).stream()
         .filter(write -> write.order().id().isNotice() || write.order().sharedKey() != null)
         .filter(write -> write.doubt() != null)
-        .findFirst()
-        .orElse(null);
+        .toList();
   }
 
   public void onEnded(WorkerId worker, FromWorker.WriteEnded ended) {
