@@ -153,4 +153,16 @@ class EchoedSecretsTest extends Rig {
       }
     }
   }
+
+  @Test
+  void aReplyThatItsMasksTakePastTheBoundIsTooLarge() throws Exception {
+    putSecret("USER", "elastic");
+    server.script = request -> request.reply(200, "[" + "\"elastic\",".repeat(400_000) + "1]");
+    String header = "headers: {X-User: '${{ secrets.USER }}'}";
+    String why = "the reply is larger than 4 MiB once its secrets are masked";
+
+    assertThat(leader.read(tool("read", header), "{}").bytes()).isZero();
+    assertThat(leader.write(tool("write", header), "{}"))
+        .isEqualTo(new Outcome.Succeeded(Json.NULL, why));
+  }
 }

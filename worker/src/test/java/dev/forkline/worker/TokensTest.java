@@ -11,6 +11,7 @@ import dev.forkline.worker.auth.AwsSigner;
 import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;
 import java.nio.charset.Charset;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.AutoClose;
@@ -124,5 +125,34 @@ class TokensTest extends Rig {
     assertThat(leader.read(guarded("read"), "{}")).isEqualTo(success("{}"));
     assertThat(server.seen.getFirst().headers())
         .containsEntry("Authorization", "Bearer a-long-token");
+  }
+
+  @Test
+  void eachRoundOfAPollGetsThatOneMoreToken() throws Exception {
+    issue("\"expires_in\":600");
+    var statuses = List.of(401, 200, 401, 401, 401);
+    server.script = request -> request.reply(statuses.get(server.seen.size() - 1), "{}");
+
+    for (String outcome :
+        List.of("NotApplied", "Succeeded", "NotApplied", "NotApplied", "Rejected")) {
+      assertThat(leader.read(guarded("read"), "{}")).asString().startsWith(outcome);
+    }
+  }
+
+  @Test
+  void aPatientCallDoesNotDependOnAnImpatientOnesRequestForAToken() throws Exception {
+    Json patient = guarded("write");
+    issue("\"expires_in\":600");
+    ScriptedTool.Script prompt = issuer.script;
+    issuer.script =
+        request -> {
+          if (!request.equals(issuer.seen.getFirst())) {
+            prompt.answer(request);
+          }
+        };
+    leader.startRead(Json.parse(guarded("read").toString().replace("10m", "30s")), "{}");
+    until(() -> !issuer.seen.isEmpty());
+
+    assertThat(leader.write(patient, "{}")).isEqualTo(success("{}"));
   }
 }

@@ -2,6 +2,11 @@ package dev.forkline.core.speculation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.state.Mode;
+import dev.forkline.testkit.KnownBug;
+import java.util.HashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,11 +43,52 @@ class CachedGuessesTest {
     assertThat(guesses(SKIPPED, "POST")).isOne();
   }
 
+  @Test
+  @KnownBug("KN4")
+  void aReadThatIsMadeAgainDoesNotGetItsOwnEarlyReply() {
+    assertThat(pagesAfterARecovery(Mode.SPECULATIVE)).isZero();
+  }
+
+  @Test
+  void theSerialRunSeesThatRecoveryThroughTheSameCache() {
+    assertThat(pagesAfterARecovery(Mode.SERIAL)).isZero();
+  }
+
+  private static int pagesAfterARecovery(Mode mode) {
+    Drill drill =
+        drill(
+            """
+            steps:
+              - {id: slow, tool: users}
+              - {id: later, tool: health}
+              - {id: check, tool: logs, args: {of: db}}
+              - {id: page, tool: chat, if: steps.check.sick}
+            """,
+            "GET");
+    var sick = new AtomicBoolean(true);
+    var cache = new HashMap<String, String>();
+    drill.mode = mode;
+    drill
+        .takes("slow", () -> 20_000)
+        .answers("later", _ -> Boolean.toString(sick.getAndSet(false)))
+        .answers("check", args -> cache.computeIfAbsent(args, _ -> "{'sick':" + sick + "}"));
+    return drill.run().of("page").size();
+  }
+
   private static int guesses(String runbook, String method) {
+    return drill(runbook, method)
+        .answers("a", "{'sick':false,'culprit':'db'}")
+        .train(10)
+        .run()
+        .guessed()
+        .size();
+  }
+
+  private static Drill drill(String runbook, String method) {
     var drill = new Drill(runbook);
     drill.redefine(
-        "{'kind':'tool','name':'logs','effect':'read','url':'http://a/','method':'%s','path':'/${{ args.of }}'}"
+        "{'kind':'tool','name':'logs','effect':'read','fresh_for':'10s','url':'http://a/','method':'%s','path':'/${{ args.of }}'}"
             .formatted(method));
-    return drill.answers("a", "{'sick':false,'culprit':'db'}").train(10).run().guessed().size();
+    return drill;
   }
 }

@@ -61,7 +61,12 @@ public record ReplyReader(
     return switch (reply.body()) {
       case Payload.Value(var json) when json.size() > Limits.MAX_OUTPUT_BYTES ->
           Evaluated.failed(tooLarge(Limits.MAX_OUTPUT_BYTES));
-      case Payload.Value(var json) -> Evaluated.of(mask.apply(json));
+      case Payload.Value(var json) -> {
+        Json masked = mask.apply(json);
+        yield masked.size() > Limits.MAX_OUTPUT_BYTES
+            ? Evaluated.failed(tooLarge(Limits.MAX_OUTPUT_BYTES) + " once its secrets are masked")
+            : Evaluated.of(masked);
+      }
       case Payload.Other _ ->
           Evaluated.failed(
               "the reply is not JSON, or is nested too deeply."

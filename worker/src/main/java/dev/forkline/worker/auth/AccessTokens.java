@@ -106,6 +106,7 @@ public final class AccessTokens {
     private volatile @Nullable AccessToken token;
     private @Nullable CompletableFuture<AccessToken> fetching;
     private long askedAt;
+    private long askedForMillis;
 
     Holder(Grant grant) {
       this.grant = grant;
@@ -115,14 +116,19 @@ public final class AccessTokens {
       return http.now() - askedAt;
     }
 
-    /** While an old token {@code serves}, a server that has just failed is left alone. */
+    /**
+     * While an old token {@code serves}, a server that has just failed is left alone. An open
+     * request is shared unless it will give up far sooner than this call need.
+     */
     synchronized CompletableFuture<AccessToken> fetch(
         Origin origin, long timeoutMillis, boolean serves) {
       if (fetching == null
           || (fetching.isDone()
-              && !(serves
+              ? !(serves
                   && fetching.isCompletedExceptionally()
-                  && askedMillisAgo() < RENEW_AGAIN_MILLIS))) {
+                  && askedMillisAgo() < RENEW_AGAIN_MILLIS)
+              : !serves && timeoutMillis > 4 * askedForMillis)) {
+        askedForMillis = timeoutMillis;
         long now = http.now();
         askedAt = now;
         var order = new Order(origin, grant.request(), false, Long.MAX_VALUE, now + timeoutMillis);

@@ -9,7 +9,11 @@ import java.util.SequencedSet;
 final class SecondChances {
   private static final int MAX_REMEMBERED = 4_096;
 
-  private record Read(WorkflowKey workflow, String step, String args) {}
+  private record Read(WorkflowKey workflow, String step, String args) {
+    Read(ToolCall call) {
+      this(call.workflow(), call.step(), call.args().digest());
+    }
+  }
 
   private final SequencedSet<Read> taken = new LinkedHashSet<>();
 
@@ -18,6 +22,13 @@ final class SecondChances {
     if (taken.size() > MAX_REMEMBERED) {
       taken.removeFirst();
     }
-    return taken.add(new Read(call.workflow(), call.step(), call.args().digest()));
+    return taken.add(new Read(call));
+  }
+
+  /** After a success, since the next round of a poll is the same read by name. */
+  synchronized void giveBack(ToolCall call) {
+    if (!taken.isEmpty()) {
+      taken.remove(new Read(call));
+    }
   }
 }
