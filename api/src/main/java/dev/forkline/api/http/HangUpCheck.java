@@ -21,8 +21,9 @@ final class HangUpCheck extends ChannelInboundHandlerAdapter {
   private void decide(ChannelHandlerContext context) {
     if (context.channel().isActive()) {
       context.pipeline().remove(this);
-      kept.forEach(context::fireChannelRead);
-      context.fireChannelReadComplete();
+      // From the pipeline's head, whose meter must see what the decoders keep of them.
+      kept.forEach(context.pipeline()::fireChannelRead);
+      context.pipeline().fireChannelReadComplete();
     } else {
       kept.forEach(ReferenceCountUtil::release);
     }

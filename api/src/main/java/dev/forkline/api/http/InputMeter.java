@@ -37,12 +37,22 @@ final class InputMeter extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
+    if (account.isClosed()) {
+      ((ByteBuf) bytes).release();
+      return;
+    }
     int read = ((ByteBuf) bytes).readableBytes();
     unfinished = Math.min(unfinished + read, MOST_BYTES);
     kept = 0;
     context.fireChannelRead(bytes);
     kept = keptOfLastRead(context.pipeline(), read);
     count();
+  }
+
+  /** A pipeline is taken apart from its tail, so this handler is the last to go. */
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    account.free();
   }
 
   /** What came before the last read has reached a handler, which counts whatever it keeps. */

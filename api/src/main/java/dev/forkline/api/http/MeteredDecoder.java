@@ -1,7 +1,10 @@
 package dev.forkline.api.http;
 
+import static dev.forkline.api.http.OpenRequests.HEADER_BYTES;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import io.vertx.core.http.Http1ServerConfig;
 import io.vertx.core.http.impl.http1.VertxHttpRequestDecoder;
@@ -9,12 +12,13 @@ import java.util.List;
 
 /** Counts the headers of an unfinished HTTP/1 request against its client, who needs no token. */
 final class MeteredDecoder extends VertxHttpRequestDecoder {
-  /** About what a header costs beside its text, which may be three bytes. */
-  private static final int HEADER_BYTES = 128;
+  /** One read can hold thousands of headers, so they are counted in steps of this many bytes. */
+  private static final int STEP_BYTES = 8 << 10;
 
   private final UnreadAnswers.Account account;
   private Runnable giveBack = () -> {};
   private long unfinished;
+  private long counted;
 
   MeteredDecoder(Http1ServerConfig config, UnreadAnswers.Account account) {
     super(config);
@@ -24,6 +28,12 @@ final class MeteredDecoder extends VertxHttpRequestDecoder {
   @Override
   protected AsciiString splitHeaderName(byte[] line, int start, int length) {
     unfinished += HEADER_BYTES;
+    if (unfinished > counted + STEP_BYTES) {
+      count(unfinished);
+      if (account.isClosed()) {
+        throw new TooLongHttpHeaderException("There is no room for these headers.");
+      }
+    }
     return super.splitHeaderName(line, start, length);
   }
 
@@ -37,17 +47,20 @@ final class MeteredDecoder extends VertxHttpRequestDecoder {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    count(unfinished + actualReadableBytes());
+    super.channelReadComplete(context);
+  }
+
+  private void count(long held) {
     giveBack.run();
-    long held = unfinished + actualReadableBytes();
+    counted = held;
     // The end of a chunk is also read without any result.
     giveBack = held > HEADER_BYTES ? account.hold(held) : () -> {};
-    super.channelReadComplete(context);
   }
 
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) throws Exception {
-    giveBack.run();
-    giveBack = () -> {};
+    count(0);
     super.handlerRemoved0(context);
   }
 }

@@ -11,7 +11,8 @@ final class OpenRequests {
   /** About what a request costs on this node and at its leader, beside its text. */
   private static final int REQUEST_BYTES = 3 << 10;
 
-  private static final int HEADER_BYTES = 64;
+  /** About what a header costs beside its text, which may be three bytes. */
+  static final int HEADER_BYTES = 128;
 
   /** No more threads build trees, so smaller ones need no counting. Virtual ones use every core. */
   private static final int TREES_AT_ONCE = 10 + Runtime.getRuntime().availableProcessors();

@@ -1,40 +1,74 @@
 package dev.forkline.api.http;
 
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what a node holds for clients that do not read their answers, or do not end their headers
- * or the requests that it has refused. Past the bound, the connection that holds most is cut off.
+ * or the requests that it has refused. Near the bound, the connection that holds most is cut off.
+ * Its memory is free only once its event loop has taken it apart, so it counts until then, and at
+ * the bound itself whoever asks for more is cut off.
  */
 final class UnreadAnswers {
   /** About what a stream costs while its answer waits, beside the text. */
   static final int STREAM_BYTES = 2 << 10;
 
+  /** A usual request or answer takes less, and finds room even at the bound. */
+  private static final int USUAL_BYTES = 8 << 10;
+
   private final long maxBytes;
-  private final Map<Account, Long> held = new HashMap<>();
+  private final long maxOpenBytes;
+  private final Set<Account> holders = new HashSet<>();
   private long total;
+  private long ofOpen;
 
   UnreadAnswers(long maxBytes) {
     this.maxBytes = maxBytes;
+    maxOpenBytes = maxBytes - maxBytes / 4;
   }
 
   /** One connection's part. Any thread may use it. */
   final class Account {
     private final Runnable cutOff;
+    private long held;
     private boolean closed;
+    private boolean freed;
 
     private Account(Runnable cutOff) {
       this.cutOff = cutOff;
     }
 
-    /** Returns what gives the bytes back, which must run once at most. */
+    /**
+     * Returns what gives the bytes back, which must run once at most. If the account is closed
+     * afterwards, build nothing more for it.
+     */
     Runnable hold(long bytes) {
       // One answer, however large, is no sign of a client that does not read.
-      long counted = Math.min(STREAM_BYTES + bytes, maxBytes / 4);
-      add(counted);
+      long counted = Math.min(STREAM_BYTES + bytes, maxOpenBytes / 4);
+      Account loser;
+      synchronized (UnreadAnswers.this) {
+        add(counted);
+        loser = loser();
+        if (loser != null) {
+          loser.close();
+        }
+      }
+      if (loser != null) {
+        loser.cutOff.run();
+      }
       return () -> add(-counted);
+    }
+
+    private @Nullable Account loser() {
+      if (!closed && total > maxBytes && held > USUAL_BYTES) {
+        return this;
+      }
+      return ofOpen > maxOpenBytes
+          ? Collections.max(holders, Comparator.comparingLong(account -> account.held))
+          : null;
     }
 
     /** Whether its connection is gone, or about to go. */
@@ -47,26 +81,38 @@ final class UnreadAnswers {
     void close() {
       synchronized (UnreadAnswers.this) {
         closed = true;
-        total -= held.getOrDefault(this, 0L);
-        held.remove(this);
+        if (holders.remove(this)) {
+          ofOpen -= held;
+        }
+      }
+    }
+
+    /** Its connection has let go of all that it held. */
+    void free() {
+      synchronized (UnreadAnswers.this) {
+        close();
+        add(-held);
+        freed = true;
       }
     }
 
     private void add(long bytes) {
-      Account worst;
       synchronized (UnreadAnswers.this) {
+        if (freed) {
+          return;
+        }
+        held += bytes;
+        total += bytes;
         if (closed) {
           return;
         }
-        held.merge(this, bytes, (before, more) -> before + more == 0 ? null : before + more);
-        total += bytes;
-        if (total <= maxBytes) {
-          return;
+        ofOpen += bytes;
+        if (held == 0) {
+          holders.remove(this);
+        } else {
+          holders.add(this);
         }
-        worst = Collections.max(held.entrySet(), Map.Entry.comparingByValue()).getKey();
-        worst.close();
       }
-      worst.cutOff.run();
     }
   }
 

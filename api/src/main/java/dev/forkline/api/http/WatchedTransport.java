@@ -77,9 +77,11 @@ final class WatchedTransport extends NioTransport implements Transport {
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       var channel = (Channel) accepted;
       var watch = ConnectionWatch.attach(channel, patience, backlog);
+      // The guard must stand right before Vert.x, with nothing between that keeps bytes back.
       channel
           .pipeline()
-          .addFirst(watch.input(), new UpgradeGuard(new MeteredDecoder(HTTP1, watch.account())));
+          .addFirst(watch.input())
+          .addLast(new UpgradeGuard(new MeteredDecoder(HTTP1, watch.account())));
       context.fireChannelRead(channel); // Gives it its event loop.
       if (!channel.isOpen()) {
         return; // A server that is stopping closes it instead.
