@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UnreadAnswers {
   /** About what a stream costs while its answer waits, beside the text. */
-  static final int STREAM_BYTES = 2 << 10;
+  static final int STREAM_BYTES = 4 << 10;
 
   /** A usual request or answer takes less, and finds room even at the bound. */
   private static final int USUAL_BYTES = 8 << 10;
