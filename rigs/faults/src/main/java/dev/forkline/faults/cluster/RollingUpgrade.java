@@ -19,6 +19,9 @@ import java.util.function.Consumer;
 public final class RollingUpgrade {
   private static final Duration LIMIT = Duration.ofMinutes(2);
 
+  /** This release's. An older release may have it too. */
+  private static final int NEWEST_FORMAT = 4;
+
   /**
    * They move leaderships, logs and snapshots between the releases, and restart nodes as they are.
    */
@@ -59,7 +62,9 @@ public final class RollingUpgrade {
       check(format() == olderFormat, "the format stays while " + worker.id() + " is older");
       restart(worker, launcher);
     }
-    check(Clock.await(LIMIT, () -> format() > olderFormat), "the format rises by itself");
+    check(
+        Clock.await(LIMIT, () -> format() == NEWEST_FORMAT),
+        "the format becomes the newest by itself");
     cluster.launchWith(launcher);
     nemesis.run(kinds, seed, Duration.ofNanos(1000 * (end - Clock.now())));
   }
