@@ -3,6 +3,7 @@ package dev.forkline.runbook.file;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.runbook.BareExpressions;
 import dev.forkline.runbook.Field;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.KnownTools;
@@ -325,6 +326,7 @@ public final class Documents {
         if (document.kind() == Document.Kind.RUNBOOK) {
           mistakes.addAll(UnusedArgs.in(document.source(), tools));
           mistakes.addAll(StaleTime.in(document.source(), tools));
+          mistakes.addAll(BareExpressions.in(document.source()));
         } else if (document.kind() == Document.Kind.TOOL && !draft.text("pool").isEmpty()) {
           mistakes.addAll(PoolSecrets.misusedBy(Tool.of(document.source())));
         }
