@@ -29,6 +29,7 @@ import dev.forkline.cli.node.RestoreCommand;
 import dev.forkline.cli.remote.ClientCommand;
 import dev.forkline.cli.remote.ConnectionOptions;
 import dev.forkline.cli.terminal.Exit;
+import dev.forkline.cli.terminal.StandardOutput;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.cli.trial.TestCommand;
 import dev.forkline.cli.workflow.ApproveCommand;
@@ -153,7 +154,7 @@ public final class Forkline {
           "An argument is not text in this locale's encoding. Set LC_ALL to a UTF-8 locale, or use a file.");
       System.exit(Exit.USAGE);
     }
-    System.exit(commandLine(args).execute(args));
+    System.exit(StandardOutput.checked(commandLine(args).execute(args)));
   }
 
   /** Reading a subcommand's options takes time, so only the one that the arguments name is read. */

@@ -17,9 +17,9 @@ import picocli.CommandLine.Spec;
 /** A command's output, as a mixin. A tool's reply cannot move the cursor or forge a line in it. */
 @Command
 public final class Terminal {
-  /** Control characters, line breaks, and the marks that reorder text. */
+  /** Control characters, line breaks, halves of characters, and the marks that reorder text. */
   private static final Pattern UNSAFE =
-      Pattern.compile("[\\p{Cc}\\u061c\\u200e\\u200f\\u2028-\\u202e\\u2066-\\u2069]");
+      Pattern.compile("[\\p{Cc}\\p{Cs}\\u061c\\u200e\\u200f\\u2028-\\u202e\\u2066-\\u2069]");
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;
