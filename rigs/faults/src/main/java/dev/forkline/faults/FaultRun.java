@@ -9,9 +9,11 @@ import dev.forkline.faults.clients.Inspector;
 import dev.forkline.faults.clients.Load;
 import dev.forkline.faults.clients.NeighbourLoad;
 import dev.forkline.faults.clients.Pledges;
+import dev.forkline.faults.clients.SiteLoad;
 import dev.forkline.faults.cluster.FaultKind;
 import dev.forkline.faults.cluster.LocalCluster;
 import dev.forkline.faults.cluster.Nemesis;
+import dev.forkline.faults.cluster.PoolWatch;
 import dev.forkline.faults.cluster.RollingUpgrade;
 import dev.forkline.faults.cluster.Setup;
 import dev.forkline.faults.record.Ask;
@@ -25,6 +27,7 @@ import dev.forkline.faults.tools.Canary;
 import dev.forkline.faults.tools.ToolServer;
 import dev.forkline.faults.tools.World;
 import dev.forkline.faults.workload.Draws;
+import dev.forkline.faults.workload.SiteWrite;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -55,6 +58,7 @@ final class FaultRun {
   private final RestoreDrill drill;
   private int toolPort;
   private @Nullable String poolToken;
+  private @Nullable SiteLoad site;
 
   FaultRun(Plan plan, Recorder recorder, Consumer<String> log) {
     this.plan = plan;
@@ -76,13 +80,16 @@ final class FaultRun {
       if (!setup.history().isZero()) {
         recorder.add(new Retention(Clock.micros(setup.history())));
       }
-      try (var api = cluster.connect()) {
+      try (var api = cluster.connect();
+          var _ = new PoolWatch(cluster, api, recorder)) {
         if (setup.pool()) {
           String home = "/v1/namespaces/" + namespace;
           api.insist("PUT", home, Json.object());
           poolToken =
               api.insist("PUT", home + "/pools/" + POOL, Json.object()).path("token").asText();
-          cluster.addPool(poolToken, workers);
+          cluster.addPool(poolToken, workers, SiteWrite.install(cluster.configs()));
+          site = new SiteLoad(api, namespace, cluster.configs(), recorder);
+          site.define(POOL);
         }
         var nemesis = new Nemesis(cluster, api, recorder, log);
         load =
@@ -110,6 +117,10 @@ final class FaultRun {
       }
       if (!attempt(() -> cluster.backUp(backup))) {
         return;
+      }
+    } finally {
+      if (site != null) {
+        site.check();
       }
     }
     log.accept("Restoring a backup into a second cluster.");
@@ -142,7 +153,7 @@ final class FaultRun {
         var restored = new LocalCluster(launcher, home.resolve("cluster"), Setup.PLAIN)) {
       if (attempt(() -> restored.found(1, port, "--restore=" + live.file()))) {
         if (poolToken != null) {
-          restored.addPool(poolToken, 1);
+          restored.addPool(poolToken, 1, Json.object());
         }
         try (var api = restored.connect()) {
           attempt(() -> live.checkShown(api));
@@ -196,6 +207,9 @@ final class FaultRun {
       var injecting = CompletableFuture.runAsync(faults, background);
       try (var beside = Executors.newVirtualThreadPerTaskExecutor()) {
         admin.start(tools.url(), plan.duration(), beside);
+        if (site != null) {
+          site.start(plan.duration(), beside);
+        }
         neighbour.start(plan.rate(), plan.duration(), beside);
         beside.execute(() -> recorder.expectAnswers(() -> pledges.make(plan.duration())));
         beside.execute(() -> recorder.expectAnswers(() -> bulk.run(plan.duration())));

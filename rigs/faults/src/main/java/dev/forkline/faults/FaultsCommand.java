@@ -101,7 +101,9 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--tls", description = "Give every node a certificate. No shards are moved then.")
   boolean tls;
 
-  @Option(names = "--pool", description = "Have a pool's workers call the main namespace's tools.")
+  @Option(
+      names = "--pool",
+      description = "Have a pool's workers call the main namespace's tools, and run commands.")
   boolean pool;
 
   @Option(

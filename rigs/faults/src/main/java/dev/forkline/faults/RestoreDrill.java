@@ -12,6 +12,7 @@ import dev.forkline.faults.record.Recorder;
 import dev.forkline.faults.record.Rule;
 import dev.forkline.faults.record.WorkflowIds;
 import dev.forkline.faults.tools.ToolServer;
+import dev.forkline.faults.workload.SiteWrite;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,8 @@ final class RestoreDrill {
         .path("workflows")
         .valueStream()
         .filter(row -> row.path("namespace").asText().equals(namespace))
+        // The tools' server would not see their writes.
+        .filter(row -> !row.path("id").asText().startsWith(SiteWrite.RUNBOOK))
         .toList();
   }
 

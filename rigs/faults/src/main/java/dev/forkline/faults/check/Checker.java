@@ -6,6 +6,7 @@ import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Hold;
 import dev.forkline.faults.record.JobEnd;
 import dev.forkline.faults.record.Metered;
+import dev.forkline.faults.record.PoolOutage;
 import dev.forkline.faults.record.Probe;
 import dev.forkline.faults.record.Recorder;
 import dev.forkline.faults.record.Retention;
@@ -31,11 +32,13 @@ public final class Checker {
   private final Verdict verdict = new Verdict();
   private final List<Fault> faults = new ArrayList<>();
   private final List<Hold> holds;
+  private final List<PoolOutage> outages;
   private final long retention;
   private final Map<Integer, Edition> editions;
 
   Checker(List<Entry> clusterEntries) {
     holds = Cohort.only(Hold.class, clusterEntries).toList();
+    outages = Cohort.only(PoolOutage.class, clusterEntries).toList();
     editions =
         Cohort.only(Edition.class, clusterEntries)
             .collect(Collectors.toMap(Edition::number, edition -> edition));
@@ -101,7 +104,7 @@ public final class Checker {
         history.calls().forEach(new HoldRules(history, run, holds, faults)::checkWasOnItsWay);
         continue;
       }
-      new StepRules(history, cohort, run).check();
+      new StepRules(history, cohort, run, outages).check();
       new TimeRules(history, run).check();
       new VersionRule(history, cohort, editions).check();
       new GuessRules(history, cohort).check();

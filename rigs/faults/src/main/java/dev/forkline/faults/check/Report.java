@@ -46,6 +46,7 @@ public record Report(Verdict verdict, boolean demandsEveryRule) {
   private List<Rule> unexercised() {
     boolean outside = verdict.tallies().containsKey("faults: " + Checker.OUTSIDE);
     return Stream.of(Rule.values())
+        .filter(rule -> rule != Rule.COMMAND_IS_WHOLE) // Only a pool has commands.
         .filter(rule -> verdict.cases(rule) == 0 && !(outside && rule.needsOwnCluster()))
         .toList();
   }

@@ -3,16 +3,22 @@ package dev.forkline.faults.check;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.faults.record.Ask;
 import dev.forkline.faults.record.Call;
+import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Exchange;
 import dev.forkline.faults.record.Json;
+import dev.forkline.faults.record.PoolOutage;
 import dev.forkline.faults.record.Rule;
 import dev.forkline.faults.record.WorkflowIds;
 import dev.forkline.faults.workload.Step;
 import dev.forkline.faults.workload.ToolStep;
+import java.time.Duration;
 import java.util.List;
 
 /** Promise 1: what was committed is what the serial run gives. */
-record StepRules(History history, Cohort cohort, SerialRun run) {
+record StepRules(History history, Cohort cohort, SerialRun run, List<PoolOutage> outages) {
+  private static final Duration RETRY_FOR = Duration.ofMinutes(10);
+  private static final Duration OPTIONAL_RETRY_FOR = Duration.ofSeconds(15);
+
   void check() {
     run.own().stream().filter(Turn::committed).forEach(this::checkEntry);
     history.fullest().filter(Exchange::showsEnd).ifPresent(this::checkEnd);
@@ -76,7 +82,8 @@ record StepRules(History history, Cohort cohort, SerialRun run) {
       history.check(
           Rule.REAL_FAILURE,
           history.calls(step.id()).stream()
-              .anyMatch(call -> call.rejected() && turn.arguments().contains(call.args())),
+                  .anyMatch(call -> call.rejected() && turn.arguments().contains(call.args()))
+              || lackedItsPool(turn, step),
           entry,
           "after",
           history.calls(step.id()));
@@ -87,6 +94,17 @@ record StepRules(History history, Cohort cohort, SerialRun run) {
           "went on after",
           entry);
     }
+  }
+
+  /** Whether it says so, and the pool had no worker for all of the step's {@code retry_for}. */
+  private boolean lackedItsPool(Turn turn, ToolStep step) {
+    boolean optional = step.has(ToolStep.Trait.CARRIES_ON) && !step.tool().writes();
+    long retryFor = Clock.micros(optional ? OPTIONAL_RETRY_FOR : RETRY_FOR);
+    long from = history.firstAsked();
+    long to = history.shownAt(turn.index());
+    return turn.entry().path("error").asText().contains("has no worker")
+        && outages.stream()
+            .anyMatch(it -> Math.min(to, it.ended()) - Math.max(from, it.began()) >= retryFor);
   }
 
   private boolean isReal(Turn turn, ToolStep step) {

@@ -3,6 +3,7 @@ package dev.forkline.faults.cluster;
 import dev.forkline.faults.record.Clock;
 import java.net.URI;
 import java.time.Duration;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -47,7 +48,9 @@ final class Firewall {
     var rules = new StringBuilder();
     if (cut != Cut.ACCEPTED) {
       var others = cluster.coordinators().stream().filter(other -> !other.equals(node));
-      rules.append(dialled(node, others.map(Ports.BOTH::of).collect(Collectors.joining(","))));
+      Function<Node, String> ports =
+          node.isOfPool() ? it -> "" + URI.create(it.api()).getPort() : Ports.BOTH::of;
+      rules.append(dialled(node, others.map(ports).collect(Collectors.joining(","))));
     }
     if (cut != Cut.DIALLED && node.isCoordinator()) {
       rules.append(

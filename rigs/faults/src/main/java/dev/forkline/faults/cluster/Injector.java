@@ -128,7 +128,9 @@ final class Injector {
         return cutLink(random.nextBoolean() ? metadataLeader() : node, millis);
       }
       case WORKER_LINK_PARTITION -> {
-        return cutLink(node, millis);
+        // A pool's worker has only one link, which ISOLATE_WORKER cuts.
+        List<Node> own = cluster.workers().stream().filter(it -> !it.isOfPool()).toList();
+        return cutLink(node.isOfPool() ? anyOf(own) : node, millis);
       }
       case POWER_CUT -> {
         cutPower();

@@ -70,11 +70,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Starts a pool's workers, which faults strike like any other. */
-  public void addPool(String poolToken, int workers) throws IOException {
+  public void addPool(String poolToken, int workers, JsonNode commands) throws IOException {
     for (int i = 0; i < workers; i++) {
       var description = Json.object().put("id", "p" + i).put("role", "worker");
       Node node = add(description);
       description.put("token", poolToken).putArray("allow").add("*");
+      description.set("commands", commands);
       apis().forEach(description.putArray("connect")::add);
       if (setup.tls()) {
         description.putObject("tls").put("ca", ca().toString());
@@ -99,7 +100,7 @@ public final class LocalCluster implements AutoCloseable {
     Shell.run(
         launcher,
         "certs",
-        "--out=" + directory.resolve("config"),
+        "--out=" + configs(),
         node.id(),
         node.isCoordinator() ? "127.0.0.1" : "--worker");
     configure(node, "tls", "{ca: ca.pem, cert: %1$s.pem, key: %1$s.key}".formatted(node.id()));
@@ -108,8 +109,12 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  public Path configs() {
+    return directory.resolve("config");
+  }
+
   Path config(Node node) {
-    return directory.resolve("config").resolve(node.id() + ".yaml");
+    return configs().resolve(node.id() + ".yaml");
   }
 
   String launcher() {
@@ -147,7 +152,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private Path ca() {
-    return directory.resolve("config").resolve("ca.pem");
+    return configs().resolve("ca.pem");
   }
 
   Setup setup() {

@@ -1,5 +1,7 @@
 package dev.forkline.faults.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.faults.record.Clock;
@@ -12,9 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 
 /** One node's process. A signal counts only once the kernel shows its effect. */
 final class Node {
+  private static final Pattern DIALLED = Pattern.compile("is linked to|No link to");
   private static final Duration EXIT_LIMIT = Duration.ofSeconds(90);
 
   private final ObjectNode description;
@@ -23,6 +27,8 @@ final class Node {
   private final OptionalLong group;
   private volatile Optional<ProcessHandle> process = Optional.empty();
   private volatile boolean inGroup;
+  private volatile long logBytesAtStart;
+  private volatile long dialledAfterBytes = -1;
 
   /** {@code group} is a Unix group to start it in, by which a firewall can tell its packets. */
   Node(JsonNode description, Path logs, OptionalLong group) {
@@ -38,6 +44,30 @@ final class Node {
 
   boolean isCoordinator() {
     return description.has("api");
+  }
+
+  /** Such a worker has one link, to the API's port of any coordinator. */
+  boolean isOfPool() {
+    return id().startsWith("p");
+  }
+
+  /** Whether this pool's worker runs, and has got so far since its start as to ask for a link. */
+  boolean isDialling() {
+    if (!isRunning()) {
+      return false;
+    }
+    long start = logBytesAtStart;
+    if (dialledAfterBytes != start) {
+      try (var text = Files.newInputStream(log)) {
+        text.skipNBytes(start);
+        if (DIALLED.matcher(new String(text.readAllBytes(), ISO_8859_1)).find()) {
+          dialledAfterBytes = start;
+        }
+      } catch (IOException unknown) {
+        return true; // That excuses nothing.
+      }
+    }
+    return dialledAfterBytes == start;
   }
 
   String api() {
@@ -82,6 +112,7 @@ final class Node {
     var command = new ArrayList<String>();
     group.ifPresent(gid -> command.addAll(List.of("setpriv", "--clear-groups", "--regid=" + gid)));
     description.path("command").forEach(word -> command.add(word.asText()));
+    logBytesAtStart = log.toFile().length();
     var builder = new ProcessBuilder(command);
     builder.environment().putAll(clock.environment());
     try {

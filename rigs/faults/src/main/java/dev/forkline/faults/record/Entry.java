@@ -13,9 +13,20 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(Hold.class),
   @JsonSubTypes.Type(JobEnd.class),
   @JsonSubTypes.Type(Metered.class),
+  @JsonSubTypes.Type(PoolOutage.class),
   @JsonSubTypes.Type(Probe.class),
   @JsonSubTypes.Type(Retention.class),
   @JsonSubTypes.Type(Wait.class)
 })
 public sealed interface Entry
-    permits Call, Edition, Exchange, Fault, Hold, JobEnd, Metered, Probe, Retention, Wait {}
+    permits Call,
+        Edition,
+        Exchange,
+        Fault,
+        Hold,
+        JobEnd,
+        Metered,
+        PoolOutage,
+        Probe,
+        Retention,
+        Wait {}

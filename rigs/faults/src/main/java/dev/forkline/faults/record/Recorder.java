@@ -43,7 +43,15 @@ public final class Recorder implements AutoCloseable {
         switch (entry) {
           case Call call -> fileOf(call.workflow());
           case Exchange exchange -> fileOf(exchange.workflow());
-          case Edition _, Fault _, Hold _, JobEnd _, Metered _, Probe _, Retention _, Wait _ ->
+          case Edition _,
+              Fault _,
+              Hold _,
+              JobEnd _,
+              Metered _,
+              PoolOutage _,
+              Probe _,
+              Retention _,
+              Wait _ ->
               CLUSTER_FILE;
         };
     try {

@@ -9,7 +9,7 @@ public enum Rule {
       "1", "An output is the tool's reply, for those arguments, to this workflow unless shared"),
   SHARED_READ_IS_ALLOWED(
       "1", "A shared read is within share_for, follows any resume, and is not serial"),
-  REAL_FAILURE("1", "A step fails only on a real refusal"),
+  REAL_FAILURE("1", "A step fails only on a real refusal, or in a real outage of its pool"),
   RIGHT_END("1", "The status and output follow from the steps"),
   READ_AFTER_BARRIER("1", "A read is sent after earlier writes, waits, approvals and polls"),
   READ_SEES_WRITES("1", "A read sees its workflow's earlier writes"),
@@ -33,6 +33,7 @@ public enum Rule {
   SAME_ATTEMPTS("2", "A write's attempts have one key and one body, and the key is its own"),
   NO_BLIND_RESEND("2", "A plain write of unknown outcome is resent only once resolved"),
   EFFECT_IS_SHOWN("2", "A write that took effect is committed, and has not failed"),
+  COMMAND_IS_WHOLE("2", "A command runs to its end, and what it has started stays"),
   SHARED_KEY_HOLDS("2", "A shared key has one effect in its window"),
   SHARED_KEY_EXPIRES("2", "A shared key does not outlast its window"),
   SHARED_KEY_LASTS("2", "A key with a long window still holds after all the faults"),

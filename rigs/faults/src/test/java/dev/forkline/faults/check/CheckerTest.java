@@ -338,6 +338,7 @@ class CheckerTest {
           ID_STAYS_TAKEN,
           SHARED_KEY_LASTS,
           NOTHING_LEFT,
+          COMMAND_IS_WHOLE,
           NODES_STAY_UP,
           NODES_RECOVER,
           RESTORE_KEEPS_SHOWN,

@@ -8,6 +8,7 @@ import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Hold;
 import dev.forkline.faults.record.JobEnd;
 import dev.forkline.faults.record.Metered;
+import dev.forkline.faults.record.PoolOutage;
 import dev.forkline.faults.record.Rule;
 import dev.forkline.faults.workload.Flood;
 import dev.forkline.faults.workload.Tool;
@@ -37,6 +38,24 @@ class ExcusesTest {
 
   private static void shift(ObjectNode line, String time, long micros) {
     line.put(time, line.path(time).asLong() + micros);
+  }
+
+  @Test
+  void aStepThatFailsForWantOfAWorker() {
+    Stream.of("bounce", "remark", "config", "again")
+        .forEach(
+            step -> {
+              record.calls(step).forEach(call -> call.put("status", 503));
+              record.entries(step).forEach(entry -> entry.put("error", "pool site has no worker"));
+            });
+    Stream.of(Ask.values())
+        .flatMap(record::answers)
+        .forEach(it -> shift(it, "answered", 9_000 * SECOND));
+
+    record.add(new PoolOutage(8_000 * SECOND, 8_014 * SECOND));
+    assertThat(record.verdict().violations(Rule.REAL_FAILURE)).isPositive();
+    record.add(new PoolOutage(8_100 * SECOND, 8_700 * SECOND));
+    assertThat(record.verdict().violations(Rule.REAL_FAILURE)).isZero();
   }
 
   @Test

@@ -1,0 +1,8 @@
+# KN46: a long fault run with a pool failed, and never cut a pool's worker off
+
+- **Found by.** A run of `forkline faults --pool` with every kind of fault.
+- **Showed.** 122 steps had failed with no refusal. Those printed said "pool site has no worker", after a kill of all nodes. Twice a cut of a pool's worker dropped no packet.
+- **Cause.** Both were the rig's. After a kill of all, it starts the pool's workers only once the cluster is ready, and an optional read rightly gives up after 15 s without one. The rule knew no such failure. The firewall cut the nodes' ports, but a pool's worker dials the API's.
+- **Fix.** `PoolWatch` records when a coordinator runs and no worker of the pool has begun to dial. A step may fail for want of one only if such a time covers its `retry_for`. The cut takes the API's ports, as in the set-aside work.
+- **Test.** `ExcusesTest.aStepThatFailsForWantOfAWorker`. The first run's record was not at hand, so its 122 failures were not judged again.
+- **On the way.** Two runs on full cores abandoned 7 and 1 jobs. A trace showed one job's clock standing still for 5.9 of 8.9 s, which is the bug `late-job-clock`.
