@@ -1,5 +1,6 @@
 package dev.forkline.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
@@ -22,6 +24,8 @@ import dev.forkline.worker.mcp.McpCarrier;
 import dev.forkline.worker.secret.Secrets;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +50,8 @@ class CallerTest {
       new Network(new Peer("w0", NodeRole.WORKER, "a", "1"), StandInLeader.TOKEN, null, 1);
 
   private final AtomicLong clock = new AtomicLong();
+
+  private volatile String proxyHeader = "Server: any";
 
   CallerTest() throws IOException {}
 
@@ -183,15 +189,53 @@ class CallerTest {
     assertThat(writeThroughProxy("POST", 403, 200)).isEqualTo(Rig.success("\"checkout\""));
   }
 
+  @ParameterizedTest
+  @CsvSource({"X-Squid-Error: ERR_ACCESS_DENIED 0, true", "Server: any, false"})
+  void squidIsGivenAnEmptyBodyWhichKeepsItFromRepeatingAWrite(String header, boolean chunked)
+      throws Exception {
+    proxyHeader = header;
+
+    assertThat(writeThroughProxy("DELETE", 403, 200)).isInstanceOf(Outcome.Succeeded.class);
+    Map<String, String> sent = server.seen.get(1).headers();
+    assertThat(sent.containsKey("Transfer-Encoding")).isEqualTo(chunked);
+    assertThat(sent.containsKey("Content-Length")).isEqualTo(!chunked);
+  }
+
+  @Test
+  @KnownBug("WI2")
+  void aWriteArrivesOnceThroughAnyProxyThatGivesNoTunnel() throws Exception {
+    try (var tool = new ScriptedTool()) {
+      tool.script = request -> request.socket().close();
+      server.script =
+          request -> {
+            for (int tries = 0; tries < 2 && request.line().startsWith("DELETE"); tries++) {
+              try (var onward = new Socket(InetAddress.getLoopbackAddress(), tool.port())) {
+                onward.getOutputStream().write((request.line() + "\r\n\r\n").getBytes(UTF_8));
+                onward.getInputStream().readAllBytes();
+              }
+            }
+            request.reply(502, "");
+          };
+
+      var _ = writeThroughProxy("DELETE");
+
+      assertThat(tool.seen).hasSizeLessThan(2);
+    }
+  }
+
   private Outcome writeThroughProxy(String method, int toConnect, int toWrite) throws Exception {
     server.script =
         request -> {
           if (request.line().startsWith("CONNECT")) {
-            request.reply(toConnect, "");
+            request.reply(toConnect, "", proxyHeader);
           } else {
             request.reply(toWrite, "\"checkout\"");
           }
         };
+    return writeThroughProxy(method);
+  }
+
+  private Outcome writeThroughProxy(String method) throws Exception {
     Json tool =
         StandInLeader.tool("write", "http://tool.test", "method: " + method, "timeout: 10m");
     var ended = new CompletableFuture<Outcome>();

@@ -8,7 +8,6 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -112,41 +111,43 @@ public final class Http {
       listener.accept(new RequestEnding.Barred(LinkLocal.refusal(order.origin())));
       return;
     }
-    BiConsumer<ToolConnection, Consumer<RequestEnding>> exchange =
-        (connection, heard) ->
-            new HttpExchange(
-                    order,
-                    halfTime,
-                    connection,
-                    new ReplyIntake(order, connection, decoding, loop),
-                    tap,
-                    heard,
-                    connections,
-                    backlogs,
-                    loop,
-                    clock)
-                .start();
     ToolTls tls = order.origin().tls();
     Address to = order.origin().address();
     boolean tunnels = order.isWriteThatAProxyMayRepeat();
     if (!tunnels && (tls == null || tls.needsGeneral(to))) {
-      exchange.accept(connection(order, addresses), listener);
+      exchange(order, connection(order, addresses), halfTime, tap, listener);
       return;
     }
     ToolConnection first =
         tunnels ? connections.tunnel(order.origin(), addresses) : connection(order, addresses);
     first.loseHopeAfter((order.dueAt() - now()) / 4, loop);
     // No byte has left when a tunnel or a handshake fails, so even a write may go the other way.
-    exchange.accept(
+    exchange(
+        order,
         first,
+        halfTime,
+        tap,
         ending -> {
           if (ending instanceof RequestEnding.NoConnection
               && (tls == null || tls.needsGeneral(to))) {
-            exchange.accept(connection(order, addresses), listener);
+            Order again = first.wasRefusedBySquid() ? order.unrepeatableBySquid() : order;
+            exchange(again, connection(order, addresses), halfTime, tap, listener);
           } else {
             listener.accept(ending);
           }
         });
+  }
+
+  private void exchange(
+      Order order,
+      ToolConnection connection,
+      long halfTime,
+      @Nullable BodySink tap,
+      Consumer<RequestEnding> listener) {
+    var intake = new ReplyIntake(order, connection, decoding, loop);
+    new HttpExchange(
+            order, halfTime, connection, intake, tap, listener, connections, backlogs, loop, clock)
+        .start();
   }
 
   private ToolConnection connection(Order order, List<InetSocketAddress> addresses) {

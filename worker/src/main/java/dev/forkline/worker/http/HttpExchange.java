@@ -279,7 +279,8 @@ final class HttpExchange {
       encoded.setUri("http://" + origin.authority() + request.target());
       requireNonNull(origin.proxy()).authorize(headers);
     }
-    if (request.body().length > 0 || !method.equals(HttpMethod.GET)) {
+    if ((request.body().length > 0 || !method.equals(HttpMethod.GET))
+        && !HttpUtil.isTransferEncodingChunked(encoded)) {
       headers.setInt("Content-Length", request.body().length);
     }
     if (write) {

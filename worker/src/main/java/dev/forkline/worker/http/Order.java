@@ -2,6 +2,7 @@ package dev.forkline.worker.http;
 
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.tool.ToolRequest;
+import java.util.LinkedHashMap;
 
 /**
  * A request to send. Times are on the worker's clock.
@@ -50,6 +51,23 @@ public record Order(
         && origin.tls() == null
         && !request.method().equals("POST")
         && !request.method().equals("PATCH");
+  }
+
+  /**
+   * Squid repeats no request that has a body. An empty one counts if it comes in chunks, and the
+   * tool still gets a length of 0. Other proxies may not take chunks at all.
+   */
+  Order unrepeatableBySquid() {
+    if (request.body().length > 0) {
+      return this;
+    }
+    var headers = new LinkedHashMap<>(request.headers());
+    headers.put("Transfer-Encoding", "chunked");
+    return then(
+        new ToolRequest(request.method(), request.target(), headers, request.body()),
+        write,
+        sendBy,
+        timeoutAt);
   }
 
   Order to(Origin routed) {

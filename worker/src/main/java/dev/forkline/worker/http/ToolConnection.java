@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.proxy.HttpProxyHandler.HttpProxyConnectException;
 import io.netty.handler.proxy.ProxyConnectionEvent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
@@ -48,6 +49,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private int headBytes;
 
   private boolean fitForReuse = true;
+  private boolean refusedBySquid;
   private boolean ready;
   private boolean used;
   private boolean saidGoodbye;
@@ -111,6 +113,11 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Whether a proxy reads its requests, and makes its own to the tool. */
   boolean endsAtProxy() {
     return origin.proxy() != null && !tunnel;
+  }
+
+  /** Whether it was to be a tunnel, and the proxy that would not give one is Squid. */
+  boolean wasRefusedBySquid() {
+    return refusedBySquid;
   }
 
   /** For a way of connecting that some networks drop in silence, while another is left to try. */
@@ -287,6 +294,10 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (!ready && failure == null && tls != null) {
       requireNonNull(origin.tls()).handshakeFailed(tls, origin.address());
     }
+    refusedBySquid |=
+        thrown instanceof HttpProxyConnectException refusal
+            && refusal.headers() != null
+            && refusal.headers().contains("X-Squid-Error");
     Throwable cause = thrown;
     while (cause.getCause() != null) {
       cause = cause.getCause();
