@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -239,5 +241,21 @@ class UnusualRepliesTest extends Rig {
 
     assertThat(leader.read(tool("read", "headers: {range: bytes=0-1}"), "{}"))
         .isEqualTo(success("12"));
+  }
+
+  @Test
+  void aPageWhoseCompressionIsDamagedDoesNotCompleteAWrite() throws Exception {
+    String page = "<!DOCTYPE html><title>Sign in</title>";
+    byte[] coded = ScriptedTool.gzip(page);
+    for (byte[] body :
+        List.of(
+            Arrays.copyOf(coded, coded.length + 2),
+            Arrays.copyOf(coded, coded.length - 12),
+            ScriptedTool.gzip(page + " ".repeat(5 << 20)),
+            page.getBytes(ISO_8859_1))) {
+      server.script = request -> request.reply(200, body, "Content-Encoding: gzip");
+
+      assertThat(leader.write(tool("write"), "{}")).isInstanceOf(Outcome.Unknown.class);
+    }
   }
 }

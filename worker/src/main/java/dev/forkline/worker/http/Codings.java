@@ -51,36 +51,43 @@ public final class Codings {
   }
 
   /**
-   * @throws IOException with a message for the user, if it is damaged or too large
+   * @throws UndecodedException with a message for the user, if it is damaged or too large
    */
-  public static byte[] decoded(RequestEnding.Replied reply, int maxBytes) throws IOException {
+  public static byte[] decoded(RequestEnding.Replied reply, int maxBytes)
+      throws UndecodedException {
     byte[] body = reply.body();
     List<String> codings = body.length == 0 ? List.of() : of(reply.headers());
     if (codings.size() > MAX_LAYERS) {
-      throw new IOException("the reply has more than " + MAX_LAYERS + " content codings");
+      throw new UndecodedException(
+          "the reply has more than " + MAX_LAYERS + " content codings", body);
     }
     for (String coding : codings.reversed()) {
       body = body.length > maxBytes ? body : decoded(coding, body, maxBytes);
     }
     if (reply.tooLarge() || body.length > maxBytes) {
-      throw new IOException(ReplyReader.tooLarge(maxBytes));
+      throw new UndecodedException(ReplyReader.tooLarge(maxBytes), body);
     }
     return body;
   }
 
-  private static byte[] decoded(String coding, byte[] body, int maxBytes) throws IOException {
+  private static byte[] decoded(String coding, byte[] body, int maxBytes)
+      throws UndecodedException {
     // Servers put other things here, such as their charset.
     if (!READ.contains(coding) && !NOT_READ.contains(coding) && Payload.isUtf8Text(body)) {
       return body;
     }
+    var inflation = new Inflation(body, maxBytes);
     try {
       if (!READ.contains(coding)) {
         throw new IOException("only gzip and deflate are supported");
       }
-      return Inflation.of(body, !coding.equals("deflate"), maxBytes);
+      inflation.read(!coding.equals("deflate"));
+      return inflation.plain();
     } catch (IOException e) {
-      throw new IOException(
-          "the reply's coding " + coding + " cannot be decoded: " + e.getMessage(), e);
+      byte[] start = inflation.plain();
+      throw new UndecodedException(
+          "the reply's coding " + coding + " cannot be decoded: " + e.getMessage(),
+          start.length > 0 ? start : body);
     }
   }
 }

@@ -29,26 +29,30 @@ final class Inflation {
   private final byte[] block = new byte[8 << 10];
   private final CRC32 sum = new CRC32();
 
-  private Inflation(byte[] body, int maxBytes) {
+  /** It stops a little past {@code maxBytes}. */
+  Inflation(byte[] body, int maxBytes) {
     this.coded = ByteBuffer.wrap(body).order(ByteOrder.LITTLE_ENDIAN);
     this.maxBytes = maxBytes;
   }
 
-  /** Of gzip, or else of deflate. It stops a little past {@code maxBytes}. */
-  static byte[] of(byte[] body, boolean gzip, int maxBytes) throws IOException {
-    var inflation = new Inflation(body, maxBytes);
-    try (var inflater = new Inflater(gzip || !hasZlibHeader(body))) {
+  /** As gzip, or else as deflate. */
+  void read(boolean gzip) throws IOException {
+    try (var inflater = new Inflater(gzip || !hasZlibHeader(coded.array()))) {
       if (gzip) {
-        inflation.readMembers(inflater);
-      } else if (inflation.readStream(inflater) && inflation.coded.hasRemaining()) {
+        readMembers(inflater);
+      } else if (readStream(inflater) && coded.hasRemaining()) {
         throw new IOException("other bytes follow its end");
       }
-      return inflation.plain.toByteArray();
     } catch (BufferUnderflowException e) {
       throw new IOException("it is cut off", e);
     } catch (DataFormatException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  /** What has been read, also after a failure. */
+  byte[] plain() {
+    return plain.toByteArray();
   }
 
   private void readMembers(Inflater inflater) throws IOException, DataFormatException {
