@@ -102,6 +102,9 @@ final class ConnectionWatch {
     if (first != null) {
       first.close();
     }
+    if (channel.isRegistered() && channel.eventLoop().inEventLoop()) {
+      InputMeter.dropUnreadFrames(channel.pipeline());
+    }
   }
 
   private void check() {

@@ -61,6 +61,16 @@ final class InputMeter extends ChannelInboundHandlerAdapter {
     count();
   }
 
+  /**
+   * One read can open a thousand streams, and a decoder goes on though its connection is closed.
+   */
+  static void dropUnreadFrames(ChannelPipeline pipeline) {
+    ByteToMessageDecoder decoder = pipeline.get(Http2ConnectionHandler.class);
+    if (decoder != null && LEFT_OVER.get(decoder) instanceof ByteBuf rest) {
+      rest.readerIndex(rest.writerIndex());
+    }
+  }
+
   private void count() {
     int bytes = Math.max(unfinished, kept);
     giveBack.run();
