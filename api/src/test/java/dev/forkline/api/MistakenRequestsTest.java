@@ -31,6 +31,39 @@ class MistakenRequestsTest {
   }
 
   @Test
+  void aRequestThatTakesNoFieldsRefusesThoseInItsBody() {
+    team.put("/runbooks/nap", "steps: [{id: nap, wait: 1h}]").expect(201);
+    team.put("/runbooks/nap/hold", "{'reason': 'frozen'}");
+
+    String condition = "{\"if_held_at\": \"2020-01-01T00:00:00Z\"}";
+    assertThat(team.send("DELETE", "/runbooks/nap/hold", condition).detail(400))
+        .contains("if_held_at");
+    team.send("DELETE", "/runbooks/nap", "{\"dry_run\": true}").expect(400);
+    team.send("DELETE", "/runbooks/nap", "dry_run=true").expect(400);
+    team.send("GET", "/workflows", "{\"status\": \"failed\"}").expect(400);
+
+    assertThat(team.get("/controls").expect(200).toString()).contains("frozen");
+    assertThat(team.send("DELETE", "/runbooks/nap/hold", "{}").status()).isIn(200, 204);
+  }
+
+  @Test
+  void aNameThatIsGivenTwiceIsRefused() {
+    team.put("/runbooks/nap", "steps: [{id: nap, wait: 1h}]").expect(201);
+
+    assertThat(team.get("/workflows?status=failed&status=waiting").detail(400)).contains("twice");
+    for (String fields :
+        List.of("'dry_run': true, 'dry_run': false", "'input': {'to': 'a', 'to': 'b'}")) {
+      String body = ("{'runbook': 'nap', " + fields + "}").replace('\'', '"');
+      assertThat(team.send("PUT", "/workflows/w", body).detail(400)).contains("twice");
+    }
+    team.get("/workflows/w").expect(404);
+
+    team.get("/workflows?status=failed&status=failed").expect(200);
+    String passedOn = "{'runbook': 'nap', 'input': {'event': {'a': 1, 'a': 2}}}".replace('\'', '"');
+    team.send("PUT", "/workflows/w", passedOn).expect(201);
+  }
+
+  @Test
   void aBrokenEscapeInAQueryIsTheClientsMistake() throws IOException {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), RIG.port)) {
       String request =

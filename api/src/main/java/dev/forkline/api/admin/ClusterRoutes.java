@@ -55,6 +55,7 @@ public final class ClusterRoutes {
   }
 
   public static ApiAnswer readmit(ApiRequest apiRequest) {
+    apiRequest.body().only();
     String id = apiRequest.path("node");
     apiRequest
         .changes()

@@ -114,6 +114,14 @@ public final class ApiRequest {
     }
   }
 
+  void refuseRepeatedParameters() {
+    for (String name : routing.queryParams().names()) {
+      if (routing.queryParam(name).stream().distinct().count() > 1) {
+        throw query().wrong(name, "is given twice");
+      }
+    }
+  }
+
   public RequestFields body() {
     return read(BodyTree.Value.NONE);
   }

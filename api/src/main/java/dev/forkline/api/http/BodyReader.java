@@ -66,10 +66,12 @@ final class BodyReader {
   /** The body keeps its share of the budget until {@code answered} completes. */
   CompletableFuture<byte[]> read(
       HttpServerRequest request, int maxBytes, CompletableFuture<?> answered) {
-    if (!request.method().equals(HttpMethod.PUT) && !request.method().equals(HttpMethod.POST)) {
+    String declared = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+    if (request.method().equals(HttpMethod.GET)
+        && declared == null
+        && !request.headers().contains(HttpHeaders.TRANSFER_ENCODING)) {
       return CompletableFuture.completedFuture(NOTHING);
     }
-    String declared = request.getHeader(HttpHeaders.CONTENT_LENGTH);
     if (declared != null && Long.parseLong(declared) > maxBytes) {
       throw tooLarge(maxBytes);
     }

@@ -10,8 +10,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.KeyOrder;
 import dev.forkline.runbook.TreeCost;
+import dev.forkline.runbook.json.JsonText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /** Makes the tree of a JSON body, once it has seen that the tree will be within the limits. */
@@ -69,11 +73,38 @@ final class BodyTree {
       measure(text, large);
     }
     room.accept(TreeCost.ofJson(text.bytes()));
+    refuseRepeatedFields(text, large);
     var tree = (ObjectNode) text.tree();
     if (tree.hasNonNull(large.name())) {
       tree.putPOJO(large.name(), large.of(tree.get(large.name())));
     }
     return tree;
+  }
+
+  /** A value that is passed on, such as a tool's reply, is read as any reply is. */
+  private static void refuseRepeatedFields(Json body, Value large) {
+    try (JsonParser parser = JsonText.parser(body.bytes())) {
+      var open = new ArrayDeque<Set<String>>();
+      for (JsonToken token; (token = parser.nextToken()) != null; ) {
+        if (token.isStructEnd()) {
+          open.pop();
+        } else if (token.isStructStart() && isPassedOn(parser, open.size(), large)) {
+          parser.skipChildren();
+        } else if (token.isStructStart()) {
+          open.push(new HashSet<>());
+        } else if (token == JsonToken.FIELD_NAME && !open.getFirst().add(parser.currentName())) {
+          throw RequestFields.ofBody(JsonNodeFactory.instance.objectNode())
+              .wrong(parser.currentName(), "is given twice");
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isPassedOn(JsonParser parser, int depth, Value large) {
+    return depth == (large.named() ? 2 : 1)
+        && parser.getParsingContext().pathAsPointer().matchesProperty(large.name());
   }
 
   private static void measure(Json body, Value large) {

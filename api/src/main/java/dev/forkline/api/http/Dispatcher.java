@@ -82,7 +82,7 @@ final class Dispatcher {
       Upload upload =
           route.upload() ? bodies.upload(request, route.maxBodyBytes(), answered) : null;
       CompletableFuture<byte[]> whole =
-          upload != null
+          upload != null || seat == null
               ? CompletableFuture.completedFuture(BodyReader.NOTHING)
               : bodies.read(request, route.maxBodyBytes(), answered);
       // Whoever gave up on a change may have made a later one, which this must not undo.
@@ -181,15 +181,21 @@ final class Dispatcher {
         .path()
         .startsWith("/v1/")) { // Browsers, probes and scrapers add parameters of their own.
       apiRequest.query().only(route.query().toArray(String[]::new));
+      apiRequest.refuseRepeatedParameters();
     }
     if (route.method().equals(HttpMethod.GET)) {
-      return whileAdmitted(route.handler().handle(apiRequest), apiRequest);
+      return whileAdmitted(offTheLoopIfLarge(route, apiRequest), apiRequest);
     }
     apiRequest.readmit(); // A client can hold its body back until its token has been revoked.
+    return offTheLoopIfLarge(route, apiRequest);
+  }
+
+  private static CompletableFuture<ApiAnswer> offTheLoopIfLarge(
+      Route route, ApiRequest apiRequest) {
     return apiRequest.bodyBytes().length <= ParsingTurns.MAX_INLINE_BYTES
-        ? route.handler().handle(apiRequest)
+        ? route.handle(apiRequest)
         : CompletableFuture.completedFuture(apiRequest)
-            .thenComposeAsync(route.handler()::handle, Thread::startVirtualThread);
+            .thenComposeAsync(route::handle, Thread::startVirtualThread);
   }
 
   /** A read can wait for a leader, and then show what was committed after a revocation. */

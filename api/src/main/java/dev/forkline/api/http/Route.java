@@ -3,6 +3,7 @@ package dev.forkline.api.http;
 import dev.forkline.coordinator.catalog.Role;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,15 @@ public record Route(
    */
   boolean isAdminsChange() {
     return access.role() == Role.ADMIN && RequestMark.suits(method, path);
+  }
+
+  /** A GET or a DELETE has no fields, and one that is given any would not do as it was told. */
+  CompletableFuture<ApiAnswer> handle(ApiRequest apiRequest) {
+    if (apiRequest.bodyBytes().length > 0
+        && (method.equals(HttpMethod.GET) || method.equals(HttpMethod.DELETE))) {
+      apiRequest.body().only();
+    }
+    return handler.handle(apiRequest);
   }
 
   @Override
