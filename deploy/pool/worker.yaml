@@ -1,4 +1,4 @@
-# A pool's worker for examples/tools/site.yaml. It needs jq, psql, redis-cli and the reference
+# A pool's worker for examples/pools/tools/site.yaml. It needs jq, psql, redis-cli and the reference
 # MCP server for files. With no id it takes its host's name, so one file serves a fleet.
 role: worker
 connect: [https://forkline.example.com]

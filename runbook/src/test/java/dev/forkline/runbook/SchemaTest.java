@@ -60,7 +60,7 @@ class SchemaTest {
   @Test
   void theExampleFilesPassTheSchema() throws IOException {
     var files = new ArrayList<SourceFile>();
-    for (String directory : List.of("tools", "runbooks")) {
+    for (String directory : List.of("tools", "runbooks", "pools/tools", "pools/runbooks")) {
       try (Stream<Path> entries = Files.list(Path.of("../examples", directory))) {
         for (Path file : entries.toList()) {
           files.add(new SourceFile(file.toString(), Files.readAllBytes(file)));

@@ -82,7 +82,7 @@ class ParserFuzzTest {
   @Test
   void filesOfToolsAndRunbooks() throws IOException {
     var files = new ArrayList<byte[]>();
-    for (String kind : List.of("tools", "runbooks")) {
+    for (String kind : List.of("tools", "runbooks", "pools/tools", "pools/runbooks")) {
       try (Stream<Path> examples = Files.list(Path.of("../examples", kind))) {
         for (Path example : examples.sorted().toList()) {
           files.add(Files.readAllBytes(example));
