@@ -89,9 +89,12 @@ final class GroupRecords {
     if (logged[place] >= 0 || group.stepAt(place).index() < host.prefix().length()) {
       return false;
     }
+    return members.get(place).hasCall() || hasWrite(place);
+  }
+
+  private boolean hasWrite(int place) {
     GroupMember member = memberAt(place);
-    return members.get(place).hasCall()
-        || parts.writes().get(host.prefix().writeId(member.step(), member.item())) != null;
+    return parts.writes().get(host.prefix().writeId(member.step(), member.item())) != null;
   }
 
   void add(int place, StepRecord record) {
@@ -114,6 +117,39 @@ final class GroupRecords {
     }
     StepRecord failed = own.failed(null, error, own.timing());
     return group.isList() ? failed.asItem(place, own.step().continuesPerItem()) : failed;
+  }
+
+  /** The other places of its batch whose calls have the same tool and shared key. */
+  List<Integer> twinsOf(int place, Demand.Calls demand) {
+    List<String> key = keyAt(place, demand);
+    int first = place - place % group.width();
+    return key.isEmpty()
+        ? List.of()
+        : IntStream.range(first, Math.min(size(), first + group.width()))
+            .filter(other -> other != place && keyAt(other, demand).equals(key))
+            .boxed()
+            .toList();
+  }
+
+  private List<String> keyAt(int place, Demand.Calls demand) {
+    Invocation call = callAt(place, demand);
+    return call == null || call.sharedKey() == null
+        ? List.of()
+        : List.of(requireNonNull(group.stepAt(place).tool()), call.sharedKey());
+  }
+
+  /** Whether a write of its own is logged, and its end is not. */
+  boolean isWriting(int place) {
+    return logged[place] < 0 && hasWrite(place);
+  }
+
+  /** The record of the first of these that has completed. */
+  @Nullable StepRecord completedAmong(List<Integer> places) {
+    return places.stream()
+        .filter(place -> logged[place] >= 0 && at(place).result() == StepRecord.Result.COMPLETED)
+        .findFirst()
+        .map(this::loaded)
+        .orElse(null);
   }
 
   /** Whether it was stopped before it took effect. */

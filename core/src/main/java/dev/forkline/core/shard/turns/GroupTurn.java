@@ -106,7 +106,7 @@ final class GroupTurn implements Turn {
       if (serial && !write.listen() && !pending.isEmpty()) {
         continue;
       }
-      switch (write.poll(stopping)) {
+      switch (member.poll(stopping)) {
         case StepWrite.Standing.Pending(Phase phase) -> pending.add(phase);
         case StepWrite.Standing.Settled(StepRecord record) -> settle(member, record);
         case StepWrite.Standing.Stopped() -> settle(member, write.unsent(whyStopped()));
@@ -133,6 +133,9 @@ final class GroupTurn implements Turn {
     open.remove(member);
     member.write().finish();
     records.add(member.row(), record);
+    if (stopping) {
+      host.wake(); // An earlier member may wait for this one.
+    }
   }
 
   private String whyStopped() {

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.GroupMember;
 import dev.forkline.core.state.ShownDoubt;
+import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.OutputCheck;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A member of a group, from the start of its batch until it is settled. */
@@ -19,6 +21,7 @@ final class OpenMember implements WritePlace, WriteInTurn {
   private final int place;
   private final long cameAt;
   private final StepWrite write;
+  private final List<Integer> twins;
   private GroupMember logged;
 
   OpenMember(
@@ -33,6 +36,7 @@ final class OpenMember implements WritePlace, WriteInTurn {
     this.place = place;
     this.cameAt = cameAt;
     host = parts.host();
+    twins = records.twinsOf(place, demand);
     GroupMember fresh = records.memberAt(place);
     logged =
         host.progress().openMembers().stream()
@@ -45,6 +49,19 @@ final class OpenMember implements WritePlace, WriteInTurn {
     write =
         new StepWrite(
             parts, this, records.recorderAt(place), fresh.item(), records.callAt(place, demand));
+  }
+
+  /** A stop does not disown a write that another member has made under this one's key. */
+  StepWrite.Standing poll(boolean stopping) {
+    StepWrite.Standing standing = write.poll(stopping);
+    if (!(standing instanceof StepWrite.Standing.Stopped) || write.isLogged()) {
+      return standing;
+    }
+    StepRecord made = records.completedAmong(twins);
+    if (made != null) {
+      return new StepWrite.Standing.Settled(write.sharing(made));
+    }
+    return twins.stream().anyMatch(records::isWriting) ? StepWrite.Standing.RUNNING : standing;
   }
 
   GroupMember logged() {

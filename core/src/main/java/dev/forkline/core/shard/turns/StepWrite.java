@@ -1,6 +1,7 @@
 package dev.forkline.core.shard.turns;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.NextStep;
@@ -252,6 +253,18 @@ public final class StepWrite {
     String sharedFrom = delivery == null ? doubt.write().workflow().id() : null;
     return entry.of(
         StepRecord.Result.IN_DOUBT, sentArgs(), null, doubt.reason(), sharedFrom, null, timing());
+  }
+
+  /** Of one that takes the reply which another member of its group has got. */
+  StepRecord sharing(StepRecord twin) {
+    return entry.of(
+        StepRecord.Result.COMPLETED,
+        twin.args(),
+        twin.output(),
+        twin.error(),
+        requireNonNullElse(twin.sharedFrom(), id.workflow().id()),
+        twin.resolved(),
+        entry.timing());
   }
 
   /** Of one that has been stopped. It alone of a write's records has no arguments. */
