@@ -1,6 +1,6 @@
 # The arguments of a `together`'s members were sorted
 
-Found by reading. A tool may read meaning into the order of keys, and every other step keeps it.
+Found by reading, and by a tester of the clients as CL4. A tool may read meaning into the order of keys, and every other step keeps it.
 
 - **Cause.** `KeyOrder` knew only the path of a lone step's `args`.
 - **Fix.** It has the members' path too.

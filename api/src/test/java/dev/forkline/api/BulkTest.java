@@ -9,6 +9,8 @@ import dev.forkline.core.state.Restore;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,6 +130,55 @@ class BulkTest {
 
     assertThat(answer.findValuesAsText("error")).hasSize(2).allMatch(it -> it.contains("lacks"));
     assertThat(status("sharer")).isEqualTo("in_doubt");
+  }
+
+  @Test
+  void anEndedWorkflowWithSeveralDoubtsIsLeftOut() {
+    team.put(
+            "/runbooks/goes-on",
+            """
+    steps: [{id: wake, tool: flaky, for_each: [owner, boss], on_doubt: continue,
+             idempotency_key: "${{ item }}", idempotency_window: 1h}]
+    """)
+        .expect(201);
+    team.run("w", "goes-on");
+
+    assertThat(team.post("/bulk/resolve", "{}").expect(200).get("workflows")).isEmpty();
+    assertThat(errorOfAWordOn("w")).contains("several");
+  }
+
+  @Test
+  void aSharerThatHasCarriedOnNeedsItsSenderInTheList() {
+    team.put(
+            "/runbooks/goes-on",
+            "steps: [%s]".formatted(SHARED.replace("}", ", on_doubt: continue}")))
+        .expect(201);
+    team.run("sender", "wakes");
+    team.run("sharer", "goes-on");
+
+    assertThat(errorOfAWordOn("sharer")).contains("sender", "not in this list");
+  }
+
+  private String errorOfAWordOn(String id) {
+    String list =
+        "{'outcome': 'not_applied', 'workflows': [{'id': '%s', 'step': 'wake', 'attempt': 1}]}"
+            .formatted(id);
+    return team.post("/bulk/resolve", list).expect(200).at("/workflows/0/error").asText();
+  }
+
+  @Test
+  void aPreviewThatLacksSharersSaysThatThereAreMore() {
+    team.run("sender", "wakes");
+    var _ =
+        IntStream.range(0, 1000)
+            .boxed()
+            .gather(Gatherers.mapConcurrent(10, i -> team.run("w" + i, "wakes")))
+            .toList();
+
+    JsonNode preview = team.post("/bulk/resolve", "{}").expect(200);
+
+    assertThat(preview.get("workflows")).hasSize(1000);
+    assertThat(preview.get("more").asBoolean()).isTrue();
   }
 
   @Test

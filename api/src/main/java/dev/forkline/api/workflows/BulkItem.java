@@ -6,6 +6,7 @@ import dev.forkline.api.http.RequestFields;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Names;
 import dev.forkline.store.Summary;
 import java.util.concurrent.CompletionException;
@@ -112,6 +113,19 @@ record BulkItem(
       throw item.wrong("namespace", "must be the path's. /v1/bulk spans namespaces");
     }
     return new WorkflowKey(namespace, item.text("id", Names.WORKFLOW_ID));
+  }
+
+  boolean showsAKeptNotice() {
+    return restored != null && step != null && step.startsWith(WriteId.NOTICE_PREFIX);
+  }
+
+  /** The answer for an ended workflow, whose notices a restore had kept back until this cancel. */
+  BulkItem droppingNotices() {
+    return new BulkItem(id, namespace, runbook, status, null, null, null, true, null, null);
+  }
+
+  boolean hasDroppedNotices() {
+    return restored != null && step == null;
   }
 
   WorkflowKey key() {

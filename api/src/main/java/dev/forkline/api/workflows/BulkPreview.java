@@ -8,14 +8,15 @@ import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Names;
 import dev.forkline.store.Span;
 import dev.forkline.store.Summary;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -54,8 +55,7 @@ final class BulkPreview {
   private static boolean isToCancel(ApiRequest apiRequest, BulkItem item, boolean onlyRestored) {
     if (item.status() != Status.IN_DOUBT) {
       // Of an ended workflow, a cancel drops only a notice that a restore keeps back.
-      return item.step() == null
-          || (item.restored() != null && item.step().startsWith(WriteId.NOTICE_PREFIX));
+      return item.step() == null || item.showsAKeptNotice();
     }
     if (!(BulkRoutes.look(apiRequest, item.key()) instanceof Reply.Found found)) {
       return false;
@@ -71,19 +71,22 @@ final class BulkPreview {
   static BulkRoutes.Result ofResolve(ApiRequest apiRequest, RequestFields body) {
     var found = new ArrayList<BulkItem>();
     var senders = new HashSet<WorkflowKey>();
+    var ofDropped = new HashSet<WorkflowKey>();
     scan(
         apiRequest,
         body,
         EnumSet.of(Status.IN_DOUBT),
         row -> BulkResolution.covers(row.phase()),
         page -> {
-          for (BulkItem item : page) {
+          for (BulkItem item : withOneDoubt(apiRequest, page)) {
             boolean kept =
                 item.sharedFrom() == null
                     ? senders.size() <= MOST && senders.add(item.key())
                     : found.size() - senders.size() <= MOST;
             if (kept) {
               found.add(item);
+            } else {
+              ofDropped.add(item.sender());
             }
           }
           return senders.size() <= MOST;
@@ -99,11 +102,26 @@ final class BulkPreview {
       }
     }
     boolean more = senders.size() > MOST;
+    boolean lacksSharers = roomForSharers < 0 || !Collections.disjoint(senders, ofDropped);
     return new BulkRoutes.Result(
         true,
         listed.stream().limit(MOST).toList(),
-        more,
+        more || lacksSharers,
         more || leftOut.isEmpty() ? null : leftOut);
+  }
+
+  private static List<BulkItem> withOneDoubt(ApiRequest apiRequest, List<BulkItem> page) {
+    return BulkRoutes.each(
+            page,
+            item ->
+                Optional.of(item)
+                    .filter(
+                        it ->
+                            it.status() == Status.IN_DOUBT
+                                || BulkResolution.coversEnded(apiRequest, it.key())))
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   /** Gives pages of those that fit, newest first, for as long as the taker wants more. */

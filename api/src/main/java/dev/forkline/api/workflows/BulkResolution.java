@@ -31,7 +31,7 @@ final class BulkResolution {
   /**
    * One item of the list.
    *
-   * @param write null unless its workflow shows the very doubt that the item names
+   * @param write null unless its workflow shows or remembers the very doubt that the item names
    * @param failure set if its workflow could not be read, or the output will not do
    */
   private record Entry(
@@ -57,6 +57,13 @@ final class BulkResolution {
   static boolean covers(@Nullable Phase phase) {
     return !(phase instanceof Phase.Doubting doubting)
         || (doubting.all().size() == 1 && doubting.all().getFirst().index() == null);
+  }
+
+  /** The same for a workflow that has ended, whose state and row show only one doubt. It blocks. */
+  static boolean coversEnded(ApiRequest apiRequest, WorkflowKey key) {
+    return !(apiRequest.coordinator().ask(Request.Get.leftDoubts(key)).join()
+            instanceof Reply.Found left)
+        || covers(left.progress().phase());
   }
 
   /** An answer for each request, in their order. */
@@ -111,7 +118,10 @@ final class BulkResolution {
   private Entry look(int place, Request.Resolve request) {
     try {
       Reply reply = BulkRoutes.look(apiRequest, request.key());
-      if (reply instanceof Reply.Found found && !covers(found.progress().phase())) {
+      if (reply instanceof Reply.Found found
+          && !(found.remarks().left() == null
+              ? covers(found.progress().phase())
+              : coversEnded(apiRequest, request.key()))) {
         throw new ProblemException(
             409,
             "It has several writes in doubt, or an item of an at_once. Resolve each by itself.");
@@ -120,7 +130,9 @@ final class BulkResolution {
           reply instanceof Reply.Found found ? DoubtView.named(found, request) : null;
       if (shown == null) {
         // A step that has carried on may have a doubt that the state does not show.
-        return new Entry(place, request, null, 0, tryOutput(request, reply));
+        WriteId carried =
+            reply instanceof Reply.Found found ? OutputTrial.writeOf(request, found) : null;
+        return new Entry(place, request, carried, 0, tryOutput(request, reply));
       }
       Doubt doubt = shown.doubt();
       // The sender's trial covers all who wait for its write, if their leaders can be asked.

@@ -45,12 +45,23 @@ public final class BulkRoutes {
             apiRequest,
             body.only("workflows"),
             (key, _) -> new Request.Cancel(key, apiRequest.token().name()));
-    List<BulkItem> items = each(requests, request -> send(apiRequest, request));
+    List<BulkItem> items = each(requests, request -> cancel(apiRequest, request));
     return report(
         apiRequest,
         items,
         "cancelled",
-        item -> item.status() != Status.COMPLETED && item.status() != Status.FAILED);
+        item ->
+            item.hasDroppedNotices()
+                || (item.status() != Status.COMPLETED && item.status() != Status.FAILED));
+  }
+
+  private static BulkItem cancel(ApiRequest apiRequest, Request.Cancel request) {
+    if (apiRequest.coordinator().catalog().restore() == null) {
+      return send(apiRequest, request);
+    }
+    BulkItem before = send(apiRequest, withoutSteps(request.key()));
+    BulkItem after = send(apiRequest, request);
+    return before.showsAKeptNotice() && after.error() == null ? after.droppingNotices() : after;
   }
 
   public static ApiAnswer resolve(ApiRequest apiRequest) {

@@ -75,7 +75,8 @@ final class OutputTrial {
         .orElse(null);
   }
 
-  private static @Nullable WriteId writeOf(Request.Resolve word, Reply.Found found) {
+  /** That of a doubt which is shown, or which its step has carried on past. */
+  static @Nullable WriteId writeOf(Request.Resolve word, Reply.Found found) {
     ShownDoubt shown = DoubtView.named(found, word);
     if (shown != null) {
       return shown.doubt().write();

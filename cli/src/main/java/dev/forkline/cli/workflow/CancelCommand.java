@@ -45,7 +45,9 @@ public final class CancelCommand extends WorkflowCommand {
             null),
         json,
         "cancelled",
-        row -> row.path("status").asText().matches("completed|failed"),
+        row ->
+            row.path("status").asText().matches("completed|failed")
+                && (row.has("step") || !row.has("restored")),
         "--yes",
         terminal);
   }

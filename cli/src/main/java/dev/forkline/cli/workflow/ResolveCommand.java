@@ -106,7 +106,7 @@ public final class ResolveCommand extends WorkflowCommand {
     int number = requireNonNullElse(attempt, doubt.path("attempt").asInt());
     // A command that is late or repeated must not settle a doubt that nobody has looked into.
     if ((attempt == null && number > 1)
-        || (step == null && (isOfGroup(doubt, state) || mayHaveWritten(cluster, state)))) {
+        || (step == null && (mayHaveSiblings(doubt, state) || mayHaveWritten(cluster, state)))) {
       throw new IllegalArgumentException(
           "This may not be the doubt that you looked at. Check with `forkline get`, and add --step %s --attempt %d."
               .formatted(which, number));
@@ -152,9 +152,12 @@ public final class ResolveCommand extends WorkflowCommand {
     return fitting.isEmpty() ? state.path("in_doubt") : fitting.getFirst();
   }
 
-  /** While a workflow lives, only the doubts of a group name their own tools. */
-  private static boolean isOfGroup(JsonNode doubt, JsonNode state) {
-    return doubt.has("tool") && !Workflows.hasEnded(state);
+  /**
+   * While a workflow lives, only the doubts of a group name their own tools. One that has ended may
+   * have left doubts of which no step tells.
+   */
+  private static boolean mayHaveSiblings(JsonNode doubt, JsonNode state) {
+    return doubt.has("tool") || Workflows.hasEnded(state);
   }
 
   /** A missing node if it has been deleted. */

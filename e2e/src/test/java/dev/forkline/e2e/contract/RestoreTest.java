@@ -107,6 +107,51 @@ class RestoreTest {
     assertOneBodyForEachKey();
   }
 
+  @Test
+  void whatEndedWorkflowsHaveLeftIsDecidedOnlyAsMeant() throws IOException {
+    String keyed =
+        """
+    ---
+    kind: runbook
+    name: keyed
+    steps:
+      - together:
+          - {id: owner, tool: act, idempotency_key: owner, idempotency_window: 1h}
+          - {id: boss, tool: act, idempotency_key: boss, idempotency_window: 1h}
+    """;
+    LocalCluster old = start();
+    old.forkline("apply", Files.writeString(directory.resolve("all.yaml"), definitions() + keyed))
+        .exits(0);
+    culprit.answers(Reply.status(400));
+    old.forkline("hold", "cluster", "--reason", "so that nothing is sent").exits(0);
+    old.api().put("/workflows/broken", json("{runbook: 'noticed'}")).isCreated();
+    old.api().put("/workflows/pair", json("{runbook: 'keyed'}")).isCreated();
+    new Workflow(old.api(), "broken").ends("failed");
+    Path backup = directory.resolve("backup.zip");
+    old.forkline("backup", backup).exits(0);
+    old.down();
+
+    LocalCluster restored = start("--restore", backup);
+    restored.forkline("release", "cluster").exits(0);
+    var pair = new Workflow(restored.api(), "pair");
+    Patience.await("both members ask").until(() -> pair.state().path("doubts").size() == 2);
+    restored.forkline("cancel", "pair").exits(0);
+    pair.ends("cancelled");
+    restored.forkline("resolve", "pair", "--step", "owner", "--not-applied").exits(0);
+    assertThat(restored.forkline("resolve", "pair", "--not-applied").exits(1))
+        .contains("--step boss");
+
+    Patience.await("the notice asks")
+        .until(
+            () -> restored.forkline("cancel", "--all", "--restored").exits(0),
+            table -> table.contains("broken"));
+    assertThat(restored.forkline("cancel", "--all", "--restored", "--yes").exits(0))
+        .contains("1 cancelled");
+    assertThat(restored.api().ask("GET", "/v1/audit", "").is(200).text())
+        .contains("cancelled 1 workflows");
+    assertThat(act.calls()).isEmpty();
+  }
+
   private void assertTokensWaitForAPerson(LocalCluster restored) {
     assertThat(List.of(whoAmI(restored, "kept"), whoAmI(restored, "leaked"))).containsOnly(503);
     assertThat(restored.forkline("release", "cluster").exits(1)).contains("token keep");
