@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How MCP servers on standard input start and end, and what ends with them. */
 @EnabledOnOs(OS.LINUX)
@@ -46,21 +48,22 @@ class StdioServersTest {
     site.start(
         server(
             "echo $$ >server",
-            "setsid sleep 600 & echo $! >apart; sleep 600 & echo $! >child; answer",
+            "setsid bash -c 'echo $$ >apart; exec sleep 600' & answer",
             "setsid sleep 600 & echo $! >failed; answer true"),
         COMMAND);
     assertThat(site.run(FIRST).get("status").asText()).isEqualTo("completed");
+    site.awaitLine("apart");
 
     site.awaitSenderStopped(site.submit(SECOND));
 
     assertThat(site.runs("apart")).isTrue();
-    assertThat(site.runs("child")).isTrue();
     assertThat(site.runs("failed")).isFalse();
     assertThat(site.runs("server")).isFalse();
   }
 
-  @Test
-  void aWriteWithNoAnswerAlsoEndsTheOlderProcessesThatMayBeMakingIt() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"exit 1", "answer true"})
+  void anUnknownWriteAlsoEndsTheOlderProcessesThatMayBeMakingIt(String second) throws IOException {
     String first =
         """
         setsid bash -c 'echo $$ >apart; exec sleep 600' >/dev/null &
@@ -68,14 +71,14 @@ class StdioServersTest {
         sleep 600 >/dev/null & echo $! >child
         : | setsid bash -c 'echo $$ >fed; exec sleep 600' >/dev/null &
         answer""";
-    site.start(server("", first, "exit 1"), COMMAND);
+    site.start(server("", first, second), COMMAND);
     assertThat(site.run(FIRST).get("status").asText()).isEqualTo("completed");
     List<String> all = List.of("apart", "orphan", "child", "fed");
     assertThat(all).allMatch(site::runs);
 
     site.awaitSenderStopped(site.submit(SECOND));
 
-    assertThat(all).filteredOn(site::runs).containsExactly("apart", "orphan");
+    assertThat(all).filteredOn(site::runs).containsExactly("apart");
   }
 
   @Test

@@ -39,6 +39,10 @@ record ProcessEntry(Identity id, int parent, int session, boolean stopped) {
     }
   }
 
+  boolean readsAFile() {
+    return Files.isRegularFile(Path.of("/proc/" + id.pid + "/fd/0"));
+  }
+
   private static Optional<ProcessEntry> read(int pid) {
     try {
       String line = Files.readString(Path.of("/proc/" + pid + "/stat"), ISO_8859_1);

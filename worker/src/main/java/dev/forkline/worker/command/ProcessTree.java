@@ -52,9 +52,13 @@ record ProcessTree(Identity leader, Set<Identity> own, @Nullable Set<Identity> s
 
   NextCall beforeCall() {
     var table = new ProcessTable();
-    Set<Identity> all = idsOf(members(table, own));
-    Set<Identity> helpers =
-        idsOf(table.from(table.where(it -> own.contains(it.id())), ProcessTree::mayWorkFor));
+    List<ProcessEntry> members = members(table, own);
+    Set<Identity> all = idsOf(members);
+    List<ProcessEntry> near =
+        members.stream()
+            .filter(it -> own.contains(it.id()) || it.session() == leader.pid())
+            .toList();
+    Set<Identity> helpers = idsOf(table.from(near, ProcessTree::mayWorkFor));
     return new NextCall(
         new ProcessTree(leader, own, Set.copyOf(Sets.difference(all, own))),
         new ProcessTree(leader, helpers, Set.copyOf(Sets.difference(all, helpers))));
@@ -62,8 +66,8 @@ record ProcessTree(Identity leader, Set<Identity> own, @Nullable Set<Identity> s
 
   private static boolean mayWorkFor(ProcessEntry parent, ProcessEntry child) {
     String input = child.opened(0);
-    return child.session() == parent.session()
-        || (input.matches("(pipe|socket):.*") && !input.equals(parent.opened(0)));
+    boolean fed = !input.isEmpty() && !input.equals("/dev/null") && !child.readsAFile();
+    return child.session() == parent.session() || (fed && !input.equals(parent.opened(0)));
   }
 
   /** Whether the program has exited by this {@link System#nanoTime}. */

@@ -56,7 +56,8 @@ final class StdioServer {
   @Nullable Ending call(CommandOrder order, CommandTime time) throws InterruptedException {
     boolean write = order.verdicts().write();
     var reach = hasWritten ? whole.beforeCall() : new ProcessTree.NextCall(whole, whole);
-    // A write with no answer must not run on, since its doubt will say that its sender has stopped.
+    // A write that is unknown must not run on, since its doubt will say that its sender has
+    // stopped.
     ofLastRequest = write ? reach.withHelpers() : reach.alone();
     hasWritten |= write;
     int id = ++requests;
@@ -72,11 +73,7 @@ final class StdioServer {
     order.sending().leftForProgram();
     String tool = requireNonNull(order.verdicts().tool().mcpTool());
     var params = Map.of("name", tool, "arguments", order.call().args());
-    Ending ending = ask(id, McpSchema.METHOD_TOOLS_CALL, params, order, time, tellKeeper);
-    if (ending instanceof Ending.Answered) {
-      ofLastRequest = reach.alone();
-    }
-    return ending;
+    return ask(id, McpSchema.METHOD_TOOLS_CALL, params, order, time, tellKeeper);
   }
 
   /** Its call is over, and it waits for another. */
