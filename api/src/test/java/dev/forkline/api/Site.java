@@ -40,10 +40,15 @@ final class Site implements AutoCloseable {
 
   /** Starts the worker as a process of its own, whose id is in the file "worker". */
   Process startApart(String script, String command) throws IOException {
+    return startApart(configure(script, command), List.of());
+  }
+
+  Process startApart(Path config, List<String> options) throws IOException {
     var words = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java"));
     words.addAll(WorkerMain.JVM_FLAGS);
+    words.addAll(options);
     words.addAll(List.of("-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path")));
-    words.addAll(List.of(WorkerMain.class.getName(), configure(script, command).toString()));
+    words.addAll(List.of(WorkerMain.class.getName(), config.toString()));
     Process worker =
         new ProcessBuilder(words)
             .redirectErrorStream(true)

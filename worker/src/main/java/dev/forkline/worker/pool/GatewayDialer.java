@@ -28,12 +28,14 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,7 @@ public final class GatewayDialer {
   private int turn = ThreadLocalRandom.current().nextInt();
   private int failures;
   private final Map<URI, String> lastTroubles = new HashMap<>();
+  private final Map<URI, AddressTurns> turns = new HashMap<>();
   private @Nullable Link link;
   private int unansweredBeats;
   private long beatDueAt;
@@ -129,7 +132,7 @@ public final class GatewayDialer {
     try {
       Proxies.Proxy proxy = proxies.proxyFor(new Address(to.host(), to.port()), to.tls());
       if (proxy == null) {
-        connect(api, null);
+        lookUp(api, "", new Address(to.host(), to.port()), found -> connect(api, found, null));
       } else {
         connectThrough(api, proxy);
       }
@@ -139,21 +142,35 @@ public final class GatewayDialer {
   }
 
   private void connectThrough(URI api, Proxies.Proxy proxy) {
-    var named = InetSocketAddress.createUnresolved(proxy.address().host(), proxy.address().port());
-    var found = bootstrap.config().resolver().getResolver(loop).resolve(named);
+    Destination to = Destination.of(api);
+    lookUp(
+        api,
+        "its proxy ",
+        proxy.address(),
+        found -> {
+          var headers = new DefaultHttpHeaders();
+          proxy.authorize(headers);
+          connect(
+              api,
+              InetSocketAddress.createUnresolved(to.host(), to.port()),
+              new HttpProxyHandler(found, headers));
+        });
+  }
+
+  private void lookUp(URI api, String whose, Address name, Consumer<SocketAddress> dial) {
+    var named = InetSocketAddress.createUnresolved(name.host(), name.port());
+    var found = bootstrap.config().resolver().getResolver(loop).resolveAll(named);
     found.addListener(
         _ -> {
           if (found.isSuccess()) {
-            var headers = new DefaultHttpHeaders();
-            proxy.authorize(headers);
-            connect(api, new HttpProxyHandler(found.getNow(), headers));
+            dial.accept(turns.computeIfAbsent(api, _ -> new AddressTurns()).next(found.getNow()));
           } else {
-            redial(api, "its proxy " + found.cause().getMessage(), false);
+            redial(api, whose + found.cause().getMessage(), false);
           }
         });
   }
 
-  private void connect(URI api, @Nullable HttpProxyHandler tunnel) {
+  private void connect(URI api, SocketAddress address, @Nullable HttpProxyHandler tunnel) {
     Destination to = Destination.of(api);
     var request =
         new LinkRequest(
@@ -177,7 +194,7 @@ public final class GatewayDialer {
         };
     Bootstrap dialling = bootstrap.clone().handler(setUp);
     ChannelFuture connecting =
-        (tunnel == null ? dialling : dialling.disableResolver()).connect(to.host(), to.port());
+        (tunnel == null ? dialling : dialling.disableResolver()).connect(address);
     Channel channel = connecting.channel();
     Runnable giveUp =
         () -> {
