@@ -1,11 +1,17 @@
 #!/usr/bin/env bash
-# Prints the session that blocks the most others in a database, or nothing.
+# Prints the session that blocks the most others in a database, or nothing. One that waits itself
+# is a victim, although most waiters for a row queue behind the first of them.
 set -euo pipefail
 database=$(jq -er .database)
 psql -XAt -v ON_ERROR_STOP=1 -v database="$database" postgres <<'SQL'
+with recursive waits (waiter, blocker) as (
+  select pid, unnest(pg_blocking_pids(pid)) from pg_stat_activity where datname = :'database'
+  union
+  select waiter, unnest(pg_blocking_pids(blocker)) from waits
+)
 select json_build_object('pid', holder.pid, 'since', holder.xact_start, 'service', holder.application_name, 'blocked', count(*))
-from pg_stat_activity waiter join pg_stat_activity holder on holder.pid = any (pg_blocking_pids(waiter.pid))
-where waiter.datname = :'database'
+from waits join pg_stat_activity holder on holder.pid = waits.blocker
+where cardinality(pg_blocking_pids(holder.pid)) = 0
 group by holder.pid, holder.xact_start, holder.application_name
 order by count(*) desc limit 1
 SQL
