@@ -5,6 +5,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.json.Masks;
+import dev.forkline.runbook.tool.ReplyReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReportBounds {
   private static final int MAX_REASON_CHARS = 8_192;
+  private static final String TOO_LARGE = ReplyReader.tooLarge(Limits.MAX_OUTPUT_BYTES);
 
   private ReportBounds() {}
 
@@ -24,6 +26,14 @@ public final class ReportBounds {
    */
   public static FromWorker apply(FromWorker report) {
     return switch (report) {
+      case FromWorker.WriteEnded(var call, var write, var outcome, long took, var age)
+          when isTooLarge(outcome) ->
+          new FromWorker.WriteEnded(
+              call,
+              write,
+              new Outcome.Succeeded(Json.NULL, TOO_LARGE),
+              millis(took),
+              optionalMillis(age));
       case FromWorker.ReadEnded(var call, var outcome, long took) ->
           new FromWorker.ReadEnded(call, outcome(outcome), millis(took));
       case FromWorker.ReadDropped(var call, var outcome, long took) ->
@@ -65,6 +75,7 @@ public final class ReportBounds {
 
   private static Outcome outcome(Outcome outcome) {
     return switch (outcome) {
+      case Outcome.Succeeded _ when isTooLarge(outcome) -> new Outcome.Rejected(TOO_LARGE, false);
       case Outcome.Succeeded(var output, var error) ->
           new Outcome.Succeeded(output(output), error == null ? null : reason(error));
       case Outcome.NotApplied(var reason, long pause, boolean throttled) ->
@@ -77,11 +88,15 @@ public final class ReportBounds {
     };
   }
 
+  /** An older worker checks the size before it masks secrets, and would repeat this for ever. */
+  private static boolean isTooLarge(Outcome outcome) {
+    return outcome instanceof Outcome.Succeeded(var output, _)
+        && output.standIn() == null
+        && output.size() > Limits.MAX_OUTPUT_BYTES;
+  }
+
   private static Json output(Json output) {
     requireText(output);
-    if (output.size() > Limits.MAX_OUTPUT_BYTES) {
-      throw new IllegalArgumentException("an output has " + output.size() + " bytes");
-    }
     Masks.checkMarked(output.bytes());
     return output;
   }

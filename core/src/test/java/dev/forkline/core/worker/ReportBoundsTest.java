@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.json.Masks;
+import dev.forkline.runbook.tool.ReplyReader;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,9 +38,22 @@ class ReportBoundsTest {
   }
 
   @Test
-  void andNoStandInForAStoredValueNorTooLarge() {
+  void andNoStandInForAStoredValue() {
     assertRefused(Json.of(new Json.StandIn(1, 100)));
-    assertRefused(Json.parse('"' + "x".repeat(Limits.MAX_OUTPUT_BYTES) + '"'));
+  }
+
+  @Test
+  void oneThatIsTooLargeFailsAReadAndCompletesAWriteWithoutIt() {
+    var large =
+        new Outcome.Succeeded(Json.parse('"' + "x".repeat(Limits.MAX_OUTPUT_BYTES) + '"'), null);
+    var write = new WriteId(new WorkflowKey("default", "a"), "n", "page", 0);
+    String why = ReplyReader.tooLarge(Limits.MAX_OUTPUT_BYTES);
+
+    assertThat(ReportBounds.apply(new FromWorker.ReadEnded(CALL, large, 1)))
+        .isEqualTo(new FromWorker.ReadEnded(CALL, new Outcome.Rejected(why, false), 1));
+    assertThat(ReportBounds.apply(new FromWorker.WriteEnded(CALL, write, large, 1)))
+        .isEqualTo(
+            new FromWorker.WriteEnded(CALL, write, new Outcome.Succeeded(Json.NULL, why), 1));
   }
 
   @Test
