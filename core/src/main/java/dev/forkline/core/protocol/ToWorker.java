@@ -8,6 +8,7 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** From a shard's leader to a worker. A worker never retries a call by itself. */
@@ -60,6 +61,15 @@ public sealed interface ToWorker {
 
     /** Long enough for an election, after which the new leader renews. */
     public static final long LASTS_MILLIS = 10_000;
+
+    /**
+     * A read that is named twice is not renewed but asked about. Unless it is open, its worker
+     * reports it as dropped, and never makes it afterwards. An older worker takes this for a
+     * renewal.
+     */
+    public static Renew askingAbout(List<CallId> reads) {
+      return new Renew(reads.stream().flatMap(it -> Stream.of(it, it)).toList());
+    }
   }
 
   /**

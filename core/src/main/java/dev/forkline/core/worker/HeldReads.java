@@ -40,6 +40,7 @@ final class HeldReads {
   /** A refusal, since nothing about the tool's speed or room is to be learned from it. */
   private static final Outcome NOT_WANTED = new Outcome.Rejected("not wanted", false);
 
+  private static final int MAX_DISOWNED = 10_000;
   private static final int OVERHEAD_BYTES = 512;
   private static final Comparator<CallId> ISSUED =
       Comparator.comparingLong(CallId::term).thenComparingLong(CallId::number);
@@ -55,6 +56,9 @@ final class HeldReads {
 
   /** For each shard, the last read that was forgotten. No read up to it is made any more. */
   private final Map<Integer, CallId> floors = new HashMap<>();
+
+  /** Their places are free, so they are never made, even if their orders come after all. */
+  private final SequencedSet<CallId> disowned = new LinkedHashSet<>();
 
   private record Reminder(long at, CallId call) {}
 
@@ -97,7 +101,7 @@ final class HeldReads {
       report(from, call, known, now);
     } else if (open.containsKey(call)) {
       return;
-    } else if (refused || now > order.deadline()) {
+    } else if (refused || now > order.deadline() || disowned.contains(call)) {
       tell(from, new FromWorker.ReadEnded(call, new Outcome.NotSent(), 0));
     } else {
       open.put(call, new Read(order, now, from, new CallTimer(clock, now)));
@@ -109,8 +113,37 @@ final class HeldReads {
     }
   }
 
+  void renewed(String from, List<CallId> calls, long now) {
+    var isQuestion = new LinkedHashMap<CallId, Boolean>();
+    calls.forEach(call -> isQuestion.put(call, isQuestion.containsKey(call)));
+    isQuestion.forEach(
+        (call, question) -> {
+          if (question) {
+            askedAbout(from, call);
+          } else {
+            renewOne(from, call, now);
+          }
+        });
+  }
+
+  private void askedAbout(String from, CallId call) {
+    Read kept = finished.get(call);
+    if (kept != null) {
+      // No version is named, so the result may be that of an id which a lost log has used.
+      tell(
+          from,
+          new FromWorker.ReadEnded(call, requireNonNull(kept.outcome), kept.tookMillis).dropped());
+    } else if (!open.containsKey(call)) {
+      disowned.add(call);
+      if (disowned.size() > MAX_DISOWNED) {
+        disowned.removeFirst();
+      }
+      tell(from, new FromWorker.ReadDropped(call, NOT_WANTED, 0));
+    }
+  }
+
   /** Its leader has not heard of the job's end, if it has ended. That report may have been lost. */
-  void renewed(String from, CallId job, long now) {
+  private void renewOne(String from, CallId job, long now) {
     Read running = open.get(job);
     Read kept = finished.get(job);
     if (running != null) {
@@ -224,6 +257,7 @@ final class HeldReads {
   void forgetAll() {
     cancelEach(_ -> true);
     floors.clear();
+    disowned.clear();
   }
 
   /** The shard has lost those terms, so what was forgotten of them must stop none of its reads. */

@@ -117,7 +117,7 @@ public final class WorkerState {
           reads.asked(
               from, read, isRefused(read, now) || reads.mayBeForgotten(read.call().id()), now);
       case ToWorker.Forget(var calls) -> calls.forEach(reads::cancel);
-      case ToWorker.Renew(var jobs) -> jobs.forEach(job -> reads.renewed(from, job, now));
+      case ToWorker.Renew(var jobs) -> reads.renewed(from, jobs, now);
       case ToWorker.Adopt order -> adopt(from, order, now);
       case ToWorker.Release release -> {
         leaders.heard(release.call().id().shard(), release.call().id().term());

@@ -126,6 +126,18 @@ class PoolsTest {
   }
 
   @Test
+  void aWorkerThatIsBackIsAskedAboutTheReadsThatItsLinkMayHaveLost() {
+    Story story = story(READ);
+    story.submit("a");
+    var call = story.reads.getFirst().call().id();
+
+    story.on(new Event.WorkerLost(story.stage.pool(EAST).worker));
+    story.on(new Event.WorkerJoined(story.stage.pool(EAST).worker));
+
+    assertThat(story.otherOrders).contains(new ToWorker.Renew(List.of(call, call)));
+  }
+
+  @Test
   void aNewLeaderAsksNoPoolThatItsWorkflowsDoNotUse() {
     Story story = story(READ);
     story.submit("a");

@@ -94,6 +94,17 @@ class WorkerStateTest {
   }
 
   @Test
+  void aReadThatItsLeaderAsksAboutIsDisownedAndNeverMade() {
+    assertThat(from("c0", ToWorker.Renew.askingAbout(List.of(CALL)), 0))
+        .singleElement()
+        .matches(it -> it instanceof Tell(_, FromWorker.ReadDropped _));
+
+    assertThat(
+            state.on(new WorkerEvent.OrderedLate("c0", new ToWorker.Read(call(CALL), VERSION)), 1))
+        .containsExactly(new Tell("c0", new ReadEnded(CALL, new Outcome.NotSent(), 0)));
+  }
+
+  @Test
   void aLargeResultFollowsTheListThatANewLeaderGets() {
     from("c0", read(CALL), 0);
     end(CALL, LARGE, 10);

@@ -2,6 +2,7 @@ package dev.forkline.core.shard.reads;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's reads that are open at workers, and the way to each for a worker's reports. */
@@ -198,12 +200,26 @@ public final class OpenReadAttempts {
 
   /** An order is lost while its worker has no link, and a job would then run to its time-out. */
   public void onJoined(WorkerId worker) {
+    askAboutLost(worker);
     unwanted.forEach(
         (id, holder) -> {
           if (holder.equals(worker)) {
             forget(worker, id);
           }
         });
+  }
+
+  /** A read whose order or report went with the link would keep its place until its time-out. */
+  private void askAboutLost(WorkerId worker) {
+    List<CallId> unsure =
+        Stream.concat(
+                open.values().stream().map(Open::attempt).filter(it -> it.lost).map(it -> it.id),
+                strays.keySet().stream())
+            .filter(id -> isWith(worker, id))
+            .toList();
+    if (!unsure.isEmpty() && context.hasFormat(Formats.FOURTH)) {
+      context.send(worker, ToWorker.Renew.askingAbout(unsure));
+    }
   }
 
   /** Cancels a read or drops its result, in one message a worker with all the others. */
