@@ -4,5 +4,5 @@ Found by a tester of the operator's tools. After a restore, a cancelled `togethe
 
 - **Cause.** The command asked for `--step` only in a live group, or after a committed write. This workflow had ended with no step.
 - **Fix.** It always asks for `--step` once the workflow has ended.
-- **Test.** `RestoreTest.whatEndedWorkflowsHaveLeftIsDecidedOnlyAsMeant` in `e2e`.
+- **Test.** `RestoreTest.whatEndedWorkflowsHaveLeftIsDecidedOnlyAsMeant` in `e2e`. Before, the second command exited with 0.
 - **Cost.** A script that resolves an ended workflow's doubt must name its step.

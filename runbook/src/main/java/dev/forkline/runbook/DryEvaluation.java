@@ -2,6 +2,7 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Bindings;
@@ -298,9 +299,29 @@ final class DryEvaluation {
             access.member() == null
                 ? IntStream.range(0, values.position()).allMatch(it -> scope.view(it) != null)
                 : scope.view(runbook.outline().indexOf(access.member())) != null
-                    && !isOfOpenRow(access);
+                    && !isOfOpenRow(access)
+                    && unfinishedList(access).isEmpty();
         default -> false;
       };
+    }
+
+    @Override
+    public List<JsonNode> unfinishedList(AccessPath access) {
+      if (!tried.isForEach()
+          || access.variable() != Variable.STEPS
+          || !tried.id().equals(access.member())
+          || access.hops().size() > 1
+          || access.isOptional()
+          || access.purpose() != AccessPath.Purpose.VALUE) {
+        return List.of();
+      }
+      JsonNode filled = values.follow(access);
+      // With no workflow, nobody knows how many there are, so one more stands for the rest.
+      List<JsonNode> rows =
+          IntStream.range(0, filled.size() + (knowsInput ? 0 : 1))
+              .mapToObj(row -> isOpenRow.test(row) ? MissingNode.getInstance() : filled.path(row))
+              .toList();
+      return rows.stream().anyMatch(JsonNode::isMissingNode) ? rows : List.of();
     }
 
     private boolean isOfOpenRow(AccessPath access) {

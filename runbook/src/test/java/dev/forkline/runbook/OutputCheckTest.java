@@ -257,4 +257,22 @@ class OutputCheckTest {
     assertThat(reading.problems()).isEmpty();
     return Runbook.of(reading.documents().getLast().source());
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          steps.w.filter(r, r > 10)[0] == 20            ; "x" ; 2
+          steps.w.map(r, r * 2).distinct()[1] == 40     ; "x" ; 2
+          steps.w.all(r, r > 1)                         ; "x" ; 2
+          """)
+  void itDoesNotStandForTheItemsThatAreYetToReply(String test, String wrong, String right) {
+    String runbook =
+        "steps: [{id: w, tool: t, for_each: [1, 2]}, {id: z, tool: t, if: \"%s\"}]".formatted(test);
+
+    assertThat(flaw(runbook, wrong)).startsWith("would fail");
+    assertThat(flaw(runbook, right)).isNull();
+  }
 }

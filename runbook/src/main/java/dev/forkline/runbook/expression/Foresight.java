@@ -37,6 +37,12 @@ public final class Foresight {
     boolean isKnown(AccessPath access);
 
     boolean isTried(AccessPath access);
+
+    /**
+     * The list on trial, if that is read whole, with a missing node for each item yet to come.
+     * Empty if there is no such item.
+     */
+    List<JsonNode> unfinishedList(AccessPath access);
   }
 
   /** What the expression's place takes. */
@@ -115,6 +121,21 @@ public final class Foresight {
   }
 
   private Foreseen read(AccessPath access) {
+    List<JsonNode> rows = budget.isSpent() ? List.of() : values.unfinishedList(access);
+    if (!rows.isEmpty()) {
+      return OpenContainers.of(
+          ValueKind.LIST,
+          rows.stream()
+              .map(
+                  row ->
+                      Part.of(
+                          row.isMissingNode()
+                              ? Foreseen.anything()
+                              : new Known(
+                                  Expression.operand(access, budget.hold(budget.read(row))), true)))
+              .toList(),
+          true);
+    }
     if (budget.isSpent() || !values.isKnown(access)) {
       return access.isOptional()
           ? Foreseen.anything()
