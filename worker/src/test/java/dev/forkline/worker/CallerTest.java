@@ -201,6 +201,13 @@ class CallerTest {
     assertThat(sent.containsKey("Content-Length")).isEqualTo(!chunked);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {500, 502, 503, 504})
+  void aProxyThatCannotReachTheToolIsNotHandedTheWrite(int status) throws Exception {
+    assertThat(writeThroughProxy("DELETE", status, status)).isInstanceOf(Outcome.NotApplied.class);
+    assertThat(server.seen).hasSize(1);
+  }
+
   @Test
   @KnownBug("WI2")
   void aWriteArrivesOnceThroughAnyProxyThatGivesNoTunnel() throws Exception {
@@ -214,7 +221,7 @@ class CallerTest {
                 onward.getInputStream().readAllBytes();
               }
             }
-            request.reply(502, "");
+            request.reply(request.line().startsWith("CONNECT") ? 403 : 502, "");
           };
 
       var _ = writeThroughProxy("DELETE");

@@ -1,11 +1,13 @@
 package dev.forkline.core.speculation;
 
+import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.tool.PathPattern;
+import dev.forkline.runbook.ToolEffect;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
 
@@ -18,27 +20,28 @@ final class CacheHazards {
   private final BitSet askedAgain = new BitSet();
 
   CacheHazards(Function<Step, Tool> tools, List<Step> steps) {
-    // The last step of each tool, by whether a barrier holds it back from where we stand.
+    // Going backwards: a step of each read that no barrier holds back yet, and the others' servers.
     var free = new LinkedHashMap<String, Step>();
-    var heldBack = new LinkedHashMap<String, PathPattern>();
+    var checked = new LinkedHashSet<Destination>();
     for (Step step : steps.reversed()) {
       if (!step.isEnd() && Ordering.isBarrier(tools, step)) {
-        free.forEach(
-            (name, read) -> {
-              if (Ordering.holdsBack(tools, step, read)) {
-                heldBack.computeIfAbsent(name, _ -> PathPattern.of(tools.apply(read)));
-              }
-            });
-        free.keySet().removeIf(heldBack::containsKey);
+        for (Step read : List.copyOf(free.values())) {
+          if (Ordering.holdsBack(tools, step, read)) {
+            checked.add(Destination.of(tools.apply(read).url()));
+            free.remove(read.tool());
+          }
+        }
       }
       Tool tool = step.tool() == null ? null : tools.apply(step);
-      if (tool != null && isGet(tool)) {
-        mayBeKept.set(step.index());
-        askedAgain.set(
-            step.index(), heldBack.values().stream().anyMatch(PathPattern.of(tool)::overlaps));
+      if (tool != null
+          && tool.effect() != ToolEffect.WRITE
+          && tool.command() == null
+          && tool.mcpTool() == null) {
+        // Equal queries may get one job, whose result is a GET.
+        mayBeKept.set(step.index(), isGet(tool) || tool.endpoint().job() != null);
+        // A redirect or a page can lead from any path to any other, but never to another server.
+        askedAgain.set(step.index(), isGet(tool) && checked.contains(Destination.of(tool.url())));
         free.putIfAbsent(tool.name(), step);
-      } else if (tool != null && tool.endpoint().job() != null) {
-        mayBeKept.set(step.index()); // Equal queries may get one id, whose result is a GET.
       }
     }
   }

@@ -43,6 +43,17 @@ class CachedGuessesTest {
     assertThat(guesses(SKIPPED, "POST")).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"GET", "POST"})
+  void aRedirectCouldLeadFromAnyPathOfAServerToAnother(String method) {
+    Drill drill = drill(CHECKED.formatted("health"), "GET");
+    drill.redefine(
+        "{'kind':'tool','name':'health','effect':'live-read','url':'http://a/v2/health/db','method':'%s'}"
+            .formatted(method));
+
+    assertThat(drill.answers("a", "{'culprit':'db'}").train(10).run().guessed()).isEmpty();
+  }
+
   @Test
   @KnownBug("KN4")
   void aReadThatIsMadeAgainDoesNotGetItsOwnEarlyReply() {

@@ -129,8 +129,11 @@ public final class Http {
         tap,
         ending -> {
           if (ending instanceof RequestEnding.NoConnection
-              && (tls == null || tls.needsGeneral(to))) {
-            Order again = first.wasRefusedBySquid() ? order.unrepeatableBySquid() : order;
+              && (tls == null
+                  ? first.refusal() != TunnelRefusal.TOOL_UNREACHED
+                  : tls.needsGeneral(to))) {
+            Order again =
+                first.refusal() == TunnelRefusal.BY_SQUID ? order.unrepeatableBySquid() : order;
             exchange(again, connection(order, addresses), halfTime, tap, listener);
           } else {
             listener.accept(ending);

@@ -16,7 +16,6 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.proxy.HttpProxyHandler.HttpProxyConnectException;
 import io.netty.handler.proxy.ProxyConnectionEvent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
@@ -49,7 +48,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private int headBytes;
 
   private boolean fitForReuse = true;
-  private boolean refusedBySquid;
+  private TunnelRefusal refusal = TunnelRefusal.OTHER;
   private boolean ready;
   private boolean used;
   private boolean saidGoodbye;
@@ -115,9 +114,8 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
     return origin.proxy() != null && !tunnel;
   }
 
-  /** Whether it was to be a tunnel, and the proxy that would not give one is Squid. */
-  boolean wasRefusedBySquid() {
-    return refusedBySquid;
+  TunnelRefusal refusal() {
+    return refusal;
   }
 
   /** For a way of connecting that some networks drop in silence, while another is left to try. */
@@ -294,10 +292,9 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (!ready && failure == null && tls != null) {
       requireNonNull(origin.tls()).handshakeFailed(tls, origin.address());
     }
-    refusedBySquid |=
-        thrown instanceof HttpProxyConnectException refusal
-            && refusal.headers() != null
-            && refusal.headers().contains("X-Squid-Error");
+    if (failure == null) {
+      refusal = TunnelRefusal.in(thrown);
+    }
     Throwable cause = thrown;
     while (cause.getCause() != null) {
       cause = cause.getCause();
