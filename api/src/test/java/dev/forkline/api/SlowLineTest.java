@@ -10,9 +10,12 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +56,22 @@ class SlowLineTest {
     assertThat(site.run("effect: write").get("status").asText()).isEqualTo("completed");
 
     assertThat(team.settled("large").at("/steps/0/output").asText().length()).isEqualTo(replyChars);
+  }
+
+  @Test
+  void manyRepliesOfMiddlingSizePutNoWriteInDoubt() throws IOException {
+    String command = "commands: {c: {effect: write, run: [head, -c, '30000', large], at_once: 32}}";
+    site.start(site.configure(line.getLocalPort(), command));
+    Client team = site.team;
+    team.put("/tools/t", "{pool: site, command: c, effect: write}").expect(201);
+    team.put("/runbooks/r", "steps: [{id: a, tool: t, on_doubt: continue}]").expect(201);
+    List<String> ids = IntStream.range(0, 32).mapToObj(i -> "w" + i).toList();
+
+    ids.forEach(id -> team.put("/workflows/" + id, "{'runbook': 'r'}").expect(201));
+
+    assertThat(ids)
+        .map(id -> team.settled(id).at("/steps/0/status").asText())
+        .containsOnly("completed");
   }
 
   private void accept() {

@@ -2,6 +2,7 @@ package dev.forkline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -79,6 +80,19 @@ class StdioServersTest {
     site.awaitSenderStopped(site.submit(SECOND));
 
     assertThat(all).filteredOn(site::runs).containsExactly("apart");
+  }
+
+  @Test
+  @KnownBug("FW6")
+  void anErrorSparesAServiceThatIsStillInTheServersSession() throws IOException {
+    site.start(
+        server("", "(nohup sleep 600 &>/dev/null & echo $! >service); answer", "answer true"),
+        COMMAND);
+    site.run(FIRST);
+
+    site.run(SECOND);
+
+    assertThat(site.runs("service")).isTrue();
   }
 
   @Test

@@ -52,6 +52,11 @@ public interface Link {
     return 0;
   }
 
+  /** Whether plain messages of some kilobytes could hold up the others for seconds. */
+  default boolean mayBeSlow() {
+    return false;
+  }
+
   boolean isOpen();
 
   void close();

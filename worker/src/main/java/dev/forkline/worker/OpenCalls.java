@@ -48,6 +48,9 @@ final class OpenCalls {
   /** About what a connection reads before its reply asks for room. */
   private static final int CONNECTION_BYTES = ByteBudget.SMALL_BYTES;
 
+  /** On a line that may be slow, a longer outcome must not delay the answers to inquiries. */
+  private static final int SLOW_LINE_BYTES = 512;
+
   /** For results that pass to a new leader. Their namespaces are no longer known here. */
   private static final ByteBudget.Line HANDED_OVER = new ByteBudget.Line("", "");
 
@@ -159,7 +162,7 @@ final class OpenCalls {
   void report(@Nullable Link link, FromWorker report) {
     switch (report) {
       case FromWorker.ReadEnded ended -> reportRead(link, ended);
-      case FromWorker.WriteEnded ended when link != null && isLarge(ended.outcome()) ->
+      case FromWorker.WriteEnded ended when link != null && givesWay(link, ended.outcome()) ->
           reportLargeWrite(link, ended);
       default -> {
         if (link != null) {
@@ -203,7 +206,7 @@ final class OpenCalls {
       link.send(
           new Parcel(
               new ByteBudget.Line(ended.write().workflow().namespace(), ended.write().step(), true),
-              ended.outcome().bytes(),
+              isLarge(ended.outcome()) ? ended.outcome().bytes() : 0,
               () -> encode(link, ended),
               () -> largeOutcomesOnTheirWay.remove(shipment)));
     } else {
@@ -216,6 +219,10 @@ final class OpenCalls {
 
   private void tellLater(WorkerEvent event) {
     loop.execute(() -> events.accept(event));
+  }
+
+  private static boolean givesWay(Link link, Outcome outcome) {
+    return link.mayBeSlow() ? outcome.bytes() > SLOW_LINE_BYTES : isLarge(outcome);
   }
 
   private static boolean isLarge(Outcome outcome) {

@@ -41,6 +41,11 @@ record GatewayLink(Link link) implements Link {
   }
 
   @Override
+  public boolean mayBeSlow() {
+    return true;
+  }
+
+  @Override
   public boolean isOpen() {
     return link.isOpen();
   }
