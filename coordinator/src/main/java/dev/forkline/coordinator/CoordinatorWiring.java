@@ -224,6 +224,7 @@ final class CoordinatorWiring {
                         speculator,
                         sharingMail.sharedReads(),
                         observer)));
+    shards.expectCoordinators(config.coordinators().size());
     pools =
         new Pools(
             mesh,

@@ -12,6 +12,8 @@ import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Status;
 import dev.forkline.transport.config.NodeConfig;
 import dev.forkline.worker.Worker;
 import dev.forkline.worker.secret.Secrets;
@@ -55,6 +57,34 @@ class FounderTest {
 
     cluster.awaitReady();
     assertThat(cluster.node("c1").parts.metadata.requireTopology().staying()).hasSize(3);
+  }
+
+  @Test
+  void itAnswersNothingFromOneDiskWhileItSpreads() throws IOException {
+    cluster.seed("c0", "c0");
+    Coordinator.found(cluster.configs().getFirst(), new Founding("test", alone, 12, 3));
+    cluster.start("c0");
+    cluster.awaitReady();
+    cluster.defineRunbook(
+        "ask", "{\"id\": \"ok\", \"approval\": {\"message\": \"Go?\"}}", Map.of());
+    cluster.ask(TestCluster.submission("a", "ask"));
+    cluster.ask(TestCluster.untilNot(Status.RUNNING, "a"));
+    cluster.stop("c0");
+    cluster.seed("c0", "c0", "c1");
+    RunningCoordinator founder = cluster.start("c0");
+    cluster.start("c1");
+    TestCluster.await(
+        "the metadata", () -> founder.parts.metadata.topology() == null ? "none" : null);
+
+    var copiesAtTheAnswer =
+        founder
+            .ask(Request.Get.now(TestCluster.key("a")), 60_000)
+            .thenApply(
+                _ ->
+                    founder.parts.host.logs().stream()
+                        .map(log -> log.status().members().size())
+                        .toList());
+    assertThat(copiesAtTheAnswer.join()).containsOnly(2);
   }
 
   @Test

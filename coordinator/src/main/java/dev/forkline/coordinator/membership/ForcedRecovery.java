@@ -9,11 +9,11 @@ import dev.forkline.coordinator.peers.LinkedFutures;
 import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.UnavailableException;
-import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.Log;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -91,17 +91,24 @@ public final class ForcedRecovery {
     var asked = new ArrayList<CompletableFuture<Void>>();
     for (Log log : host.logs()) {
       int group = log.group();
-      boolean waits =
-          log.status().role() == GroupStatus.Role.RECOVERING && peers.leader(group) == null;
-      if (!order.except().contains(group) && waits) {
-        asked.add(force(log).thenAccept(outcome -> outcomes.put(group, outcome)));
+      if (!order.except().contains(group) && peers.leader(group) == null) {
+        asked.add(
+            force(log).thenAccept(outcome -> outcome.ifPresent(it -> outcomes.put(group, it))));
       }
     }
     return LinkedFutures.all(asked).thenApply(_ -> new Outcomes(outcomes));
   }
 
-  private static CompletableFuture<String> force(Log log) {
-    return log.forceResume()
-        .handle((_, failure) -> failure == null ? RESUMED : UnavailableException.reason(failure));
+  /** Empty if this replica waits for nobody. */
+  private static CompletableFuture<Optional<String>> force(Log log) {
+    CompletableFuture<Boolean> resumed =
+        switch (log.status().role()) {
+          case RECOVERING -> log.forceResume().thenApply(_ -> true);
+          case FOLLOWER, CANDIDATE -> log.goOnAlone();
+          case LEADER, STOPPED -> completedFuture(false);
+        };
+    return resumed
+        .thenApply(did -> did ? Optional.of(RESUMED) : Optional.<String>empty())
+        .exceptionally(failure -> Optional.of(UnavailableException.reason(failure)));
   }
 }

@@ -118,6 +118,10 @@ public final class Mover implements AutoCloseable {
         GroupStatus status = log.status();
         if (status.role() == GroupStatus.Role.LEADER) {
           advance(log, status, topology, current);
+        } else if (current
+            && !steps.containsKey(log.group())
+            && hasLostItsOnlyPeer(status, topology)) {
+          step(log.group(), log.goOnAlone());
         }
         if (current) {
           strays.check(status, topology, ClusterClock.monotonicMillis());
@@ -140,6 +144,14 @@ public final class Mover implements AutoCloseable {
     if ((free || sick) && !shed(log, status, topology) && free && current) {
       lead(log, status, topology);
     }
+  }
+
+  /** Every group that spreads passes through two replicas, which need each other. */
+  private boolean hasLostItsOnlyPeer(GroupStatus status, Topology topology) {
+    return status.members().size() == 2
+        && status.members().stream()
+            .map(Member::id)
+            .anyMatch(id -> topology.removed().contains(id) && !mesh.live().contains(id));
   }
 
   private Shedding shedding(int group) {

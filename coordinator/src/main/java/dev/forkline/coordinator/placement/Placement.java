@@ -59,6 +59,11 @@ public final class Placement {
       }
       Assignment now = next.group(group);
       var placement = new Placement(next, healthy);
+      if (group != Topology.METADATA
+          && now.members().size() == 1
+          && placement.metadataLacksCopies()) {
+        continue; // Two replicas need each other, so the metadata group does not stay at two.
+      }
       // A move to a coordinator that then died, or was removed, may never end.
       boolean free = now.moving() ? hasRemovedMember(next, now) : moves(next) < MAX_MOVES;
       List<String> better = free ? placement.improve(group) : null;
@@ -113,6 +118,11 @@ public final class Placement {
       members = requireNonNull(grow(group, members, topology.replicas()));
     }
     return members;
+  }
+
+  private boolean metadataLacksCopies() {
+    return topology.group(Topology.METADATA).copies()
+        < Math.min(topology.replicas(), available.size());
   }
 
   private static long moves(Topology topology) {

@@ -164,6 +164,20 @@ public record Topology(
     return Math.min(replicas, named);
   }
 
+  /** Whether a commit by so many replicas is on as many disks as one by {@link #copiesNeeded}. */
+  public boolean commitsSafely(int copies, int named) {
+    return copies / 2 >= copiesNeeded(named) / 2;
+  }
+
+  /** How many replicas every group in use surely has. */
+  public int fewestCopies() {
+    return groups.keySet().stream()
+        .filter(this::isInUse)
+        .mapToInt(group -> group(group).copies())
+        .min()
+        .orElse(0);
+  }
+
   /** Adds a coordinator, or takes note of its new zone or addresses. */
   public Topology with(Contact contact) {
     var next = new TreeMap<>(coordinators);

@@ -71,7 +71,7 @@ final class ShardReplica implements Machine {
   }
 
   synchronized void leadIfElected() {
-    if (awaitsNode() && shards.canLead()) {
+    if (awaitsNode() && shards.canLead() && shards.hasEnoughCopies(log)) {
       StewardShell next = shards.newSteward(this, log, electedIn, store);
       steward = next;
       next.heed();

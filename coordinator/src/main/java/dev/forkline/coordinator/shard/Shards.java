@@ -72,6 +72,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private final LongPolls polls = new LongPolls(Runtime.getRuntime().maxMemory());
   private final LargeDefinitions definitions =
       new LargeDefinitions(Runtime.getRuntime().maxMemory());
+  private volatile int named = 1;
   private volatile long lagMillis;
   private volatile long commitDelayMillis;
   private volatile long tailDelayMillis;
@@ -325,6 +326,20 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
 
   boolean canLead() {
     return node.metadata().get() != null && node.clock().isAgreed();
+  }
+
+  /** Says how many coordinators this node's config names. */
+  public void expectCoordinators(int count) {
+    named = count;
+  }
+
+  /**
+   * While one disk's loss would take a group, and so the cluster, nothing may be decided or shown.
+   */
+  boolean hasEnoughCopies(Log log) {
+    Topology topology = node.metadata().requireTopology();
+    return topology.commitsSafely(
+        Math.min(topology.fewestCopies(), log.status().members().size()), named);
   }
 
   StewardShell newSteward(ShardReplica replica, Log log, long term, ShardStore store) {

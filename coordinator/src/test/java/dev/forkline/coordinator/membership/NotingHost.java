@@ -116,6 +116,11 @@ final class NotingHost implements Host {
     }
 
     @Override
+    public CompletableFuture<Boolean> goOnAlone() {
+      return CompletableFuture.completedFuture(false);
+    }
+
+    @Override
     public CompletableFuture<Void> forceResume() {
       return begin("resume");
     }

@@ -181,6 +181,15 @@ class PlacementTest {
     return settle(start, healthy, List.of());
   }
 
+  @Test
+  void theMetadataGroupHasAllItsReplicasBeforeAShardLeavesItsFounder() {
+    Topology topology = found(1, 3, 3).with(contact(1, 3)).with(contact(2, 3));
+    while (topology.group(Topology.METADATA).copies() < 3) {
+      topology = Placement.next(topology, topology.staying()).settled();
+      assertThat(topology.group(0).members()).hasSize(1);
+    }
+  }
+
   private static Topology settle(Topology start, List<String> healthy, List<String> dead) {
     Topology topology = start;
     for (int round = 0; round < 1_000; round++) {

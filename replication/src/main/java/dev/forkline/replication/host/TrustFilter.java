@@ -296,6 +296,15 @@ final class TrustFilter {
         : new Message.Recovering();
   }
 
+  /** It has this lock, so that no entry arrives meanwhile. */
+  synchronized boolean dropOnlyPeer() throws IOException {
+    if (stale || !(trust() instanceof Trust.Whole) || engine.provenRoster().all().size() != 2) {
+      return false;
+    }
+    recovery.marks().membersMayChange();
+    return engine.dropOnlyPeer();
+  }
+
   /** The standings of those that answer, after this replica's own. */
   List<Standing> ask(List<Member> members) throws InterruptedException {
     Standing own = standing();

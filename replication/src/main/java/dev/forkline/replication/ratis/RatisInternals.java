@@ -7,6 +7,7 @@ import static dev.forkline.replication.ratis.Reflection.method;
 import static dev.forkline.replication.ratis.Reflection.set;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -121,6 +122,11 @@ final class RatisInternals {
       Object noProgress = method(staging, "fail", 1).getParameterTypes()[0].getEnumConstants()[0];
       call(staging, "fail", noProgress);
     }
+  }
+
+  /** Has Ratis count by the members that this entry names, though it is in no log yet. */
+  static void assumeMembers(RaftServer.Division division, LogEntryProto entry) throws IOException {
+    call(get(division, "state"), "updateConfiguration", List.of(entry));
   }
 
   /** Stops a leader's senders to those that are no members. No change may be open. */

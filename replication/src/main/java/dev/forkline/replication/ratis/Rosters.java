@@ -4,9 +4,11 @@ import static org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase.C
 
 import dev.forkline.replication.disk.LogTip;
 import dev.forkline.replication.recovery.Roster;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -32,6 +34,20 @@ final class Rosters {
     RaftConfiguration conf = division.getRaftConf();
     return new Roster(
         Protos.members(conf.getCurrentPeers()), Protos.members(conf.getPreviousPeers()));
+  }
+
+  /** This replica then elects itself, and its term's first entry names it alone. */
+  void keepOnlySelf() throws IOException {
+    var members =
+        RaftConfigurationProto.newBuilder()
+            .addPeers(division.getRaftConf().getPeer(division.getId()).getRaftPeerProto());
+    RatisInternals.assumeMembers(
+        division,
+        LogEntryProto.newBuilder()
+            .setTerm(division.getInfo().getCurrentTerm())
+            .setIndex(division.getRaftLog().getNextIndex())
+            .setConfigurationEntry(members)
+            .build());
   }
 
   /** Whether a node is a member now, or after the change that is open. */

@@ -35,7 +35,7 @@ public record Roster(List<Member> current, List<Member> previous) {
   }
 
   /** Whether these nodes are a majority either before the change or after it. */
-  boolean anyMajority(Predicate<String> nodes) {
+  public boolean anyMajority(Predicate<String> nodes) {
     return majority(current, nodes) || majority(previous, nodes);
   }
 
