@@ -218,7 +218,7 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** For a family that is small, and has no blobs. */
+  /** Rewrites all of a family's tables. */
   void compact(Family family) throws RocksDBException {
     rocks.compactRange(handle(family));
   }

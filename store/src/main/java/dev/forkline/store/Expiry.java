@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.Descent;
 import dev.forkline.core.state.EndedWorkflow;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.KeyId;
@@ -26,6 +27,9 @@ import org.rocksdb.RocksDBException;
 final class Expiry {
   /** How many records go under one hold of the writer's lock. */
   private static final int CHUNK = 128;
+
+  /** The same for receipts, which may be large. */
+  private static final int RECEIPTS = 8;
 
   /** A round goes this far under the budget, so that few records are copied. */
   private static final double TARGET_SHARE_OF_BUDGET = 0.9;
@@ -59,7 +63,10 @@ final class Expiry {
   private long excessBytes;
 
   private boolean droppedAny;
+  private boolean movedAny;
   private long movedFrom;
+  private Key movedKeysFrom = Keys.ALL_APPLIED_KEYS;
+  private Key movedFiringsFrom = Keys.ALL_FIRINGS;
   private @Nullable FileFailedException damage;
   private long passedFrom;
   private long firstPassed = Long.MAX_VALUE;
@@ -107,17 +114,26 @@ final class Expiry {
   }
 
   /**
-   * Frees what expired keys and programs and moved workflows still take, so that no history goes in
-   * their place.
+   * Frees what expired keys and programs, and all that has moved, still take, so that no history
+   * goes in their place.
    */
   void reclaim(long worthBytes) throws RocksDBException {
     inChunks(this::dropKeys);
-    database.reclaim(Keys.ALL_APPLIED_KEYS, Keys.ALL_PROGRAMS.end(), worthBytes);
-    if (tables.remit instanceof Remit.Serving serving && !serving.equals(tables.clearedUnder)) {
+    Remit serving = tables.remit;
+    if (serving instanceof Remit.Serving(var own)
+        && own != null
+        && !serving.equals(tables.clearedUnder)) {
       inChunks(change -> dropMoved(change, serving));
+      inChunks(change -> dropMovedKeys(change, own));
+      inChunks(change -> dropMovedFirings(change, own));
       tables.clearedUnder = serving;
+      if (movedAny) {
+        database.compact(Family.INDEX);
+        tables.dropped.set(true);
+      }
       compact(1);
     }
+    database.reclaim(Keys.ALL_APPLIED_KEYS, Keys.ALL_PROGRAMS.end(), worthBytes);
   }
 
   /**
@@ -159,9 +175,40 @@ final class Expiry {
         if (hasHistory(ended)) {
           expireHistory(change, ended);
         }
+        dropId(change, ended.key(), each.number());
+        movedAny = true;
       }
     }
     return endings.size() == CHUNK;
+  }
+
+  /** One that may be displaced belongs with another key, which its own name does not tell. */
+  private boolean dropMovedKeys(Change change, Descent own) throws RocksDBException {
+    List<SharedKey> keys =
+        database.range(movedKeysFrom, Keys.ALL_APPLIED_KEYS.end(), RECEIPTS, SharedKey.class);
+    for (SharedKey key : keys) {
+      movedKeysFrom = Keys.appliedKey(key.id()).end();
+      if (!key.mayBeDisplaced() && key.id().shard(own.shards()) != own.shard()) {
+        change.delete(Keys.appliedKey(key.id()));
+        change.delete(Keys.keyExpiry(key.forgottenAt(), key.id()));
+        tables.indexHasDeleted.set(true);
+        movedAny = true;
+      }
+    }
+    return keys.size() == RECEIPTS;
+  }
+
+  private boolean dropMovedFirings(Change change, Descent own) throws RocksDBException {
+    List<Firing> firings =
+        database.range(movedFiringsFrom, Keys.ALL_FIRINGS.end(), CHUNK, Firing.class);
+    for (Firing firing : firings) {
+      movedFiringsFrom = Keys.firing(firing.alert()).end();
+      if (!own.owns(firing.alert())) {
+        change.delete(Keys.firing(firing.alert()));
+        movedAny = true;
+      }
+    }
+    return firings.size() == CHUNK;
   }
 
   /** Its records in files are only released. A {@link Thinning} takes them off the disk. */

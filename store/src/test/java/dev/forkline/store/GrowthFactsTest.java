@@ -227,6 +227,34 @@ class GrowthFactsTest extends StoreFixture {
     assertThat(store.diskBytes() + (isDone ? child.diskBytes() : 0)).isLessThan(BUDGET_BYTES);
   }
 
+  @Test
+  void theReceiptsThatHaveMovedPushNoHistoryOut() throws Exception {
+    List<Facts> all = IntStream.range(0, 56).mapToObj(i -> Facts.of("w" + i, i)).toList();
+    for (Facts each : all) {
+      Json output = Facts.noise(random, (int) BUDGET_BYTES / 128);
+      each.run(store, output, 100);
+      var receipt = new SharedKey.Receipt(Json.NULL, output, null, null, 0);
+      var key =
+          new SharedKey(
+              keyOf(each), new WriteId(each.key(), "n", "page", 0), DAY, receipt, true, null, null);
+      commit(store, new Batch(List.of(new Fact.KeyChanged(key))));
+    }
+    grow();
+    snapshot("flushed");
+    child.snapshot(directory.resolve("child"));
+
+    expireAt(HOUR);
+
+    for (Facts each : all) {
+      assertThat((each.key().shard(2) == 1 ? child : store).submission(each.key())).isNotNull();
+      assertThat((keyOf(each).shard(2) == 1 ? child : store).key(keyOf(each))).isNotNull();
+    }
+  }
+
+  private static KeyId keyOf(Facts workflow) {
+    return new KeyId("default", "pager", workflow.key().id());
+  }
+
   private static Program programOf(Facts workflow) {
     return new Program(workflow.runbook(), Json.NULL, Map.of());
   }
