@@ -258,4 +258,18 @@ class UnusualRepliesTest extends Rig {
       assertThat(leader.write(tool("write"), "{}")).isInstanceOf(Outcome.Unknown.class);
     }
   }
+
+  @Test
+  void chunksInsideChunksAreNoOutput() throws Exception {
+    server.script =
+        request ->
+            request.write(
+                "HTTP/1.1 200 OK\r\n"
+                    + "Transfer-Encoding: chunked\r\n".repeat(2)
+                    + "\r\nc\r\n2\r\nok\r\n0\r\n\r\n\r\n0\r\n\r\n");
+
+    assertThat(leader.read(tool("read", "replies: text"), "{}"))
+        .asString()
+        .contains("chunked twice");
+  }
 }

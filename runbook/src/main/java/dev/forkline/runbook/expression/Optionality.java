@@ -29,7 +29,10 @@ public final class Optionality {
     return entriesNamed(name).anyMatch(entry -> entry.optionalEntry() || isOptional(entry.value()));
   }
 
-  /** Whether the author has written a blank text that the value, or an item of it, can be. */
+  /**
+   * Whether the author has written a blank text that the value, or an item of it, can be, and
+   * nothing else in it can make one.
+   */
   public boolean spellsBlank() {
     return Stream.ofNullable(expression.tree()).anyMatch(Optionality::mayBeBlank);
   }
@@ -62,17 +65,36 @@ public final class Optionality {
         .filter(entry -> name.equals(nameOf(entry)));
   }
 
+  /** Whether it is blank only by a literal, or by an empty argument. A filter may leave nothing. */
+  private static boolean losesNothing(CelExpr node) {
+    return switch (node.getKind()) {
+      case CONSTANT, IDENT -> true;
+      case LIST -> node.list().elements().stream().allMatch(Optionality::losesNothing);
+      case CALL ->
+          switch (node.call().function()) {
+            case "_?_:_" -> node.call().args().stream().skip(1).allMatch(Optionality::losesNothing);
+            case "dyn", "or", "orValue", "join", "string", "_+_" ->
+                Stream.concat(node.call().target().stream(), node.call().args().stream())
+                    .allMatch(Optionality::losesNothing);
+            default -> false;
+          };
+      default -> false;
+    };
+  }
+
   private static boolean mayBeBlank(CelExpr node) {
-    return results(node)
-        .anyMatch(
-            result ->
-                switch (result.getKind()) {
-                  case CONSTANT ->
-                      result.constant().getKind() == CelConstant.Kind.STRING_VALUE
-                          && result.constant().stringValue().isBlank();
-                  case LIST -> result.list().elements().stream().anyMatch(Optionality::mayBeBlank);
-                  default -> false;
-                });
+    return losesNothing(node)
+        && results(node)
+            .anyMatch(
+                result ->
+                    switch (result.getKind()) {
+                      case CONSTANT ->
+                          result.constant().getKind() == CelConstant.Kind.STRING_VALUE
+                              && result.constant().stringValue().isBlank();
+                      case LIST ->
+                          result.list().elements().stream().anyMatch(Optionality::mayBeBlank);
+                      default -> false;
+                    });
   }
 
   private boolean isOptional(CelExpr node) {

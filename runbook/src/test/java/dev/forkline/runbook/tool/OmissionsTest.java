@@ -110,6 +110,8 @@ class OmissionsTest {
         "{app: \"${{ ['a'].filter(it, !args.all).join(',') }}\"}",
         "{app: \"${{ args.all ? args.list.join(',') : '' }}\"}",
         "{app: \"${{ args.?text.orValue('') }}\"}",
+        "{app: \"${{ args.all ? args.texts.filter(it, it == 'a').join(',') : '' }}\"}",
+        "{app: \"${{ regex.extract('a', 'b').orValue('') }}\"}",
         "${{ args.filter }}",
         "\"${{ {'app': args.text, 'force': ''} }}\""
       })
@@ -127,6 +129,7 @@ class OmissionsTest {
   @ValueSource(
       strings = {
         "{app: ''}",
+        "{app: \"${{ has(args.absent) ? args.absent.join(',') : '' }}\"}",
         "{app: \"${{ args.?absent.orValue('') }}\"}",
         "{app: \"${{ args.all ? '' : args.text }}\"}",
         "\"${{ {'app': args.all ? '' : args.text} }}\""

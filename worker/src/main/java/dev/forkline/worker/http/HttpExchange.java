@@ -148,7 +148,9 @@ final class HttpExchange {
           hangUp(new RequestEnding.Broken("the tool answered before the request was all sent"));
           return;
         }
-        if (tap != null && tap.takes(response.headers())) {
+        if (tap != null
+            && tap.takes(response.headers())
+            && !ReplyHeaders.repeatChunked(response.headers())) {
           intake.passBodyTo(tap);
         }
       }
@@ -180,6 +182,11 @@ final class HttpExchange {
   }
 
   private void replied(HttpResponse reply) {
+    byte[] body = intake.wholeBody();
+    if (ReplyHeaders.isStillChunked(reply.headers(), body)) {
+      hangUp(new RequestEnding.Broken("the reply is chunked twice"));
+      return;
+    }
     RequestEnding.End end =
         HttpUtil.isContentLengthSet(reply) || HttpUtil.isTransferEncodingChunked(reply)
             ? RequestEnding.End.MARKED
@@ -196,7 +203,7 @@ final class HttpExchange {
     }
     end(
         new RequestEnding.Replied(
-            reply.status().code(), reply.headers(), intake.wholeBody(), false, end, mayBeRepeated));
+            reply.status().code(), reply.headers(), body, false, end, mayBeRepeated));
     if (write && isWritten()) {
       connection.dropUnsentOnClose(false); // The tool would log a reset.
     }

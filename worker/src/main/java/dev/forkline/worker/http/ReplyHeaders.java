@@ -3,11 +3,13 @@ package dev.forkline.worker.http;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.TRANSFER_ENCODING;
 import static io.netty.handler.codec.http.HttpHeaderValues.CHUNKED;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import java.util.regex.Pattern;
 
 /** A reply's headers or trailers, which watch the decoder as it adds each line. */
 final class ReplyHeaders extends DefaultHttpHeaders {
@@ -28,6 +30,7 @@ final class ReplyHeaders extends DefaultHttpHeaders {
       };
 
   private static final int MAX_LINES = 256;
+  private static final Pattern CHUNK_SIZE = Pattern.compile("\\p{XDigit}++ *+[;\\r\\n]");
 
   private boolean hadLength;
   private boolean repeatsChunked;
@@ -51,6 +54,18 @@ final class ReplyHeaders extends DefaultHttpHeaders {
   /** Whether chunks overrode another framing, of which the decoder leaves no trace. */
   boolean areFramedTwice() {
     return isChunked() && (hadLength || repeatsChunked);
+  }
+
+  /** If so, only the body can show whether it was chunked twice too. */
+  static boolean repeatChunked(HttpHeaders headers) {
+    return headers instanceof ReplyHeaders own && own.repeatsChunked;
+  }
+
+  static boolean isStillChunked(HttpHeaders headers, byte[] body) {
+    return repeatChunked(headers)
+        && CHUNK_SIZE
+            .matcher(new String(body, 0, Math.min(body.length, 32), ISO_8859_1))
+            .lookingAt();
   }
 
   private boolean isChunked() {
