@@ -114,11 +114,15 @@ final class Expiry {
   }
 
   /**
-   * Frees what expired keys and programs, and all that has moved, still take, so that no history
-   * goes in their place.
+   * Frees what settled writes, expired keys and programs, and all that has moved, still take, so
+   * that no history goes in their place.
    */
   void reclaim(long worthBytes) throws RocksDBException {
-    inChunks(this::dropKeys);
+    boolean hasDeadWrites = tables.writes.haveDeadRows.getAndSet(false);
+    inChunks(this::dropKeys); // Its lock also waits for the batch that deleted those.
+    if (hasDeadWrites) {
+      database.compact(Family.OPEN);
+    }
     Remit serving = tables.remit;
     if (serving instanceof Remit.Serving(var own)
         && own != null

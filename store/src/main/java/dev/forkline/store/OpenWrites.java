@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -44,6 +45,9 @@ final class OpenWrites {
   private final Set<WriteId> stored = new HashSet<>();
   private final Map<WorkflowKey, Integer> counts = new HashMap<>();
   private long unstoredBytes;
+
+  /** Whether the files may hold the arguments of forgotten writes. Any thread may use it. */
+  final AtomicBoolean haveDeadRows = new AtomicBoolean(true);
 
   OpenWrites(Database database) throws RocksDBException {
     this.database = database;
@@ -89,6 +93,7 @@ final class OpenWrites {
     unstoredBytes -= bytes(inHeap);
     boolean hadRows = stored.remove(id);
     if (hadRows) {
+      haveDeadRows.set(true);
       change.delete(Keys.write(id));
       change.delete(Keys.move(id));
     }

@@ -90,4 +90,17 @@ class StoredWritesTest extends StoreFixture {
     assertThat(store.writes().getFirst().order().args().standIn()).isNotNull();
     assertThat(requireNonNull(store.order(ID)).args()).isEqualTo(args);
   }
+
+  @Test
+  void theArgumentsOfASettledWritePushNoHistoryOut() throws Exception {
+    WORKFLOW.run(store, Json.NULL, 2);
+    begin(Facts.noise(new Random(1), 2 * (int) BUDGET_BYTES));
+    snapshot("held");
+    apply(new Fact.WriteForgotten(ID));
+
+    expireAt(HOUR);
+
+    assertThat(store.submission(WORKFLOW.key())).isNotNull();
+    assertThat(store.diskBytes()).isLessThan(BUDGET_BYTES);
+  }
 }

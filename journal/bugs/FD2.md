@@ -1,0 +1,10 @@
+# FD2. A growth still pushed history out, through the receipts of shared keys
+
+Found by the tester of the fix of [RE3](RE3.md).
+
+- **How it showed.** 95 of 400 workflows got 410 within 11 s of a growth from 1 shard to 4.
+- **Cause.** The parent gave up only the histories that had moved. Its copies of receipts, ids and alerts counted beside the children's.
+- **Fix.** Those go too, before any history.
+- **Test.** `GrowthFactsTest#theReceiptsThatHaveMovedPushNoHistoryOut`.
+- **Limit.** A receipt that may be displaced is copied to every child, since its name does not tell its owner. Those copies count until the key is forgotten.
+- **Cost.** One compaction of each parent's index, on a node that is over its budget.
