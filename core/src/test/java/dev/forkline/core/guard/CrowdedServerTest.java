@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,10 @@ class CrowdedServerTest {
       }
       site.run(200);
     }
+    slowDownAndGuess(slots);
+  }
+
+  private void slowDownAndGuess(int slots) {
     site.latency = _ -> 8_000;
     site.confirmed(0, "cart");
     while (site.open.size() < slots) {
@@ -134,5 +139,55 @@ class CrowdedServerTest {
     read.end(new Outcome.Unknown("503", 0), 1, site.now);
 
     assertThat(read.wasCrowdedOut()).isFalse();
+  }
+
+  @Test
+  @KnownBug("HE2")
+  void burstsThatFollowEachOtherOnTwoNodesDoNotAddUp() {
+    site.latency = _ -> 300;
+    for (int round = 0; round < 20; round++) {
+      for (int call = 0; call < 4; call++) {
+        site.confirmed(round % 2, "cart");
+      }
+      site.run(301);
+    }
+    site.run(400);
+
+    slowDownAndGuess(4);
+
+    assertThat(ask("'effect':'write'").isGranted()).isFalse();
+  }
+
+  @Test
+  @KnownBug("CR6")
+  void aReadThatIsThrottledJustAfterWastedGuessesWasCrowdedOut() {
+    site.run(5_000, 4, () -> site.confirmed(0, "cart"));
+    site.run(2_000, 4, () -> site.guess(0, new CallGate.Bid(0.9, 900, false), false));
+    site.run(500);
+    CallGate.Permit read = ask("'effect':'read'");
+    read.end(new Outcome.NotApplied("429", 20_000, true), 1, site.now);
+
+    assertThat(read.wasCrowdedOut()).isTrue();
+  }
+
+  @Test
+  @KnownBug("CR5")
+  void aWaitForPlacesThatGuessesHoldAtADeclaredLimitIsPutDownToThem() {
+    var limited = new Site(1, "'max_concurrency':4", 1);
+    limited.run(5_000, 4, limited::confirmed);
+    limited.run(500);
+    limited.latency = _ -> 12_000;
+    limited.run(500, 20, () -> limited.guess(0, new CallGate.Bid(0.9, 900, false), false));
+    limited.confirmed();
+    limited.confirmed();
+    limited.confirmed();
+    CallGate.Permit fourth = requireNonNull(limited.confirmed().permit);
+    limited.run(1_000);
+    boolean waits = !fourth.isGranted();
+    limited.run(12_000);
+
+    assertThat(waits && fourth.guessWaitMillis() == 0)
+        .as("it waits at its step's expense")
+        .isFalse();
   }
 }
