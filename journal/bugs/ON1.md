@@ -23,6 +23,9 @@ These include the fix of [ON3](ON3.md). Each row is 4,000 outages in `Monitoring
 | 15 s, 15 s | 90 s | Yes | Yes | 344 / 289 | 94 / 94 |
 | 15 s, 60 s | 90 s | Yes | Yes | 1,060 / 521 | 112 / 114 |
 
+A real pair of Prometheus 2.42 servers, with the default intervals, fed the old rule and the new at once, each through its own Alertmanager 0.25. Each of 120 alerts fired four times for three minutes.
+The old rule sent 510 pages for those 480 firings. The new one sent 480, four for each alert. That was one run.
+
 ## Cost
 
 A true relapse in this pattern pages up to 75 s later, and not at all if it ends sooner.

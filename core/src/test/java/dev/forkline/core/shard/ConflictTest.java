@@ -6,7 +6,10 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Status;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tool's 409 to a copy of a request fails no step, whichever node is lost meanwhile. */
 class ConflictTest {
@@ -102,5 +105,60 @@ class ConflictTest {
         .extracting(it -> it.call().idempotencyKey())
         .hasSize(3)
         .containsOnly(write.writes.getFirst().call().idempotencyKey());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReadThatMeetsARefutedGuessAtItsRequestIsSentAgain(boolean conflict) {
+    var refuted =
+        new Story(
+            "steps: [{id: judge, tool: owners}, {id: act, tool: page}, {id: look, tool: logs}]");
+    refuted.submit("a");
+    refuted.guess("a", "look", "{}");
+    refuted.reply("judge", "1");
+    refuted.endWrite(Story.success("{}"));
+
+    refuted.end(refuted.readsOf("look").get(1), new Outcome.Rejected("a copy", conflict));
+    refuted.end(refuted.readsOf("look").getFirst(), Story.success("1"));
+    refuted.pass(1_000);
+    refuted.reply("look", "2");
+
+    assertThat(refuted.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void soIsARetryThatMeetsTheAttemptThatItsStepGaveUpOn() {
+    var hasty = new Story("steps: [{id: look, tool: owners, timeout: 1s}]");
+    hasty.submit("a");
+    hasty.pass(1_000);
+    hasty.report(new FromWorker.ReadOverdue(hasty.reads.getFirst().call().id()));
+    hasty.pass(1_000);
+
+    hasty.end(hasty.reads.get(1), CONFLICT);
+    hasty.pass(1_000);
+    hasty.reply("look", "1");
+
+    assertThat(hasty.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void aFirstAttemptThatItsHedgeHasOvertakenFailsNoStep() {
+    story.submit("a");
+    story.guess("a", "look", "{}");
+
+    story.end(story.reads.getFirst(), new Outcome.Rejected("HTTP 400", false));
+
+    assertTheNextReplyCounts();
+  }
+
+  @Test
+  @KnownBug("CR4")
+  void norDoesA400ForTheCopyOfALostWorker() {
+    story.submit("a");
+    story.on(new Event.WorkerLost(Story.WORKER));
+
+    story.end(story.reads.getLast(), new Outcome.Rejected("HTTP 400", false));
+
+    assertTheNextReplyCounts();
   }
 }

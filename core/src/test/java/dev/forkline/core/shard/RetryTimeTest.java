@@ -201,18 +201,17 @@ class RetryTimeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void anyOtherRejectionOfTheFirstAttemptFailsTheStepAtOnce(boolean hedgeFirst) {
+  void anyOtherRejectionFailsTheStepAsSoonAsNoCopyIsOpen(boolean hedgeFirst) {
     var story = new Story("steps: [{id: look, tool: logs}]");
     story.submit("a");
     story.guess("a", "look", "{}");
-    if (hedgeFirst) {
-      story.end(story.reads.getLast(), new Outcome.Rejected("HTTP 422", false));
-      assertThat(story.status("a")).isEqualTo(Status.RUNNING);
-    }
+    story.end(story.reads.get(hedgeFirst ? 1 : 0), new Outcome.Rejected("HTTP 422", false));
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
 
-    story.end(story.reads.getFirst(), new Outcome.Rejected("HTTP 422", false));
+    story.end(story.reads.get(hedgeFirst ? 0 : 1), new Outcome.Rejected("HTTP 422", false));
 
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(story.reads).hasSize(2);
   }
 
   @Test

@@ -477,4 +477,32 @@ class SharedReadsTest {
 
     assertThat(story.status("guesser")).as("its guess joined for free").isEqualTo(Status.COMPLETED);
   }
+
+  @Test
+  void aPollUsesNoCallFromBeforeItsFirstLookThoughAnEarlierStepWasShared() {
+    var story =
+        new Story(
+            "steps: [{id: find, tool: logs}, {id: load, tool: metrics, until: 'output == 1'}]");
+    story.stage.redefine("logs", "share_for", "fresh");
+    submit(story, "a", "{}");
+    neighbourCalls(story, "1").run();
+    story.pass(3_000);
+
+    story.reply("find", "{}");
+    story.pass(MOMENT);
+
+    assertThat(callers(story)).containsExactly("a");
+  }
+
+  @Test
+  void anothersHungCallTakesATenthOfTheTimeToADeadlineAtMost() {
+    var story = new Story("deadline: 20s\n" + READ);
+    var _ = neighbourCalls(story, "1");
+    submit(story, "a", "{}");
+    assertThat(callers(story)).isEmpty();
+
+    story.pass(2_100);
+
+    assertThat(callers(story)).containsExactly("a");
+  }
 }

@@ -235,4 +235,19 @@ class StepLimitsTest {
 
     assertThat(Tool.of(story.writes.getFirst().call().tool()).retryForMillis()).isEqualTo(600_000);
   }
+
+  @Test
+  void aRetryThatWaitsForATokenIsNotBehindItsOwnAttempt() {
+    var story = new Story("steps: [{id: first, tool: owners, timeout: 1s, on_error: continue}]");
+    story.stage.redefine("owners", "max_rate", 0.05);
+    story.submit("a");
+    story.permits.full = true;
+    story.pass(1000);
+    story.report(new FromWorker.ReadOverdue(story.reads.getFirst().call().id()));
+    story.pass(19_000);
+    story.admit();
+    story.pass(10);
+
+    assertThat(story.reads).hasSize(2);
+  }
 }

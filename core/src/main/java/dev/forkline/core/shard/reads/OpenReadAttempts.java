@@ -43,6 +43,7 @@ public final class OpenReadAttempts {
   /** The open reads and strays whose workers were told to drop them, and may not have heard. */
   private final Map<CallId, WorkerId> unwanted = new LinkedHashMap<>();
 
+  private final RequestCopies copies = new RequestCopies();
   private final JobRenewals renewals;
   private final Alarms.Alarm forgetting;
   private final Set<PoolId> adoptingFrom = new HashSet<>();
@@ -85,6 +86,7 @@ public final class OpenReadAttempts {
             context, allowances, requireNonNull(attempt.permit), place, () -> onExpired(attempt));
     lease.expireAfter(attempt.sentAt, withinMillis, place.tool().timeoutMillis());
     open.put(attempt.id, new Open(attempt, lease));
+    copies.add(attempt);
   }
 
   /** An open read's order has left, or its worker has shown that it has it. */
@@ -177,6 +179,8 @@ public final class OpenReadAttempts {
     attempt.repliedAt = context.now();
     attempt.pausedAt = context.now();
     attempt.tookMillis = tookMillis;
+    copies.remove(
+        attempt, outcome instanceof Outcome.Rejected || outcome instanceof Outcome.NotSent);
     attempt.call.guarded(() -> learn(attempt, outcome));
     return attempt;
   }

@@ -20,6 +20,9 @@ final class ReadAttempts {
   /** Until when the tool may be working on an attempt that this leader cannot follow. */
   private long unseenUntil;
 
+  /** A deadline ends the wait for the copies that this leader follows. */
+  private long patientUntil = Alarms.NEVER;
+
   List<ReadAttempt> all() {
     return all;
   }
@@ -119,7 +122,13 @@ final class ReadAttempts {
   }
 
   /** Whether the tool may have rejected it only because it had the same request open. */
-  boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
+  boolean mayBeForACopy(ReadAttempt rejected, boolean conflict, long patience, long now) {
+    if (rejected.metACopy) {
+      patientUntil = Math.min(patientUntil, patience);
+      if (now < patientUntil) {
+        return true;
+      }
+    }
     return conflict
         ? rejected.doubled || rejected.sentAt < unseenUntil
         : rejected.doubled

@@ -343,7 +343,7 @@ public final class ReadCall implements Outlook.Call {
 
   private void mayHaveUnseenCopy() {
     attempts.mayHaveUnseenCopyUntil(
-        Math.min(context.now() + limits.timeoutMillis(), reads.patientUntil()));
+        Math.min(context.now() + limits.timeoutMillis(), reads.patientUntil(context.now())));
   }
 
   /** The worker keeps this time, so that a lost order or a dead worker never fails the step. */
@@ -409,7 +409,8 @@ public final class ReadCall implements Outlook.Call {
         }
       }
       case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
-      case Outcome.Rejected(_, boolean conflict) when attempts.mayBeForACopy(attempt, conflict) ->
+      case Outcome.Rejected(_, boolean conflict)
+          when attempts.mayBeForACopy(attempt, conflict, reads.patientUntil(now), now) ->
           retries.awaitCopy(attempt.id, attempts.copyGoneBy(attempt, now), now);
       case Outcome.Rejected(String reason, _) -> end(ReadResult.of(attempt, null, reason));
       case Outcome.NotApplied(String reason, _, _) -> onFailed(attempt, reason, pause);
@@ -504,7 +505,8 @@ public final class ReadCall implements Outlook.Call {
   /** Until when it may wait for another workflow's call that it joins at this time. */
   long joinsUntil(long joinedAt) {
     long from = inTurn ? Math.max(joinedAt, reads.turnAt()) : joinedAt;
-    return Math.min(joinedAt + limits.timeoutMillis(), retries.endsAt(from));
+    long ownTime = Math.min(joinedAt + limits.timeoutMillis(), retries.endsAt(from));
+    return Math.min(ownTime, reads.patientUntil(joinedAt));
   }
 
   /** The call that it joined at this time will bring it no reply. */
@@ -533,6 +535,10 @@ public final class ReadCall implements Outlook.Call {
   /** Tells its room what it holds now. */
   void account() {
     room.hold(retired ? 0 : attempts.awaited(), retired ? null : output());
+  }
+
+  String toolName() {
+    return tool.name();
   }
 
   StepRoom room() {

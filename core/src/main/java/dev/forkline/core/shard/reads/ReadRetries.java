@@ -188,13 +188,25 @@ final class ReadRetries {
   /** The tool has let go of an attempt. */
   void onEnded(ReadAttempt attempt, long now) {
     if (attempt.equals(abandoned)) {
-      budget.chargeWait(queuedAt, now);
+      if (!mayAwaitAToken()) {
+        budget.chargeWait(queuedAt, now);
+      }
       abandoned = null;
     }
   }
 
   private boolean isBehindItself() {
-    return queuedAt != Alarms.NEVER && abandoned != null && reads.isAtTool(abandoned.id);
+    return queuedAt != Alarms.NEVER
+        && abandoned != null
+        && reads.isAtTool(abandoned.id)
+        && !mayAwaitAToken();
+  }
+
+  /**
+   * An open attempt holds no token, so under a rate only one that has the sole place is to blame.
+   */
+  private boolean mayAwaitAToken() {
+    return limits.tool().maxRate() > 0 && limits.tool().maxConcurrency() != 1;
   }
 
   /**

@@ -24,6 +24,7 @@ final class SharingBarriers {
   private final Context context;
   private final SharedReads sharedReads;
   private final Map<Integer, Milestone> barriers = new HashMap<>(0);
+  private final Map<Integer, Milestone> firstLooks = new HashMap<>(0);
   private @Nullable Milestone start;
   private @Nullable Milestone lastRound;
   private @Nullable Integer lastSharedStep;
@@ -41,6 +42,7 @@ final class SharingBarriers {
     return Stream.of(
             version.after() >= 0 ? ofBarrier(version.after()) : null,
             goesOn || tool.sharesOnlyFresh() ? start() : null,
+            polls ? firstLook(version.step()) : null,
             polls && version.round() > 0 ? lastRound() : null)
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(Milestone::number))
@@ -68,6 +70,10 @@ final class SharingBarriers {
 
   private Milestone ofBarrier(int step) {
     return barriers.computeIfAbsent(step, _ -> sharedReads.milestone(context.now()));
+  }
+
+  private Milestone firstLook(int poll) {
+    return firstLooks.computeIfAbsent(poll, _ -> sharedReads.milestone(context.now()));
   }
 
   private Milestone start() {

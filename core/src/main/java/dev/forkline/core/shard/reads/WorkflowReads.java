@@ -500,9 +500,9 @@ public final class WorkflowReads {
     return prefix.dialect();
   }
 
-  /** How long a wait that no serial run would have made may last, if it begins now. */
-  long patientUntil() {
-    return Backoff.patientUntil(context.now(), prefix.deadline());
+  /** How long a wait that no serial run would have made may last, if it begins then. */
+  long patientUntil(long from) {
+    return Backoff.patientUntil(from, prefix.deadline());
   }
 
   boolean hasDeadline() {
