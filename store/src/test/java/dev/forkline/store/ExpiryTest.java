@@ -12,6 +12,7 @@ import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
@@ -224,6 +225,37 @@ class ExpiryTest extends StoreFixture {
 
     assertThat(store.submission(noticing.key())).isNull();
     assertThat(store.progress(noticing.key())).isNotNull();
+  }
+
+  @Test
+  void theListOfManyNamespacesHasAHistoryThatOutlastsItsTime() throws Exception {
+    Facts kept = Facts.of("kept", 1);
+    endWithANotice(kept);
+    endInManyNamespaces();
+    expireAt(8 * DAY);
+
+    assertThat(listedEverywhere()).hasSize(41).contains(kept.key());
+  }
+
+  @Test
+  void theListOfManyNamespacesHasNoIdThatCameWithoutItsHistory() {
+    endInManyNamespaces();
+    Facts bare = Facts.of("bare", 1);
+    var end = (Fact.Advanced) bare.end(0, Status.COMPLETED, HOUR).facts().getFirst();
+    store.apply(new Batch(List.of(new Fact.IdKept(bare.key(), "triage", 1, end.progress()))));
+
+    assertThat(listedEverywhere()).hasSize(40).doesNotContain(bare.key());
+  }
+
+  private void endInManyNamespaces() {
+    for (int i = 0; i < 40; i++) {
+      new Facts(new WorkflowKey("team" + i, "w"), "triage", 7 * DAY).run(store, Json.NULL, 7 * DAY);
+    }
+  }
+
+  private List<WorkflowKey> listedEverywhere() {
+    var span = Span.of(Query.newest(Span.EVERYWHERE, 100));
+    return store.list(span, _ -> true, null).stream().map(Summary::key).toList();
   }
 
   private WriteId endWithANotice(Facts noticing) {

@@ -3,6 +3,7 @@ package dev.forkline.coordinator.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Formats;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class AuditTrailTest {
@@ -18,6 +19,23 @@ class AuditTrailTest {
     assertThat(state.audit()).hasSize(CatalogLimits.KEPT_AUDIT_ENTRIES);
     assertThat(state.audit().getFirst().namespace()).isEqualTo("quiet");
     assertThat(state.mayHaveForgotten(first, now)).isTrue();
+  }
+
+  @Test
+  @KnownBug("KN18")
+  void aFloodOfATrailThatIsFullPushesOutNoEntryOfOthers() {
+    for (int i = 0; i < CatalogLimits.KEPT_AUDIT_ENTRIES; i++) {
+      note(i % 20 == 0 ? "loud" : "quiet" + i % 20, Formats.FOURTH);
+    }
+    long before = entriesOfOthers();
+
+    flood(Formats.FOURTH);
+
+    assertThat(entriesOfOthers()).isEqualTo(before);
+  }
+
+  private long entriesOfOthers() {
+    return state.audit().stream().filter(entry -> !"loud".equals(entry.namespace())).count();
   }
 
   @Test
