@@ -110,13 +110,24 @@ final class EndedRows {
       }
       Key from = Keys.ending(Math.max(marks.history(), to - CHUNK));
       List<Summary> rows = database.range(from, Keys.ending(to), CHUNK, Summary.class);
-      var own = rows.stream().filter(this::isOwn).map(row -> row.withContents(null));
-      page = span.merge(List.of(page, span.matching(own, listed)));
+      page = span.merge(List.of(page, span.matching(shownOf(rows).stream(), listed)));
       if (!rows.isEmpty() && rows.getFirst().endedAt() + SKEW_MILLIS < since(page)) {
-        break;
+        return page;
       }
     }
-    return page;
+    // A workflow with an unsettled write keeps its history when the mark passes it.
+    return marks.history() == 0 ? page : null;
+  }
+
+  /** An id that a growth has brought without its history has an ending too. */
+  private List<Summary> shownOf(List<Summary> endings) throws RocksDBException {
+    var shown = new ArrayList<Summary>();
+    for (Summary row : endings) {
+      if (isOwn(row) && database.has(Keys.rows(row)[0])) {
+        shown.add(row.withContents(null));
+      }
+    }
+    return shown;
   }
 
   private boolean isOwn(Summary row) {

@@ -230,9 +230,10 @@ class ExpiryTest extends StoreFixture {
   @Test
   void theListOfManyNamespacesHasAHistoryThatOutlastsItsTime() throws Exception {
     Facts kept = Facts.of("kept", 1);
-    endWithANotice(kept);
+    endWithANotice(kept, new Write.Stage.Due(0, "held"));
+    Facts.of("expired", 2).run(store, Json.NULL, HOUR);
     endInManyNamespaces();
-    expireAt(8 * DAY);
+    store.expire(7 * DAY, Ages.STEADY, HOUR, Long.MAX_VALUE);
 
     assertThat(listedEverywhere()).hasSize(41).contains(kept.key());
   }
@@ -259,13 +260,16 @@ class ExpiryTest extends StoreFixture {
   }
 
   private WriteId endWithANotice(Facts noticing) {
+    return endWithANotice(noticing, new Write.Stage.InDoubt("restored"));
+  }
+
+  private WriteId endWithANotice(Facts noticing, Write.Stage stage) {
     var id = new WriteId(noticing.key(), "n1", WriteId.NOTICE_PREFIX + "1", 0);
     var order =
         new Write.Order(id, "triage", Json.NULL, Json.NULL, "key", null, null, 1, null, null);
-    var doubt = new Write.Stage.InDoubt("restored");
     var state =
         new Write.State(
-            doubt, 1, List.of(), true, true, false, true, 0, 0, null, 1, null, null, null, null,
+            stage, 1, List.of(), true, true, false, true, 0, 0, null, 1, null, null, null, null,
             null);
     noticing.run(store, Json.NULL, HOUR);
     store.apply(new Batch(List.of(new Fact.WriteChanged(new Write(order, state)))));
