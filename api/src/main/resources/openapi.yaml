@@ -1429,6 +1429,20 @@ components:
           description: Every write in doubt, in written order. The first is in_doubt.
           type: array
           items: {$ref: "#/components/schemas/Doubt"}
+        members:
+          description: The settled writes of the group or the for_each whose turn it is, and then the rest of a group's batch.
+          type: array
+          items:
+            type: object
+            required: [step, status]
+            properties:
+              step: {type: string}
+              index: {type: integer, description: Of an item of an at_once.}
+              status: {enum: [completed, failed, in_doubt, unsettled]}
+              args: {description: Of a settled one. Events leave it out.}
+              output: {description: Of a completed one. Events leave it out.}
+              error: {type: string}
+              carried_on: {type: boolean}
         next_step:
           description: The tool step after the committed ones. It is left out while its leader is further on than its log.
           type: object

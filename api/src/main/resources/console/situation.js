@@ -2,6 +2,7 @@
 
 import { h } from "./dom.js";
 import { clip, dateAndClock } from "./format.js";
+import { openGroup } from "./members.js";
 import { payload } from "./payload.js";
 import { sectionLink, workflowLink } from "./place.js";
 import { may } from "./session.js";
@@ -17,7 +18,7 @@ import {
 
 /** @param {Visit} visit @param {Workflow} workflow @returns {Child} */
 export function situation(visit, workflow) {
-  return [standing(visit, workflow), (workflow.undelivered_notices ?? []).map(undelivered)];
+  return [openGroup(workflow), standing(visit, workflow), (workflow.undelivered_notices ?? []).map(undelivered)];
 }
 
 /** @param {UndeliveredNotice} notice */
@@ -43,7 +44,10 @@ function standing(visit, workflow) {
     return callout(
       "bad",
       `Step “${next.id}” has no worker`,
-      p("No worker that may call its tool is connected. Start one, in the tool's pool if it has one."),
+      p(
+        `No worker that may call its tool “${next.tool}” is connected. `,
+        workflow.pool ? `Start one in the pool “${workflow.pool}”.` : "Start one, in the tool's pool if it has one.",
+      ),
     );
   }
   if (cancelled) {
@@ -94,7 +98,7 @@ function sentSoFar(next) {
 function whereToLook({ tool, sent_at, idempotency_key, shared_key, items, items_done = 0 }) {
   return factList({
     Tool: tool,
-    Item: Boolean(items) && `${items_done + 1} of ${items}`,
+    Item: Boolean(items) && `at index ${items_done}, of ${items} in all`,
     Sent: sent_at && dateAndClock(sent_at),
     "Idempotency-Key": idempotency_key,
     "Shared key": shared_key && clip(shared_key, 200),
@@ -212,10 +216,12 @@ function restoredDoubt(visit, workflow, doubt) {
 
 /** @param {Visit} visit @param {Workflow} workflow */
 function failure(visit, workflow) {
-  const failed = workflow.steps?.find((step) => step.status === "failed" && !step.carried_on);
+  const all = (workflow.steps ?? []).filter((step) => step.status === "failed" && !step.carried_on);
+  const failed = all.at(0);
+  const names = all.map(({ id }) => `“${id}”`).join(", ");
   return callout(
     "bad",
-    failed ? `Step “${failed.id}” failed` : "The workflow failed",
+    failed ? `${all.length > 1 ? "Steps" : "Step"} ${names} failed` : "The workflow failed",
     h("blockquote", { tabIndex: 0 }, workflow.error),
     p(
       failed?.args

@@ -31,15 +31,17 @@ export function stepEntry(namespace, step, late = []) {
 
 /** @param {Resolution} resolution */
 function whoResolved({ index, by, at, outcome, forced }) {
-  const what = index === undefined ? "it" : `item ${index + 1}`;
+  const what = index === undefined ? "it" : `the item at index ${index}`;
   return `${by} resolved ${what} as ${outcome.replace("_", " ")}${forced ? ", by force," : ""} on ${dateAndClock(at)}.`;
 }
 
 /** @param {string} namespace @param {Step} step @param {LateResolution[]} late */
 function contents(namespace, { id, status, args, output, error, resolved, shared_from, carried_on }, late) {
+  // Only on_item_error gives an item in doubt a row. Otherwise its place holds null.
+  const hasRows = status === "in_doubt" && output?.startsWith("[") && !JSON.parse(output).includes(null);
   const remarks = [
     status === "skipped" && "Its condition was false.",
-    carried_on && "The runbook says to go on, so later steps read its output as null.",
+    carried_on && `The runbook says to go on, so later steps read ${hasRows ? "the rows below" : "its output as null"}.`,
     shared_from && [
       "This write was sent by ",
       link(workflowLink(namespace, shared_from), shared_from),

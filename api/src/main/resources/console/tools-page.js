@@ -45,7 +45,7 @@ function figures(visit) {
         (row) => [count(row.open_calls), Boolean(row.queued_calls) && note(`${count(row.queued_calls)} queued`)],
         "number",
       ],
-      ["Limits", limits, "limits"],
+      ["Limits", (row) => limits(row, effect(row) !== "write"), "limits"],
       [
         "Throttled or held",
         (row) => [controlBadges(bearing(row), level(row)), row.throttled?.map((why) => note(why))],
@@ -60,12 +60,12 @@ function figures(visit) {
   });
 }
 
-/** @param {ToolFigures} tool */
-function limits({ max_concurrency, max_rate, found_concurrency, too_many_requests }) {
+/** @param {ToolFigures} tool @param {boolean} guessed whether it can be called on a guess */
+function limits({ max_concurrency, max_rate, found_concurrency, too_many_requests }, guessed) {
   const known = [
     max_concurrency && `${count(max_concurrency)} open`,
     max_rate && `${count(max_rate)} a second`,
-    found_concurrency && `${count(found_concurrency)} open (found)`,
+    guessed && found_concurrency && `${count(found_concurrency)} open (found, for guesses)`,
   ].filter(Boolean);
   return [
     known.join(", ") || note("none known"),

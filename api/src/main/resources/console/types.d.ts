@@ -53,6 +53,13 @@ interface Doubt {
   idempotency_key?: string;
   sent_at?: string;
 }
+interface Member {
+  step: string;
+  index?: number;
+  status: "completed" | "failed" | "in_doubt" | "unsettled";
+  error?: string;
+  carried_on?: true;
+}
 interface LateResolution {
   step: string;
   write: number;
@@ -90,6 +97,9 @@ interface Workflow extends Summary {
   namespace: string;
   next_step?: NextStep;
   doubts?: Doubt[];
+  members?: Member[];
+  /** That of the next step's tool. Added by the console. */
+  pool?: string;
   retrying?: { step: string; attempts: number; reason: string };
   mode: string;
   started_by: string;

@@ -1,6 +1,6 @@
 // What a person can do to one workflow.
 
-import { path, send } from "./api.js";
+import { get, path, send } from "./api.js";
 import { ask } from "./dialog.js";
 import { h } from "./dom.js";
 import { outputForm } from "./output-form.js";
@@ -40,7 +40,7 @@ export function decisionButtons(visit, workflow, { step, message }) {
   ];
 }
 
-/** @param {Doubt} doubt */
+/** @param {Doubt | Member} write */
 export function nameOf({ step, index }) {
   return index === undefined ? `“${step}”` : `“${step}” at index ${index}`;
 }
@@ -102,6 +102,8 @@ export function resolveButtons(visit, workflow, doubt) {
       verb,
       danger: true,
       act: async () => {
+        // Once its last doubt is settled, a group with a call still open shows no sign of its deadline.
+        const before = await get(path(visit.namespace, "workflows", workflow.id));
         const after = await post(visit, workflow, "resolve", {
           step,
           index,
@@ -110,15 +112,19 @@ export function resolveButtons(visit, workflow, doubt) {
           force: force.checked,
           send_rest: rest.checked || undefined,
         });
-        if (!halted && !shared_from && !workflow.ended_at && (after.cancelled || after.status === "failed"))
-          throw new Error(
-            `It is recorded as not applied, but not sent again: ${after.cancelled ? `${after.cancelled.by} has cancelled the workflow` : after.error}.`,
-          );
+        const stop = !halted && !shared_from && !workflow.ended_at && (whyStopped(after) || whyStopped(before));
+        if (stop) throw new Error(`It is recorded as not applied, but not sent again: ${stop}.`);
       },
     });
   }
 
   return [button("It took effect…", applied), button("It did not…", notApplied)];
+}
+
+/** Why it sends nothing more, if that is so. @param {Workflow} workflow */
+function whyStopped({ cancelled, status, error, in_doubt }) {
+  if (cancelled) return `${cancelled.by} has cancelled the workflow`;
+  return status === "failed" ? error : in_doubt?.halted && "the workflow's deadline has passed";
 }
 
 /** @param {Workflow} workflow one whose write in doubt is halted */

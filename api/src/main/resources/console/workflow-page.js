@@ -34,7 +34,10 @@ export function workflowPage(visit, id) {
   /** The committed steps, each with the number of late resolutions that its entry shows. @type {{step: Step, late: number}[]} */
   const drawn = [];
 
-  const advise = () => update(advice, state && situation(visit, state));
+  /** The pool of each tool that has had no worker. @type {Map<string | undefined, string | undefined>} */
+  const pools = new Map();
+
+  const advise = () => update(advice, state && situation(visit, { ...state, pool: pools.get(state.next_step?.tool) }));
 
   /** @param {Workflow} workflow */
   function show(workflow) {
@@ -103,6 +106,14 @@ export function workflowPage(visit, id) {
     update(timeline, timelineCard(times));
     timed = committed;
     return times.discarded ? "ended" : undefined;
+  });
+
+  keepCurrent(visit.signal, async (signal) => {
+    if (state?.next_step?.blocked_by !== "no_worker") return state?.ended_at ? "ended" : undefined;
+    const { tool } = state.next_step;
+    pools.set(tool, (await get(path(visit.namespace, "tools", tool), signal)).document.pool);
+    advise();
+    return undefined;
   });
 
   return [

@@ -67,7 +67,7 @@ record Timeline(
     for (int i = 0; i < found.steps().size(); i++) {
       StepRecord step = found.steps().get(i);
       // A resumed workflow's inherited steps took none of its time.
-      if (submission.resumedFrom() == null || step.timing().confirmedAt() >= start) {
+      if (submission.resumedFrom() == null || !wasOverBy(step.timing(), start)) {
         Json args = step.args() == null ? null : load.apply(step.args());
         rows.add(row(step.withValues(args, null), submission, saved, committedAt(found, i)));
         saved += Timings.savedMillis(step.timing());
@@ -93,6 +93,11 @@ record Timeline(
             : ended.discarded().stream()
                 .map(call -> waste(call, found.steps(), submission))
                 .toList());
+  }
+
+  /** An inherited member of a group is confirmed again, with those that are sent again. */
+  private static boolean wasOverBy(StepRecord.Timing timing, long start) {
+    return Math.max(timing.turnAt(), timing.repliedAt()) < start;
   }
 
   /** 0 if it is not known. The steps that an end does not list were committed along with it. */

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class WorkflowEvents {
   private static final long KEEP_ALIVE_MILLIS = 15_000;
 
+  /** Much of a state changes without waking a long poll, such as which members have settled. */
+  private static final long REFRESH_MILLIS = 2_000;
+
   private final ApiRequest apiRequest;
   private final WorkflowKey key;
   private final boolean statuses;
@@ -55,7 +58,7 @@ public final class WorkflowEvents {
         new Request.Get(
             key,
             sent,
-            shown == null ? 0 : KEEP_ALIVE_MILLIS,
+            shown == null ? 0 : waitMillis(),
             requireNonNullElse(shown, Status.RUNNING),
             sent);
     apiRequest
@@ -71,6 +74,11 @@ public final class WorkflowEvents {
                 poll();
               }
             });
+  }
+
+  private long waitMillis() {
+    boolean busy = told != null && (shown != Status.WAITING || told.members() != null);
+    return busy ? REFRESH_MILLIS : KEEP_ALIVE_MILLIS;
   }
 
   private CompletableFuture<?> relay(Reply.Found found) {

@@ -87,8 +87,11 @@ final class WorkflowPrinter {
   }
 
   private static String nameOf(JsonNode doubt) {
-    String item = doubt.has("index") ? "[" + text(doubt, "index") + "]" : "";
-    return "attempt " + text(doubt, "attempt") + " of " + text(doubt, "step") + item;
+    return "attempt " + text(doubt, "attempt") + " of " + placeOf(doubt);
+  }
+
+  private static String placeOf(JsonNode write) {
+    return text(write, "step") + (write.has("index") ? "[" + text(write, "index") + "]" : "");
   }
 
   /** Those by which {@code resolve} names it. */
@@ -221,6 +224,9 @@ final class WorkflowPrinter {
   private void advise(JsonNode state) {
     String namespace = text(state, "namespace");
     String id = text(state, "id") + (namespace.equals("default") ? "" : " -n " + namespace);
+    if (needsPerson(state)) {
+      showMembers(state.path("members"));
+    }
     List<JsonNode> doubts = doubts(state);
     for (JsonNode doubt : doubts) {
       if (doubts.size() > 1) {
@@ -280,6 +286,18 @@ final class WorkflowPrinter {
     }
   }
 
+  /** Only a group lists writes that are still open. */
+  private void showMembers(JsonNode members) {
+    if (members.valueStream().noneMatch(it -> text(it, "status").matches("unsettled|in_doubt") && !it.has("carried_on"))) {
+      return;
+    }
+    terminal.line("Writes side by side:");
+    for (JsonNode member : members) {
+      String error = member.has("error") ? ": " + shorten(text(member, "error")) : "";
+      terminal.line("  " + placeOf(member) + ": " + text(member, "status").replace('_', ' ') + error);
+    }
+  }
+
   private void showWrite(JsonNode next) {
     showFact("Tool", next.path("tool"));
     showFact("Sent at", next.path("sent_at"));
@@ -287,7 +305,7 @@ final class WorkflowPrinter {
     showFact("Shared key", next.path("shared_key"));
     if (next.has("items")) {
       terminal.line(
-          "  Item: %d of %s".formatted(next.path("items_done").asInt() + 1, text(next, "items")));
+          "  Item: at index %d, of %s in all".formatted(next.path("items_done").asInt(), text(next, "items")));
     }
   }
 

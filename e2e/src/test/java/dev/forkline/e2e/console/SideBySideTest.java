@@ -48,7 +48,6 @@ class SideBySideTest extends Stage {
   }
 
   @Test
-  @KnownBug("CO2")
   void aWriteThatTheDeadlineKeepsFromBeingSentAgainSaysSo() throws Exception {
     tool("a", "write", _ -> UNKNOWN);
     tool("b", "write", _ -> UNKNOWN);
@@ -87,7 +86,6 @@ class SideBySideTest extends Stage {
   }
 
   @Test
-  @KnownBug("CO4")
   void aResumesTimelineHasOnlyItsOwnWrites() throws Exception {
     var calls = new AtomicInteger();
     tool("a", "write", _ -> calls.incrementAndGet() == 1 ? REFUSED : OK);
@@ -103,7 +101,6 @@ class SideBySideTest extends Stage {
   }
 
   @Test
-  @KnownBug("CO5")
   void aDoubtIsShownWithTheOtherMembersOfItsGroup() throws Exception {
     openGroup();
 
@@ -134,7 +131,6 @@ class SideBySideTest extends Stage {
   }
 
   @Test
-  @KnownBug("CO6")
   void aStepWhoseRowsAreReadDoesNotSayThatTheyAreNull() throws Exception {
     tool("page", "write", args -> args.contains("2") ? UNKNOWN : OK);
     runbook("r",
@@ -149,7 +145,6 @@ class SideBySideTest extends Stage {
   }
 
   @Test
-  @KnownBug("CO8")
   void anItemHasOneNumber() throws Exception {
     tool("page", "write", args -> args.contains("2") ? UNKNOWN : OK);
     runbook("r", "{'id': 'all', 'tool': 'page', 'for_each': [1, 2], 'at_once': 2, 'args': {'n': '${{ item }}'}}");
@@ -167,7 +162,6 @@ class SideBySideTest extends Stage {
   }
 
   @Test
-  @KnownBug("CO9")
   void aRunningGroupNamesAToolThatHasNotAnswered() throws Exception {
     var replies = new LinkedHashMap<String, CompletableFuture<Reply>>();
     for (String name : "a b c d e f g h".split(" ", -1)) {
@@ -191,7 +185,6 @@ class SideBySideTest extends Stage {
   }
 
   @Test
-  @KnownBug("CO10")
   void aPoolWithNoWorkerIsNamed() throws Exception {
     send(at("pools", "site").put(json("{}")));
     tool("logs", "read", ", 'pool': 'site'", _ -> OK);
@@ -206,7 +199,6 @@ class SideBySideTest extends Stage {
   }
 
   @Test
-  @KnownBug("CO11")
   void aWriteToolShowsNoLimitThatOnlyGuessesKeep() throws Exception {
     tool("page", "write", _ -> UNKNOWN);
     runbook("r", "{'id': 'wake', 'tool': 'page', 'on_doubt': 'continue'}");
@@ -221,7 +213,6 @@ class SideBySideTest extends Stage {
   }
 
   @Test
-  @KnownBug("CO12")
   void everyFailedMemberIsNamed() throws Exception {
     tool("a", "write", _ -> REFUSED);
     tool("b", "write", _ -> REFUSED);

@@ -123,21 +123,21 @@ class TruthTest extends Stage {
     run("w", "all", "{}");
     visit("workflows/w");
 
-    sees("Item\n2 of 3");
+    sees("Item\nat index 1, of 3 in all");
     browser.click("It took effect…");
     browser.fill("textarea", "{\"sent\": [{\"id\": 1}, {}]}");
     browser.click("Record as applied");
     assertThat(browser.find("dialog .failure").getText()).contains("“sent.*.id”");
     browser.fill("textarea", "{\"sent\": [{\"id\": 1}]}");
     browser.confirm("Record as applied");
-    sees("Item\n3 of 3");
+    sees("Item\nat index 2, of 3 in all");
     browser.click("It took effect…");
     browser.fill("textarea", "{\"sent\": []}");
     browser.confirm("Record as applied");
 
     seesExactly(".heading .badge", "Completed");
     browser.find("li summary").click();
-    sees("resolved item 2 as applied", "resolved item 3 as applied");
+    sees("resolved the item at index 1 as applied", "resolved the item at index 2 as applied");
   }
 
   @ParameterizedTest

@@ -1,0 +1,61 @@
+package dev.forkline.api.workflows;
+
+import dev.forkline.core.state.GroupMember;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.runbook.Json;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write of the group or the {@code for_each} whose turn it is.
+ *
+ * @param index of an item of an {@code at_once}
+ */
+record MemberView(
+    String step,
+    @Nullable Integer index,
+    Standing status,
+    @Nullable Json args,
+    @Nullable Json output,
+    @Nullable String error,
+    @Nullable Boolean carriedOn) {
+
+  enum Standing {
+    COMPLETED,
+    FAILED,
+    IN_DOUBT,
+    UNSETTLED
+  }
+
+  /** The settled ones first. Null if there are none. */
+  static @Nullable List<MemberView> all(Progress progress, boolean withValues) {
+    if (progress.status().isEnded()) {
+      return null;
+    }
+    boolean listed = progress.openMembers().stream().anyMatch(member -> member.index() != null);
+    var all = new ArrayList<MemberView>();
+    for (StepRecord item : progress.items()) {
+      all.add(settled(withValues ? item : item.withValues(null, null), listed));
+    }
+    progress.openMembers().forEach(member -> all.add(open(member, progress)));
+    return all.isEmpty() ? null : all;
+  }
+
+  private static MemberView settled(StepRecord item, boolean listed) {
+    Standing status =
+        switch (item.result()) {
+          case COMPLETED, SKIPPED -> Standing.COMPLETED;
+          case FAILED -> Standing.FAILED;
+          case IN_DOUBT -> Standing.IN_DOUBT;
+        };
+    return new MemberView(item.id(), listed ? item.item() : null, status, item.args(), item.output(), item.error(), item.carriedOn() ? true : null);
+  }
+
+  private static MemberView open(GroupMember member, Progress progress) {
+    boolean doubted = progress.doubts().stream().anyMatch(it -> it.isAt(member.step(), member.index()));
+    Standing status = doubted ? Standing.IN_DOUBT : Standing.UNSETTLED;
+    return new MemberView(member.step(), member.index(), status, null, null, null, null);
+  }
+}

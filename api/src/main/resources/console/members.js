@@ -1,0 +1,31 @@
+// What has become of each write of an open group, for whoever must decide about one of them.
+
+import { h } from "./dom.js";
+import { clip } from "./format.js";
+import { callout } from "./widgets.js";
+import { nameOf } from "./workflow-actions.js";
+
+const MAX_NAMED = 20;
+const FATES = {
+  completed: "took effect",
+  failed: "failed",
+  in_doubt: "is in doubt",
+  unsettled: "is not settled: it is on its way, or still waits to be sent",
+};
+
+/** @param {Workflow} workflow */
+export function openGroup({ members = [] }) {
+  const isOpen = members.some(({ status, carried_on }) => status === "unsettled" || (status === "in_doubt" && !carried_on));
+  if (!isOpen) return null;
+  const named = members.length > MAX_NAMED ? members.filter(({ status }) => status !== "completed") : members;
+  const fails = members.some(({ status, carried_on }) => status === "failed" && !carried_on);
+  return callout(
+    fails ? "bad" : "plain",
+    "Writes side by side",
+    named.map((member) =>
+      h("p", {}, `${nameOf(member)} ${FATES[member.status]}${member.error ? `: ${clip(member.error, 200)}` : "."}`),
+    ),
+    named.length < members.length && h("p", {}, `${members.length - named.length} more took effect.`),
+    fails && h("p", {}, "Once the others are settled, the workflow fails, unless the step has on_error: continue."),
+  );
+}

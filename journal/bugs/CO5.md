@@ -1,0 +1,8 @@
+# CO5: an open group hid its other members
+
+- **Found by** the tester of the console.
+- **Showed.** A person was asked about one write, and not told that another had failed or taken effect.
+- **Cause.** Settled members were only in the workflow's progress, which no view showed.
+- **Fix.** The state has `members`, which the console and `forkline get` show. Still open: beside a doubt, it does not say why an unsettled member waits. Only the leader knows that, and its answer has no place for it before the next format.
+- **Test.** `SideBySideTest.aDoubtIsShownWithTheOtherMembersOfItsGroup`.
+- **Cost.** The state of a workflow in the middle of a group or a list is larger.
