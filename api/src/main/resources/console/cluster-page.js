@@ -50,16 +50,20 @@ function growing({ growth, growth_due }) {
 
 /** @param {Cluster} cluster */
 function warning({ coordinators, metadata, shards, workers, pools }) {
-  const unmanned = pools.filter((pool) => pool.workers.length === 0).map(({ namespace, name }) => `${namespace}/${name}`);
+  const unmanned = pools
+    .filter((pool) => pool.workers.length === 0)
+    .map(({ namespace, name }) => `${namespace}/${name}`);
   const leaderless = shards.filter(({ leader }) => !leader).length;
   const lines = [
     leaderless > 0 &&
       `${plural(leaderless, "shard")} without a leader. Their workflows wait until a majority of replicas is back.`,
     !metadata?.leader && "The metadata group has no leader, so definitions, holds and tokens cannot change.",
-    workers.length === 0 && (pools.length === 0
+    workers.length === 0 &&
+      (pools.length === 0
         ? "No worker is connected, so no tool is called. Start one."
         : "None of the cluster's own workers is connected, so only pools' tools can be called. Start one."),
-    unmanned.length > 0 && `Calls wait in ${plural(unmanned.length, "pool")} with no worker: ${clip(unmanned.join(", "), 300)}.`,
+    unmanned.length > 0 &&
+      `Calls wait in ${plural(unmanned.length, "pool")} with no worker: ${clip(unmanned.join(", "), 300)}.`,
     ...coordinators.map(({ id, state, waiting_for, refusing, sick }) => {
       if (state === "unreachable")
         return `${id} does not answer. Start it again, or replace it. Stop no other coordinator meanwhile.`;

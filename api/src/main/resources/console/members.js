@@ -15,7 +15,9 @@ const FATES = {
 
 /** @param {Workflow} workflow */
 export function openGroup({ members = [] }) {
-  const isOpen = members.some(({ status, carried_on }) => status === "unsettled" || (status === "in_doubt" && !carried_on));
+  const isOpen = members.some(
+    ({ status, carried_on }) => status === "unsettled" || (status === "in_doubt" && !carried_on),
+  );
   if (!isOpen) return null;
   const named = members.length > MAX_NAMED ? members.filter(({ status }) => status !== "completed") : members;
   const fails = members.some(({ status, carried_on }) => status === "failed" && !carried_on);

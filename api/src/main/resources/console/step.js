@@ -41,7 +41,8 @@ function contents(namespace, { id, status, args, output, error, resolved, shared
   const hasRows = status === "in_doubt" && output?.startsWith("[") && !JSON.parse(output).includes(null);
   const remarks = [
     status === "skipped" && "Its condition was false.",
-    carried_on && `The runbook says to go on, so later steps read ${hasRows ? "the rows below" : "its output as null"}.`,
+    carried_on &&
+      `The runbook says to go on, so later steps read ${hasRows ? "the rows below" : "its output as null"}.`,
     shared_from && [
       "This write was sent by ",
       link(workflowLink(namespace, shared_from), shared_from),

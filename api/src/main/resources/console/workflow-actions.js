@@ -103,7 +103,7 @@ export function resolveButtons(visit, workflow, doubt) {
       danger: true,
       act: async () => {
         // Once its last doubt is settled, a group with a call still open shows no sign of its deadline.
-        const before = await get(path(visit.namespace, "workflows", workflow.id));
+        const before = await get(path(visit.namespace, "workflows", workflow.id), visit.signal);
         const after = await post(visit, workflow, "resolve", {
           step,
           index,

@@ -7,7 +7,6 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.forkline.runbook.Json;
 import dev.forkline.testkit.FreePorts;
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -41,7 +40,15 @@ class RecordedRunsTest {
     tool = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     tool.createContext("/", RecordedRunsTest::answer);
     tool.start();
-    forkline("up", "--coordinators=1", "--workers=1", "--shards=1", "--timeout=120s", "--port", FreePorts.inARow(3)).exits(0);
+    forkline(
+            "up",
+            "--coordinators=1",
+            "--workers=1",
+            "--shards=1",
+            "--timeout=120s",
+            "--port",
+            FreePorts.inARow(3))
+        .exits(0);
   }
 
   @AfterAll
@@ -51,7 +58,6 @@ class RecordedRunsTest {
   }
 
   @Test
-  @KnownBug("ON7")
   void aListFailsAtTheItemThatWasRefused() throws IOException {
     run("plain", "for_each: [a, b, refused, d]");
 
@@ -59,15 +65,17 @@ class RecordedRunsTest {
   }
 
   @Test
-  @KnownBug("ON7")
   void eachItemOfAFailedBatchHasItsOwnFate() throws IOException {
-    run("batch", "for_each: [a, refused1, empty, lost, refused2, f], at_once: 5, on_doubt: continue");
+    run(
+        "batch",
+        "for_each: [a, refused1, empty, lost, refused2, f], at_once: 5, on_doubt: continue");
 
-    assertThat(recorded("batch")).containsExactly("a output", "refused1 fails", "empty output", "lost silent", "refused2 fails");
+    assertThat(recorded("batch"))
+        .containsExactly(
+            "a output", "refused1 fails", "empty output", "lost silent", "refused2 fails");
   }
 
   @Test
-  @KnownBug("ON7")
   void aFailedListKeepsTheDoubtThatItWentPast() throws IOException {
     run("mixed", "for_each: [empty, lost, refused], on_doubt: continue");
 
@@ -75,15 +83,13 @@ class RecordedRunsTest {
   }
 
   @Test
-  @KnownBug("ON7")
   void aListInDoubtKeepsTheItemsBeforeTheDoubt() throws IOException {
-    run("open", "for_each: [a, lost, c]");
+    run("open", "for_each: [a, large, lost, c]");
 
-    assertThat(recorded("open")).containsExactly("a output");
+    assertThat(recorded("open")).containsExactly("a output", "large output");
   }
 
   @Test
-  @KnownBug("ON7")
   void aListThatCarriedOnIsSilentOnlyWhereItWas() throws IOException {
     run("carried", "for_each: [a, lost, c], on_doubt: continue");
 
@@ -91,15 +97,14 @@ class RecordedRunsTest {
   }
 
   @Test
-  @KnownBug("ON7")
   void aDoubtThatCannotBeToldFromAnEmptyReplyIsNotGuessedAt() throws IOException {
     run("unclear", "for_each: [empty, lost], on_doubt: continue");
 
-    assertThat(forkline("test", "--record", "unclear", files.resolve("r.test.yaml")).err()).contains("cannot be recorded");
+    assertThat(forkline("test", "--record", "unclear", files.resolve("r.test.yaml")).err())
+        .contains("cannot be recorded");
   }
 
   @Test
-  @KnownBug("ON8")
   void aResumeIsReplayedWithItsFirstRunsIdAndTime() throws IOException {
     run("again", "for_each: [late, '${{ workflow.id }}', '${{ string(workflow.started_at) }}']");
     for (String id : List.of("again", "again:r1")) {
@@ -110,7 +115,6 @@ class RecordedRunsTest {
   }
 
   @Test
-  @KnownBug("ON8")
   void aReplyThatYamlCannotHoldAsItIsIsEscaped() throws IOException {
     run("strange", "for_each: [odd]");
 
@@ -134,16 +138,22 @@ class RecordedRunsTest {
   private List<String> recorded(String id) throws IOException {
     Path file = files.resolve("r.test.yaml");
     forkline("test", "--record", id, file).exits(0);
-    return REPLY.matcher(Files.readString(file)).results().map(it -> it.group(1) + " " + it.group(2)).toList();
+    return REPLY
+        .matcher(Files.readString(file))
+        .results()
+        .map(it -> it.group(1) + " " + it.group(2))
+        .toList();
   }
 
   private static void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       String args = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       String pod = Json.parse(args).tree().path("pod").asText();
-      boolean refused = pod.startsWith("refused") || (pod.equals("late") && lateCalls.incrementAndGet() < 3);
+      boolean refused =
+          pod.startsWith("refused") || (pod.equals("late") && lateCalls.incrementAndGet() < 3);
       String body =
           switch (pod) {
+            case "large" -> '"' + "x".repeat(300_000) + '"';
             case "empty" -> "null";
             case "odd" -> "{\"" + "k".repeat(1_100) + "\": \"\\ufffe \\uffff \\ud800\"}";
             default -> "1";

@@ -50,11 +50,19 @@ record MemberView(
           case FAILED -> Standing.FAILED;
           case IN_DOUBT -> Standing.IN_DOUBT;
         };
-    return new MemberView(item.id(), listed ? item.item() : null, status, item.args(), item.output(), item.error(), item.carriedOn() ? true : null);
+    return new MemberView(
+        item.id(),
+        listed ? item.item() : null,
+        status,
+        item.args(),
+        item.output(),
+        item.error(),
+        item.carriedOn() ? true : null);
   }
 
   private static MemberView open(GroupMember member, Progress progress) {
-    boolean doubted = progress.doubts().stream().anyMatch(it -> it.isAt(member.step(), member.index()));
+    boolean doubted =
+        progress.doubts().stream().anyMatch(it -> it.isAt(member.step(), member.index()));
     Standing status = doubted ? Standing.IN_DOUBT : Standing.UNSETTLED;
     return new MemberView(member.step(), member.index(), status, null, null, null, null);
   }

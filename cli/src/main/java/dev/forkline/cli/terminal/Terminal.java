@@ -19,7 +19,8 @@ import picocli.CommandLine.Spec;
 public final class Terminal {
   /** Control characters, line breaks, halves of characters, and the marks that reorder text. */
   private static final Pattern UNSAFE =
-      Pattern.compile("[\\p{Cc}\\p{Cs}\\u061c\\u200e\\u200f\\u2028-\\u202e\\u2066-\\u2069]");
+      Pattern.compile(
+          "[\\p{Cc}\\p{Cs}\\u061c\\u200e\\u200f\\u2028-\\u202e\\u2066-\\u2069\\ufffe\\uffff]");
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 
 /** Writes a workflow's state as a test file, which expects the same to happen again. */
 final class Recording {
+  /** YAML wants a longer key announced. */
+  private static final int MAX_IMPLICIT_KEY_CHARS = 1_024;
+
   private final JsonNode state;
   private final Runbook runbook;
   private final StringBuilder text = new StringBuilder();
@@ -29,16 +32,17 @@ final class Recording {
     this.runbook = runbook;
   }
 
-  static String of(JsonNode state, Runbook runbook, List<String> definitions) {
+  /** {@code first} is the run whose id and time its steps saw: another, if it is a resume. */
+  static String of(JsonNode state, JsonNode first, Runbook runbook, List<String> definitions) {
     var recording = new Recording(state, runbook);
     recording.put(0, "runbook", state.path("runbook"));
     recording.put(0, "definitions", new ObjectMapper().valueToTree(definitions));
     recording.line(0, "tests:");
     recording.put(1, "- name", TextNode.valueOf("as recorded from " + state.path("id").asText()));
-    recording.copy(2, state, "id");
+    recording.copy(2, first, "id");
     // This is the time that its expressions saw.
     recording.put(
-        2, "started_at", state.path(state.has("prepared_at") ? "prepared_at" : "started_at"));
+        2, "started_at", first.path(first.has("prepared_at") ? "prepared_at" : "started_at"));
     recording.copy(2, state, "input");
     recording.replies();
     recording.expectation();
@@ -54,13 +58,12 @@ final class Recording {
         }
       }
     }
-    // What it stopped at, in doubt or at its deadline, never gave a reply.
     int committed = state.path("steps").size();
     if (committed < runbook.steps().size() && !failedAtAStep() && !state.has("output")) {
       Step open = runbook.steps().get(committed);
       WriteGroup group = runbook.groupOf(open);
       for (Step step : group == null ? List.of(open) : group.steps()) {
-        replies.putIfAbsent(step.id(), takesNoReply(step) ? List.of() : List.of(silence()));
+        replies.putIfAbsent(step.id(), takesNoReply(step) ? List.of() : repliesSoFar(step));
       }
     }
     replies.values().removeIf(List::isEmpty);
@@ -72,18 +75,28 @@ final class Recording {
         });
   }
 
-  private static List<JsonNode> replies(Step step, JsonNode entry) {
+  /** What it stopped at, in doubt or at its deadline, never gave a reply. */
+  private List<JsonNode> repliesSoFar(Step step) {
+    Stream<JsonNode> settled =
+        state
+            .path("members")
+            .valueStream()
+            .filter(member -> member.path("step").asText().equals(step.id()) && member.has("args"))
+            .map(member -> step.isForEach() ? reply(member.path("args"), member) : reply(member));
+    return Stream.concat(settled, Stream.of(silence())).toList();
+  }
+
+  private List<JsonNode> replies(Step step, JsonNode entry) {
     String status = entry.path("status").asText();
     JsonNode output = entry.has("output") ? entry.get("output") : NullNode.getInstance();
     if (status.equals("skipped") || takesNoReply(step)) {
       return List.of();
     }
     if (step.continuesPerItem() && output.isArray()) {
-      return output
-          .valueStream()
-          .filter(row -> argsOf(row, entry).isObject())
-          .<JsonNode>map(row -> reply(row).set("args", argsOf(row, entry)))
-          .toList();
+      return replies(output.valueStream().toList(), entry);
+    }
+    if (step.isForEach() && output.isArray() && !status.equals("completed")) {
+      return replies(ItemFates.rows(entry, runbook.groupOf(step) != null), entry);
     }
     if (status.equals("in_doubt") || step.isApproval()) {
       return List.of(output.has("approved") ? output : silence());
@@ -103,15 +116,26 @@ final class Recording {
         .toList();
   }
 
+  private static List<JsonNode> replies(List<JsonNode> rows, JsonNode entry) {
+    return rows.stream()
+        .filter(row -> argsOf(row, entry).isObject())
+        .map(row -> reply(argsOf(row, entry), row))
+        .toList();
+  }
+
   private static JsonNode argsOf(JsonNode row, JsonNode entry) {
     return entry.path("args").path(row.path("index").asInt());
+  }
+
+  private static JsonNode reply(JsonNode args, JsonNode row) {
+    return object().<ObjectNode>set("args", args).setAll(reply(row));
   }
 
   private static ObjectNode reply(JsonNode row) {
     return switch (row.path("status").asText()) {
       case "failed" -> object().set("fails", row.path("error"));
       case "in_doubt" -> silence();
-      default -> object().set("output", row.path("output"));
+      default -> object().set("output", row.get("output"));
     };
   }
 
@@ -157,7 +181,7 @@ final class Recording {
     if (value.isObject()) {
       return value
           .propertyStream()
-          .map(member -> flow(TextNode.valueOf(member.getKey())) + ": " + flow(member.getValue()))
+          .map(member -> flowKey(member.getKey()) + ": " + flow(member.getValue()))
           .collect(joining(", ", "{", "}"));
     }
     if (value.isArray()) {
@@ -166,6 +190,11 @@ final class Recording {
     return value.isFloatingPointNumber()
         ? JsonText.plain(JsonNodeFactory.instance.numberNode(value.doubleValue()))
         : Terminal.escape(value.toString());
+  }
+
+  private static String flowKey(String name) {
+    String quoted = flow(TextNode.valueOf(name));
+    return quoted.length() < MAX_IMPLICIT_KEY_CHARS ? quoted : "? " + quoted;
   }
 
   private static ObjectNode silence() {

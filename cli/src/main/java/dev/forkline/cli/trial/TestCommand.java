@@ -11,6 +11,7 @@ import dev.forkline.cli.remote.CommandInputs;
 import dev.forkline.cli.remote.NamespaceCommand;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.client.Cluster;
+import dev.forkline.client.ForklineException;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Runbook;
 import java.io.IOException;
@@ -83,11 +84,28 @@ public final class TestCommand extends NamespaceCommand {
       String path = directory.relativize(source.toRealPath()).toString();
       relative.add(path.isEmpty() ? "." : path);
     }
-    String text = Recording.of(state, Runbook.of(program.runbook()), relative);
+    String text =
+        Recording.of(state, firstRun(cluster, state), Runbook.of(program.runbook()), relative);
     Files.writeString(file, text, StandardOpenOption.CREATE_NEW);
     terminal.note(
         "Wrote " + file + ". It holds real inputs and replies, so read it before you share it.");
     return test();
+  }
+
+  /** The run that a chain of resumes began with, or the earliest that still has its history. */
+  private JsonNode firstRun(Cluster cluster, JsonNode state) throws InterruptedException {
+    JsonNode run = state;
+    try {
+      while (run.has("resumed_from")) {
+        run = cluster.workflows(namespace).get(run.path("resumed_from").asText());
+      }
+    } catch (ForklineException.Refused e) {
+      if (e.status() != 404 && e.status() != 410) {
+        throw e;
+      }
+      terminal.note("Its first run has expired, so the test has a later one's id and started_at.");
+    }
+    return run;
   }
 
   private int test() throws IOException {

@@ -288,13 +288,17 @@ final class WorkflowPrinter {
 
   /** Only a group lists writes that are still open. */
   private void showMembers(JsonNode members) {
-    if (members.valueStream().noneMatch(it -> text(it, "status").matches("unsettled|in_doubt") && !it.has("carried_on"))) {
+    if (members
+        .valueStream()
+        .noneMatch(
+            it -> text(it, "status").matches("unsettled|in_doubt") && !it.has("carried_on"))) {
       return;
     }
     terminal.line("Writes side by side:");
     for (JsonNode member : members) {
       String error = member.has("error") ? ": " + shorten(text(member, "error")) : "";
-      terminal.line("  " + placeOf(member) + ": " + text(member, "status").replace('_', ' ') + error);
+      terminal.line(
+          "  " + placeOf(member) + ": " + text(member, "status").replace('_', ' ') + error);
     }
   }
 
@@ -305,7 +309,8 @@ final class WorkflowPrinter {
     showFact("Shared key", next.path("shared_key"));
     if (next.has("items")) {
       terminal.line(
-          "  Item: at index %d, of %s in all".formatted(next.path("items_done").asInt(), text(next, "items")));
+          "  Item: at index %d, of %s in all"
+              .formatted(next.path("items_done").asInt(), text(next, "items")));
     }
   }
 

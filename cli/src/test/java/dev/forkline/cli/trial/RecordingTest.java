@@ -19,7 +19,7 @@ class RecordingTest {
              "steps": [{"id": "a", "status": "completed"}]}
             """);
 
-    assertThat(Recording.of(state.tree(), Runbook.of(runbook), List.of()))
+    assertThat(Recording.of(state.tree(), state.tree(), Runbook.of(runbook), List.of()))
         .containsPattern("started_at: .?2024-01-01T09:00:00Z");
   }
 }

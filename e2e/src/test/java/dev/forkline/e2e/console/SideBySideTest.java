@@ -28,12 +28,17 @@ class SideBySideTest extends Stage {
   void aHoldBetweenTwoBatchesIsNotToolTime() throws Exception {
     var arrived = new CountDownLatch(8);
     var held = new CompletableFuture<Boolean>();
-    tool("page", "write", args -> {
-      arrived.countDown();
-      held.join();
-      return slowly(args);
-    });
-    runbook("r", "{'id': 'all', 'tool': 'page', 'for_each': [1, 2, 3, 4, 5, 6, 7, 8, 9], 'at_once': 8}");
+    tool(
+        "page",
+        "write",
+        args -> {
+          arrived.countDown();
+          held.join();
+          return slowly(args);
+        });
+    runbook(
+        "r",
+        "{'id': 'all', 'tool': 'page', 'for_each': [1, 2, 3, 4, 5, 6, 7, 8, 9], 'at_once': 8}");
     workflows.submit("w", "r", json("{}"));
     arrived.await();
     send(at("hold").put(json("{}")));
@@ -44,7 +49,8 @@ class SideBySideTest extends Stage {
     awaitState(state -> state.has("ended_at"));
     visit("workflows/w");
 
-    assertThat(millis(browser.find("td[data-label=Waiting]").getText())).isGreaterThanOrEqualTo(CALL.toMillis());
+    assertThat(millis(browser.find("td[data-label=Waiting]").getText()))
+        .isGreaterThanOrEqualTo(CALL.toMillis());
   }
 
   @Test
@@ -55,9 +61,20 @@ class SideBySideTest extends Stage {
     String id = "";
     for (int seconds = 4; !browser.texts("dialog button").contains("Send again"); seconds *= 2) {
       id = "w" + seconds;
-      send(at("runbooks", "r").put(json("{'deadline': '%ds', 'steps': [%s]}".formatted(seconds, together("a", "b")))));
+      send(
+          at("runbooks", "r")
+              .put(
+                  json(
+                      "{'deadline': '%ds', 'steps': [%s]}"
+                          .formatted(seconds, together("a", "b")))));
       workflows.submit(id, "r", json("{}"));
-      if (awaitState(id, state -> state.path("doubts").size() == 2 || state.has("ended_at") || isHalted(state)).path("doubts").size() == 2) {
+      if (awaitState(
+                  id,
+                  state ->
+                      state.path("doubts").size() == 2 || state.has("ended_at") || isHalted(state))
+              .path("doubts")
+              .size()
+          == 2) {
         browser.open("about:blank");
         visit("workflows/" + id);
         browser.click("It did not…");
@@ -67,7 +84,11 @@ class SideBySideTest extends Stage {
 
     browser.click("Send again");
 
-    Browser.soon().until(() -> browser.texts("dialog").isEmpty() || !String.join("", browser.texts("dialog .failure")).isEmpty());
+    Browser.soon()
+        .until(
+            () ->
+                browser.texts("dialog").isEmpty()
+                    || !String.join("", browser.texts("dialog .failure")).isEmpty());
     assertThat(page()).contains("but not sent again", "deadline");
   }
 
@@ -104,8 +125,10 @@ class SideBySideTest extends Stage {
   void aDoubtIsShownWithTheOtherMembersOfItsGroup() throws Exception {
     openGroup();
 
-    assertThat(page()).contains("“made” took effect", "“refused” failed", "HTTP 403", "“late” is not settled");
-    assertThat(cluster.forkline("get", "w", "-n", namespace).printed()).contains("made: completed", "refused: failed", "HTTP 403", "late: unsettled");
+    assertThat(page())
+        .contains("“made” took effect", "“refused” failed", "HTTP 403", "“late” is not settled");
+    assertThat(cluster.forkline("get", "w", "-n", namespace).printed())
+        .contains("made: completed", "refused: failed", "HTTP 403", "late: unsettled");
   }
 
   @Test
@@ -133,7 +156,8 @@ class SideBySideTest extends Stage {
   @Test
   void aStepWhoseRowsAreReadDoesNotSayThatTheyAreNull() throws Exception {
     tool("page", "write", args -> args.contains("2") ? UNKNOWN : OK);
-    runbook("r",
+    runbook(
+        "r",
         "{'id': 'all', 'tool': 'page', 'for_each': [1, 2], 'at_once': 2, 'args': {'n': '${{ item }}'}, 'on_doubt': 'continue', 'on_item_error': 'continue'}",
         "{'id': 'next', 'tool': 'page', 'if': 'steps.all != null'}");
     assertThat(runToTheEnd().at("/steps/1/status").asText()).isEqualTo("completed");
@@ -147,7 +171,9 @@ class SideBySideTest extends Stage {
   @Test
   void anItemHasOneNumber() throws Exception {
     tool("page", "write", args -> args.contains("2") ? UNKNOWN : OK);
-    runbook("r", "{'id': 'all', 'tool': 'page', 'for_each': [1, 2], 'at_once': 2, 'args': {'n': '${{ item }}'}}");
+    runbook(
+        "r",
+        "{'id': 'all', 'tool': 'page', 'for_each': [1, 2], 'at_once': 2, 'args': {'n': '${{ item }}'}}");
     run("w", "r", "{}");
     visit("workflows/w");
     sees("“all” at index 1");
@@ -175,10 +201,11 @@ class SideBySideTest extends Stage {
     sees("waiting for the tool “a”");
     long began = System.nanoTime();
 
-    replies.forEach((name, reply) -> {
-      sees("waiting for the tool “" + name + "”");
-      reply.complete(OK);
-    });
+    replies.forEach(
+        (name, reply) -> {
+          sees("waiting for the tool “" + name + "”");
+          reply.complete(OK);
+        });
 
     // The stream alone tells of each of the seven changes after 15 s.
     assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofSeconds(90));
@@ -203,10 +230,12 @@ class SideBySideTest extends Stage {
     tool("page", "write", _ -> UNKNOWN);
     runbook("r", "{'id': 'wake', 'tool': 'page', 'on_doubt': 'continue'}");
     var runs = new AtomicInteger();
-    Browser.soon().until(() -> {
-      run("w" + runs.incrementAndGet(), "r", "{}");
-      return send(at("statistics")).at("/tools/0").has("found_concurrency");
-    });
+    Browser.soon()
+        .until(
+            () -> {
+              run("w" + runs.incrementAndGet(), "r", "{}");
+              return send(at("statistics")).at("/tools/0").has("found_concurrency");
+            });
     visit("tools");
 
     assertThat(browser.find("td.limits").getText()).doesNotContain("open");
@@ -243,7 +272,9 @@ class SideBySideTest extends Stage {
 
   /** Each member has the name of its tool. */
   private static String together(String... tools) {
-    return Stream.of(tools).map("{'id': '%1$s', 'tool': '%1$s'}"::formatted).collect(joining(",", "{'together': [", "]}"));
+    return Stream.of(tools)
+        .map("{'id': '%1$s', 'tool': '%1$s'}"::formatted)
+        .collect(joining(",", "{'together': [", "]}"));
   }
 
   private JsonNode runToTheEnd() throws InterruptedException {
@@ -268,7 +299,8 @@ class SideBySideTest extends Stage {
   }
 
   private static double millis(String shown) {
-    return Double.parseDouble(shown.replaceAll("[^0-9.].*", "")) * (shown.endsWith("ms") ? 1 : 1000);
+    return Double.parseDouble(shown.replaceAll("[^0-9.].*", ""))
+        * (shown.endsWith("ms") ? 1 : 1000);
   }
 
   private static Reply slowly(String args) {
