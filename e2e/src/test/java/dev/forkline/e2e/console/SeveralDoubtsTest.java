@@ -23,9 +23,15 @@ class SeveralDoubtsTest extends Stage {
         "{'id': 's', 'tool': 'restart', 'for_each': ['ant', 'bee', 'cat', 'dog'], 'at_once': 4, 'args': {'pod': '${{ item }}'}}");
     run("w", "all", "{}");
     visit("workflows/w");
-    sees("“s” at index 0", "“s” at index 1", "“s” at index 2", "\"ant\"", "\"bee\"", "\"cat\"");
+    sees(
+        "“s” at index 0 take effect",
+        "“s” at index 1 take effect",
+        "“s” at index 2 take effect",
+        "\"ant\"",
+        "\"bee\"",
+        "\"cat\"");
 
-    sees("at index 3");
+    sees("at index 3 take effect");
     workflows.resolveApplied("w", workflows.get("w").at("/doubts/3"), json("4"));
     assertThat(cluster.forkline("get", "w", "-n", namespace).printed())
         .contains("3 writes are in doubt", "--step s --index 2 --attempt 1", "\"cat\"");
@@ -43,7 +49,7 @@ class SeveralDoubtsTest extends Stage {
         .untilAsserted(
             () ->
                 assertThat(browser.find("body").getText())
-                    .doesNotContain("at index 0", "at index 2"));
+                    .doesNotContain("at index 0 take effect", "at index 2 take effect"));
     browser.click("It took effect…");
     browser.fill("textarea", "2");
     browser.confirm("Record as applied");

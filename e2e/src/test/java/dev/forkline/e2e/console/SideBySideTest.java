@@ -162,6 +162,7 @@ class SideBySideTest extends Stage {
         "{'id': 'next', 'tool': 'page', 'if': 'steps.all != null'}");
     assertThat(runToTheEnd().at("/steps/1/status").asText()).isEqualTo("completed");
     visit("workflows/w");
+    sees("This workflow took");
     browser.click("all");
     sees("The runbook says to go on");
 
