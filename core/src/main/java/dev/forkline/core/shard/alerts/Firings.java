@@ -16,7 +16,7 @@ public final class Firings {
   private static final Reply IN_DOUBT =
       new Reply.Refused(
           Reply.Cause.CONFLICT,
-          "This may belong to a firing that has had its workflow. If the alert still fires, send"
+          "This may be a late copy of an earlier firing. If the alert still fires, send"
               + " it again: a new firing gets a workflow within 75 s.");
   private static final Reply REPLACED =
       new Reply.Refused(Reply.Cause.CONFLICT, "The alert has just fired anew. Ask again.");
