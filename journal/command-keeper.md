@@ -12,6 +12,8 @@ A killed worker broke its commands' pipes and left them with no time-out: see [S
 The worker makes the pipes, and the keeper opens them through `/proc` before the program starts. At each change the worker sends a `Will`, and waits for the answer, so a success is never reported while the keeper would still kill what it left.
 If the worker dies before it has named the process, the keeper finds it by its pipes.
 
+Six keepers in the tests each had about 60 MB resident, of which 38 MB was their own. A call now starts no `cat`, but waits for the keeper two or three times. Its time was not measured.
+
 What it cannot do:
 
 - It is not the parent, so it learns no exit code. What a program leaves after its worker's death is spared, as after a success.

@@ -44,8 +44,10 @@ class SlowLineTest {
   @CsvSource({"'[cat, large]', 0, 1000000", "'[wc, -c]', 1000000, 7"})
   void aLargeValueArrivesAndSoDoesAWriteBesideIt(String run, int argumentChars, int replyChars)
       throws IOException {
-    String commands = "commands: {large: {effect: read, run: %s}, c: {effect: write, run: [echo]}}";
-    site.start(site.configure(line.getLocalPort(), commands.formatted(run)));
+    String commands =
+        "commands: {large: {effect: read, run: %s}, c: {effect: write, run: [echo]}}"
+            .formatted(run);
+    site.start(site.configure(line.getLocalPort(), commands));
     Client team = site.team;
     team.put("/tools/large", "{pool: site, command: large, effect: read}").expect(201);
     team.put("/runbooks/large", "steps: [{id: a, tool: large, args: {q: '${{ input.q }}'}}]");
