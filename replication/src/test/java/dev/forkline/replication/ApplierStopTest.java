@@ -20,13 +20,19 @@ class ApplierStopTest extends ClusterStory {
         (RaftServer.Division)
             cluster.inside("a", "supervisor", "trustFilter", "engine", "division");
     var mayApply = new CompletableFuture<Boolean>();
-    ledger.beforeApply = mayApply::join;
+    var applying = new CompletableFuture<Boolean>();
+    ledger.beforeApply =
+        () -> {
+          applying.complete(true);
+          mayApply.join();
+        };
     try {
       for (String entry : new String[] {"first", "second"}) {
         long index = ratis.getRaftLog().getNextIndex();
         var _ = cluster.append(ledger, entry);
         cluster.await(entry, () -> ratis.getRaftLog().getLastCommittedIndex() >= index);
       }
+      cluster.await("the applier to be held", applying::isDone);
 
       // Ratis does both when a write fails.
       Thread.ofPlatform().daemon().start(ratis::close);

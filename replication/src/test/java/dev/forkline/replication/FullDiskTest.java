@@ -112,6 +112,7 @@ class FullDiskTest {
   @Test
   void aLogThatIsKeptForAnAbsentReplicaLeavesTheReserveFree() throws Exception {
     try (var cluster = new Cluster(roomy)) {
+      cluster.electionMillis = 3_000; // Each election adds entries, and a keeps at most 80.
       foundWithALargeStore(cluster);
       // Followers keep only what their leader keeps.
       cluster.wires.drop(call -> call.from().equals("c") && call.request() instanceof Message.Vote);
