@@ -50,7 +50,7 @@ class SideBySideTest extends Stage {
     visit("workflows/w");
 
     assertThat(millis(browser.find("td[data-label=Waiting]").getText()))
-        .isGreaterThanOrEqualTo(CALL.toMillis());
+        .isGreaterThanOrEqualTo((double) CALL.toMillis());
   }
 
   @Test
