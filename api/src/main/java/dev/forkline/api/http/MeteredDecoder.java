@@ -55,7 +55,7 @@ final class MeteredDecoder extends VertxHttpRequestDecoder {
     giveBack.run();
     counted = held;
     // The end of a chunk is also read without any result.
-    giveBack = held > HEADER_BYTES ? account.hold(held) : () -> {};
+    giveBack = held > HEADER_BYTES ? account.holdHeaders(held) : () -> {};
   }
 
   @Override

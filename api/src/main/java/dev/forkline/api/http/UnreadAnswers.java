@@ -16,7 +16,7 @@ final class UnreadAnswers {
   /** About what a stream costs while its answer waits, beside the text. */
   static final int STREAM_BYTES = 4 << 10;
 
-  /** A usual request or answer takes less, and finds room even at the bound. */
+  /** A usual request takes less. That much, and one answer, find room even at the bound. */
   private static final int USUAL_BYTES = 8 << 10;
 
   private final long maxBytes;
@@ -46,12 +46,24 @@ final class UnreadAnswers {
      * afterwards, build nothing more for it.
      */
     Runnable hold(long bytes) {
+      return take(bytes, USUAL_BYTES + STREAM_BYTES + bytes);
+    }
+
+    /** The same for headers, of which only a usual amount finds room at the bound. */
+    Runnable holdHeaders(long bytes) {
+      return take(bytes, USUAL_BYTES);
+    }
+
+    private Runnable take(long bytes, long allowedAtTheBound) {
       // One answer, however large, is no sign of a client that does not read.
       long counted = Math.min(STREAM_BYTES + bytes, maxOpenBytes / 4);
       Account loser;
       synchronized (UnreadAnswers.this) {
+        if (closed) {
+          return () -> {};
+        }
         add(counted);
-        loser = loser();
+        loser = loser(allowedAtTheBound);
         if (loser != null) {
           loser.close();
         }
@@ -62,8 +74,8 @@ final class UnreadAnswers {
       return () -> add(-counted);
     }
 
-    private @Nullable Account loser() {
-      if (!closed && total > maxBytes && held > USUAL_BYTES) {
+    private @Nullable Account loser(long allowedAtTheBound) {
+      if (total > maxBytes && held > allowedAtTheBound) {
         return this;
       }
       return ofOpen > maxOpenBytes
