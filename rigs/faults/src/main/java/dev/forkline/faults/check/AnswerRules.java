@@ -83,7 +83,8 @@ record AnswerRules(History history, long retention) {
   /** A notice, or a word on a doubt that a step has carried on past, can come after the end. */
   private static JsonNode withoutPostscripts(Exchange state) {
     return state.body() instanceof ObjectNode body
-        ? body.deepCopy().without(List.of("undelivered_notices", "resolved_later"))
+        ? body.deepCopy()
+            .without(List.of("in_doubt", "doubts", "undelivered_notices", "resolved_later"))
         : state.body();
   }
 
