@@ -94,7 +94,7 @@ The client is ours, on Netty's codec, so there is no pool, redirect or retry to 
 | --- | --- | --- |
 | A client that pipelines and never reads takes no memory | `Http1ServerConnection` | Holds: reading pauses at the second request, and an answer counts as done only once the channel takes it. |
 | A stalled client is cut off | `BadClientsTest` | Vert.x does not do that; `ConnectionWatch` does. |
-| HTTP/2 is bounded | `Server.options` | For each connection only: 100,000 streams. Nothing bounds the sum of all connections' streams but the limit on connections. Left. |
+| HTTP/2 is bounded | `Server.options` | For each connection only: 100,000 streams. Our own accounts [bound the sum](bugs/KN38.md). |
 
 ## MCP
 
