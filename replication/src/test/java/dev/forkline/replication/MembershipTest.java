@@ -128,12 +128,29 @@ class MembershipTest extends ClusterStory {
   void aRemovalThatOnlyACutOffLeaderLoggedOverwritesNothing() throws Exception {
     cluster.found("a", "b", "c", "d");
     cluster.awaitNoLag("a");
-    var cut = cluster.wires.drop(call -> call.touches("a") && !call.isProbe());
+    // The cut begins with the change's entry, or a could step down before it has logged that.
+    var logged = new AtomicBoolean();
+    var cut =
+        cluster.wires.drop(
+            call -> {
+              if (call.request() instanceof Message.Append append
+                  && append.raft().getEntriesList().stream()
+                      .anyMatch(entry -> entry.getConfigurationEntry().getOldPeersCount() > 0)) {
+                logged.set(true);
+              }
+              return logged.get() && call.touches("a") && !call.isProbe();
+            });
     var removal =
         cluster.beginChange(
             "a",
             cluster.members("a", "b", "c"),
-            () -> cluster.status("a").lag().getOrDefault("b", 0L) > 0);
+            () -> {
+              var other = cluster.latestLeader();
+              if (!logged.get() && other.isPresent() && cluster.ledger("a").term < 0) {
+                succeeds(other.get().log.transferLeadership("a"));
+              }
+              return logged.get();
+            });
     assertThat(succeeds(removal)).isFalse();
     cluster.commit("without a");
     cluster.wires.drop(call -> !call.between("a", "c"));
@@ -160,6 +177,8 @@ class MembershipTest extends ClusterStory {
    */
   @Test
   void aLeaderElectedInMidChangeCannotSplitTheGroup() throws Exception {
+    // If c took longer than this to answer, it would be removed first, which is another story.
+    cluster.electionMillis = 1_000;
     cluster.found("a", "b", "c");
     cluster.start("d");
     cluster.wires.drop(call -> call.request() instanceof Message.Vote && !call.from().equals("a"));
@@ -197,6 +216,7 @@ class MembershipTest extends ClusterStory {
     cluster.rollBack("c", old);
 
     cluster.start("c");
+    cluster.await("c to run", () -> cluster.status("c").role() != Role.STOPPED);
     cluster.assertStays("no second group", () -> cluster.host("a").logs().isEmpty());
     assertThat(cluster.status("c").role()).isEqualTo(Role.RECOVERING);
 

@@ -98,6 +98,9 @@ public final class MemoryStore implements Store {
    * leader begins, since a leader counts on those that it has logged.
    */
   public void sweepPrograms() {
+    if (remit instanceof Remit.Filling) {
+      return; // Nor does one on disk: the rest of a copy relies on the programs that it has had.
+    }
     var needed = new HashSet<String>();
     submissions.forEach(
         (key, submission) -> {
