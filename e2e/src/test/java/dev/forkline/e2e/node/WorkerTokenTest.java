@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -106,7 +107,12 @@ class WorkerTokenTest {
         worker.signal("TERM");
         await(worker.id() + " drains").until(() -> !worker.isRunning());
         worker.launch(Map.of());
-        await(worker.id() + " is back").until(() -> holders(api).size() == 2);
+        // The process that has just ended may still be listed, with the old token.
+        int moved = cluster.workers().indexOf(worker) + 1;
+        await(worker.id() + " is back")
+            .until(
+                () -> holders(api),
+                all -> all.size() == 2 && Collections.frequency(all, "fleet") == moved);
       }
       stop.set(true);
 
