@@ -29,6 +29,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | CI, c55b2819, stopped early | Lint | Mended |
 | | `WorkerTokenTest` | By reading, it took the worker that had just ended for its successor. It now waits for the new token. |
 | | Two fault runs: stalls of up to 6.5 s. `RandomFaultsTest`, seed 100: 34 terms before its first fault. | **Not traced** |
+| CI, 409ebd38, on idle cores, stopped after its tests | `ClockJumpTest`: a workflow began at the time from before the jump. | By reading, its leader's libfaketime had not read the new time, and the leader had not yet heard its peers. The test now waits for that, as it does on the way back. No trace shows it, and **nobody else has checked the change**. |
 | The first upgrade from 76b0e516 | The rig demanded a higher format. | Mended |
 | `SmallHeapTest`, 7 of 41 | [HE6's first fix](bugs/HE6.md) | Mended |
 | The checker, by the tester of the core | Six rules on time with five replicas, and V89 with three | **Not traced** |
@@ -39,7 +40,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 CI now starts 12 JVMs at once on 32 cores, not 16, and plants its bugs after the tests. That gives the fault tests more CPU, and mends no stall.
 Two election time-outs were raised after failures, which the rules for fault tests forbid. [The second reading](second-reading.md) has that and its other objections.
 
-On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each passed 500 of 500 runs, unchanged.
+On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each passed 500 of 500 runs, unchanged. Since HE6's second fix, `SmallHeapTest` has passed 6 of 6 there, of the 100 that are due.
 
 ## Leads
 

@@ -55,6 +55,7 @@ class ClockJumpTest {
       site.workflows.submit("nap", "nap", Site.json("{}"));
 
       setClocks(machine, JUMP);
+      Thread.sleep(3000); // Until then, a node may still have its old clock.
       machine.until("the wait is over", () -> site.workflows.await("nap").has("ended_at"));
 
       assertStartsAt(site.run("after", "wake", "{}"), Instant.now().plus(JUMP));
