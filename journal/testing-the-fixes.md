@@ -30,6 +30,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | | `WorkerTokenTest` | By reading, it took the worker that had just ended for its successor. It now waits for the new token. |
 | | Two fault runs: stalls of up to 6.5 s. `RandomFaultsTest`, seed 100: 34 terms before its first fault. | **Not traced** |
 | CI, 409ebd38, on idle cores, stopped after its tests | `ClockJumpTest`: a workflow began at the time from before the jump. | By reading, its leader's libfaketime had not read the new time, and the leader had not yet heard its peers. The test now waits for that, as it does on the way back. No trace shows it, and **nobody else has checked the change**. |
+| The cases of HE6 and ON4, 409ebd38 | The node died; the refusal did not name its field. | Mended, after the last run of CI |
 | The first upgrade from 76b0e516 | The rig demanded a higher format. | Mended |
 | `SmallHeapTest`, 7 of 41 | [HE6's first fix](bugs/HE6.md) | Mended |
 | The checker, by the tester of the core | Six rules on time with five replicas, and V89 with three | **Not traced** |

@@ -48,7 +48,7 @@ public final class BareExpressions {
     if (key.present()
         && Placeholders.in(key.node().asText()).pieces().stream()
             .anyMatch(text -> looksComputed(text.strip(), inLoop))) {
-      reject(key, "what this key has outside ${{ }} is plain text, the same for every write.");
+      reject(key, "outside ${{ }}, an idempotency_key is plain text, the same for every write.");
     }
   }
 

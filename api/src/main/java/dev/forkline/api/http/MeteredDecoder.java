@@ -52,6 +52,9 @@ final class MeteredDecoder extends VertxHttpRequestDecoder {
   }
 
   private void count(long held) {
+    if (account.isClosed()) {
+      return; // Its headers count until the pipeline is gone, even those of a refused request.
+    }
     giveBack.run();
     counted = held;
     // The end of a chunk is also read without any result.

@@ -28,6 +28,18 @@ class MeteredDecoderTest {
   }
 
   @Test
+  void theHeadersOfRefusedRequestsKeepWithinItToo() {
+    long headers = 0;
+    for (EmbeddedChannel channel : flood()) {
+      if (channel.inboundMessages().peek() instanceof HttpRequest refused) {
+        headers += refused.headers().getAll("a").size();
+      }
+    }
+
+    assertThat(headers * HEAP_FOR_EACH_HEADER).isBetween(1L, (long) BOUND);
+  }
+
+  @Test
   void aUsualRequestIsReadMeanwhile() {
     flood();
 
