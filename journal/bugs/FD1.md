@@ -5,6 +5,6 @@ Found by a tester of the fixes. A later step took `steps.l.filter(r, r.primary)[
 - **Cause.** [SE2](SE2.md)'s fix knew which rows are open only where an expression picks one by its number. A read of the whole list still ran on copies of the person's output.
 - **Fix.** Such a list counts as partly unknown. `Foresight` gets the rows that are known, so an output that fails whatever the others give is still refused.
 - **Not chosen.** To take the whole list for unknown, which would accept a text where each row is doubled.
-- **Left.** A read of all of `steps`, or of `steps.?l`, still sees the copies.
-- **Test.** `OutputCheckTest.itDoesNotStandForTheItemsThatAreYetToReply`. Two of its three rows failed before.
+- **Missed at first.** A read of all of `steps`, or of `steps.?l`, still saw the copies. Each now holds the partly unknown list.
+- **Test.** `OutputCheckTest.itDoesNotStandForTheItemsThatAreYetToReply`. Four of its five rows failed before.
 - **Cost.** None.

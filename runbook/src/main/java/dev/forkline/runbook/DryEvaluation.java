@@ -297,7 +297,7 @@ final class DryEvaluation {
         case INDEX -> hasIndex;
         case STEPS ->
             access.member() == null
-                ? IntStream.range(0, values.position()).allMatch(it -> scope.view(it) != null)
+                ? hasAllSteps() && unfinishedMembers(access).isEmpty()
                 : scope.view(runbook.outline().indexOf(access.member())) != null
                     && !isOfOpenRow(access)
                     && unfinishedList(access).isEmpty();
@@ -311,7 +311,6 @@ final class DryEvaluation {
           || access.variable() != Variable.STEPS
           || !tried.id().equals(access.member())
           || access.hops().size() > 1
-          || access.isOptional()
           || access.purpose() != AccessPath.Purpose.VALUE) {
         return List.of();
       }
@@ -322,6 +321,20 @@ final class DryEvaluation {
               .mapToObj(row -> isOpenRow.test(row) ? MissingNode.getInstance() : filled.path(row))
               .toList();
       return rows.stream().anyMatch(JsonNode::isMissingNode) ? rows : List.of();
+    }
+
+    private boolean hasAllSteps() {
+      return IntStream.range(0, values.position()).allMatch(it -> scope.view(it) != null);
+    }
+
+    @Override
+    public List<String> unfinishedMembers(AccessPath access) {
+      return access.variable() == Variable.STEPS
+              && access.member() == null
+              && hasAllSteps()
+              && !unfinishedList(access.then(tried.id())).isEmpty()
+          ? values.follow(access).propertyStream().map(Map.Entry::getKey).toList()
+          : List.of();
     }
 
     private boolean isOfOpenRow(AccessPath access) {

@@ -267,6 +267,8 @@ class OutputCheckTest {
           steps.w.filter(r, r > 10)[0] == 20            ; "x" ; 2
           steps.w.map(r, r * 2).distinct()[1] == 40     ; "x" ; 2
           steps.w.all(r, r > 1)                         ; "x" ; 2
+          steps.?w.orValue([]).filter(r, r > 10)[0] > 0 ; "x" ; 2
+          [steps][0].w.filter(r, r > 10)[0] == 20       ; "x" ; 2
           """)
   void itDoesNotStandForTheItemsThatAreYetToReply(String test, String wrong, String right) {
     String runbook =

@@ -53,6 +53,11 @@ public record AccessPath(Variable variable, List<Hop> hops, Purpose purpose) {
     return new AccessPath(variable, Stream.concat(hops.stream(), Stream.of(hop)).toList(), purpose);
   }
 
+  /** The same read of one of its members. */
+  public AccessPath then(String key) {
+    return then(new Hop(key, false, false));
+  }
+
   AccessPath forPurpose(Purpose wanted) {
     return new AccessPath(variable, hops, wanted);
   }

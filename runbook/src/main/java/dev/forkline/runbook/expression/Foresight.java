@@ -43,6 +43,9 @@ public final class Foresight {
      * Empty if there is no such item.
      */
     List<JsonNode> unfinishedList(AccessPath access);
+
+    /** The keys of an object that is read whole and holds such a list. Otherwise empty. */
+    List<String> unfinishedMembers(AccessPath access);
   }
 
   /** What the expression's place takes. */
@@ -123,18 +126,21 @@ public final class Foresight {
   private Foreseen read(AccessPath access) {
     List<JsonNode> rows = budget.isSpent() ? List.of() : values.unfinishedList(access);
     if (!rows.isEmpty()) {
+      Foreseen list =
+          OpenContainers.of(
+              ValueKind.LIST, rows.stream().map(this::row).map(Part::of).toList(), true);
+      return access.isOptional()
+          ? OpenContainers.of(ValueKind.OPTIONAL, List.of(Part.of(list)), true)
+          : list;
+    }
+    List<String> members = budget.isSpent() ? List.of() : values.unfinishedMembers(access);
+    if (!members.isEmpty()) {
       return OpenContainers.of(
-          ValueKind.LIST,
-          rows.stream()
-              .map(
-                  row ->
-                      Part.of(
-                          row.isMissingNode()
-                              ? Foreseen.anything()
-                              : new Known(
-                                  Expression.operand(access, budget.hold(budget.read(row))), true)))
+          ValueKind.MAP,
+          members.stream()
+              .map(key -> Part.of(read(access.then(key))).under(new Known(key, false)))
               .toList(),
-          true);
+          false);
     }
     if (budget.isSpent() || !values.isKnown(access)) {
       return access.isOptional()
@@ -147,6 +153,12 @@ public final class Foresight {
     } catch (ExpressionException e) {
       return Foreseen.failing(e.getMessage(), values.isTried(access));
     }
+  }
+
+  private Foreseen row(JsonNode row) {
+    return row.isMissingNode()
+        ? Foreseen.anything()
+        : new Known(Values.toCel(budget.hold(budget.read(row))), true);
   }
 
   private Foreseen visit(CelExpr node, Map<String, Foreseen> names) {
