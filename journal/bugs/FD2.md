@@ -6,5 +6,5 @@ Found by the tester of the fix of [RE3](RE3.md).
 - **Cause.** The parent gave up only the histories that had moved. Its copies of receipts, ids and alerts counted beside the children's.
 - **Fix.** Those go too, before any history.
 - **Test.** `GrowthFactsTest#theReceiptsThatHaveMovedPushNoHistoryOut`.
-- **Limit.** A receipt that may be displaced is copied to every child, since its name does not tell its owner. Those copies count until the key is forgotten.
+- **Missed at first.** A receipt that may be displaced is copied to every child, since its name does not tell its owner. Those copies still counted. Now each counts only in the shard that its name hashes to: see `SpareReceipts`. The test's second row failed before that.
 - **Cost.** One compaction of each parent's index, on a node that is over its budget.

@@ -82,6 +82,18 @@ final class Database implements AutoCloseable {
     return bytes.sum();
   }
 
+  /** The encoded records whose keys continue {@code prefix}, one at a time. */
+  void scanBytes(Key prefix, Consumer<byte[]> reader) throws RocksDBException {
+    visit(
+        prefix,
+        prefix.end(),
+        Integer.MAX_VALUE,
+        row -> {
+          reader.accept(row.value());
+          return true;
+        });
+  }
+
   /** Every record whose key continues {@code prefix}. */
   <T> List<T> all(Key prefix, Class<T> type) throws RocksDBException {
     return range(prefix, prefix.end(), Integer.MAX_VALUE, type);

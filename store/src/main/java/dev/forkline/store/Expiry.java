@@ -130,6 +130,7 @@ final class Expiry {
       inChunks(change -> dropMoved(change, serving));
       inChunks(change -> dropMovedKeys(change, own));
       inChunks(change -> dropMovedFirings(change, own));
+      SpareReceipts.count(tables);
       tables.clearedUnder = serving;
       if (movedAny) {
         database.compact(Family.INDEX);
@@ -165,6 +166,9 @@ final class Expiry {
           throw e;
         }
         tables.dropped.set(true);
+        if (tables.spareReceiptBytes > 0) {
+          SpareReceipts.count(tables);
+        }
       }
     }
   }

@@ -227,8 +227,10 @@ class GrowthFactsTest extends StoreFixture {
     assertThat(store.diskBytes() + (isDone ? child.diskBytes() : 0)).isLessThan(BUDGET_BYTES);
   }
 
-  @Test
-  void theReceiptsThatHaveMovedPushNoHistoryOut() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theReceiptsThatHaveMovedPushNoHistoryOut(boolean wereWaitedFor) throws Exception {
+    Long keptUntil = wereWaitedFor ? Long.valueOf(DAY) : null;
     List<Facts> all = IntStream.range(0, 56).mapToObj(i -> Facts.of("w" + i, i)).toList();
     for (Facts each : all) {
       Json output = Facts.noise(random, (int) BUDGET_BYTES / 128);
@@ -236,7 +238,13 @@ class GrowthFactsTest extends StoreFixture {
       var receipt = new SharedKey.Receipt(Json.NULL, output, null, null, 0);
       var key =
           new SharedKey(
-              keyOf(each), new WriteId(each.key(), "n", "page", 0), DAY, receipt, true, null, null);
+              keyOf(each),
+              new WriteId(each.key(), "n", "page", 0),
+              DAY,
+              receipt,
+              true,
+              keptUntil,
+              null);
       commit(store, new Batch(List.of(new Fact.KeyChanged(key))));
     }
     grow();
@@ -249,6 +257,31 @@ class GrowthFactsTest extends StoreFixture {
       assertThat((each.key().shard(2) == 1 ? child : store).submission(each.key())).isNotNull();
       assertThat((keyOf(each).shard(2) == 1 ? child : store).key(keyOf(each))).isNotNull();
     }
+  }
+
+  @Test
+  void theBudgetIsWholeAgainOnceTheCopiesOfSuchReceiptsHaveExpired() throws Exception {
+    for (int i = 0; i < 32; i++) {
+      Facts each = Facts.of("w" + i, i);
+      Json output = Facts.noise(random, (int) BUDGET_BYTES / 40);
+      var receipt = new SharedKey.Receipt(Json.NULL, output, null, null, 0);
+      var holder = new WriteId(each.key(), "n", "page", 0);
+      var key = new SharedKey(keyOf(each), holder, DAY, receipt);
+      commit(store, new Batch(List.of(new Fact.KeyChanged(key))));
+    }
+    grow();
+    snapshot("flushed");
+    child.snapshot(directory.resolve("child"));
+    expireAt(HOUR);
+    expireAt(2 * DAY);
+
+    for (int i = 0; i < 80; i++) {
+      moving("late" + i + "-", 2 * DAY)
+          .run(child, Facts.noise(random, (int) BUDGET_BYTES / 64), 2 * DAY);
+    }
+    expireAt(2 * DAY + HOUR);
+
+    assertThat(store.diskBytes() + child.diskBytes()).isLessThan(BUDGET_BYTES);
   }
 
   private static KeyId keyOf(Facts workflow) {
