@@ -6,9 +6,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Finds what release 0.2 could not load in a valid definition. Every node parses the source for
- * itself, so such a definition must wait for the end of an upgrade. The lists are that release's,
- * so a new field counts as newer by itself.
+ * Finds what a node of format 3 could not load in a valid definition. Every node parses the source
+ * for itself, so such a definition must wait for the end of an upgrade. The lists are that
+ * release's, so a new field counts as newer by itself.
  */
 public final class NewerSyntax {
   private static final String TOOL =

@@ -61,7 +61,7 @@ public record Command(
   public Command in(int format) {
     return format < Formats.THIRD
         ? this
-        : new Command(id, by, at, change, byTenant, Math.min(format, Formats.FOURTH), expectedHold);
+        : new Command(id, by, at, change, byTenant, Math.min(format, Formats.FIFTH), expectedHold);
   }
 
   boolean follows(int format) {

@@ -24,6 +24,9 @@ public final class NewerChanges {
     if (Codec.formatOf(Codec.encode(command)) > format) {
       return Optional.of("This change");
     }
+    if (format >= Formats.FOURTH) {
+      return Optional.empty(); // No syntax is newer than that.
+    }
     return switch (command.change()) {
       case Change.PutTool put -> newerPart(put.source());
       case Change.PutRunbook put -> newerPart(put.source());

@@ -8,17 +8,20 @@ public final class Formats {
   /** The last build of release 0.1, at commit db653faf. */
   public static final int SECOND = 2;
 
-  /** Release 0.2, at commit 467f7b0b. */
+  /** The first build of release 0.2, at commit 467f7b0b. */
   public static final int THIRD = 3;
 
-  /** Release 0.3. */
+  /** The last build of release 0.2, at commit 76b0e516. */
   public static final int FOURTH = 4;
+
+  /** Release 0.3. */
+  public static final int FIFTH = 5;
 
   /** Data of an older format still opens, but its nodes cannot run beside this build. */
   public static final int OLDEST_LINKED = THIRD;
 
   /** The newest that this build reads. */
-  public static final int NEWEST = FOURTH;
+  public static final int NEWEST = FIFTH;
 
   private Formats() {}
 

@@ -441,6 +441,9 @@ final class Story {
   }
 
   private void apply(Batch batch) {
+    if (stage.format < Formats.FIFTH) {
+      assertThat(Codec.formatOf(Codec.encode(batch))).as("%s", batch).isLessThan(Formats.FIFTH);
+    }
     boolean packs = stage.format >= Formats.SECOND;
     store.apply(
         packs ? wire(BatchPacker.pack(batch, BatchPacker.INLINE_BYTES), Batch.class) : batch);

@@ -17,13 +17,14 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.NewerSyntax;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -31,7 +32,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Tag("long")
 class MixedReleasesTest {
-  private static final Path LAST_RELEASE = release("467f7b0b");
 
   @TempDir Path directory;
 
@@ -67,10 +67,13 @@ class MixedReleasesTest {
     }
   }
 
-  @Test
-  void theFormatRisesAfterTheLastWorkerAndThenOlderNodesStayOut() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"467f7b0b, 3", "76b0e516, 4"})
+  void theFormatRisesAfterTheLastWorkerAndThenOlderNodesStayOut(String commit, int older)
+      throws IOException {
+    Path release = release(commit);
     try (var cluster = new LocalCluster(directory, 1, 1, "--replicas", 1)) {
-      cluster.up(LAST_RELEASE);
+      cluster.up(release);
       Node coordinator = cluster.coordinators().getFirst();
       Node worker = cluster.workers().getFirst();
       Api api = cluster.api();
@@ -84,16 +87,24 @@ class MixedReleasesTest {
       api.put(workflow.path(), json("{runbook: 'r', priority: 'high'}")).isCreated();
       workflow.ends("completed");
       assertAComputedKeyIsSent(api);
-      assertThat(format(api)).isEqualTo(Formats.THIRD);
+      var fresh = json("{effect: 'read', url: 'http://tool', share_for: 'fresh'}");
+      api.once(
+              "/v1/namespaces/default/tools/fresh",
+              request ->
+                  request
+                      .header("Content-Type", "application/json")
+                      .PUT(BodyPublishers.ofString(fresh.toString())))
+          .is(older < Formats.FOURTH ? 503 : 201);
+      assertThat(format(api)).isEqualTo(older);
 
       worker.kill();
       worker.launch(Map.of());
       await("the format rises").until(() -> format(api) == Formats.NEWEST);
       Path backup = directory.resolve("backup.zip");
       cluster.forkline("backup", backup).exits(0);
-      assertStaysOut(LAST_RELEASE, coordinator, worker);
+      assertStaysOut(release, coordinator, worker);
       Command.run("rm", "-rf", coordinator.data()).exits(0);
-      Command restore = Command.run(LAST_RELEASE, "restore", backup, coordinator.config());
+      Command restore = Command.run(release, "restore", backup, coordinator.config());
       assertThat(restore.exit()).isNotZero();
       assertThat(restore.printed()).contains("format " + Formats.NEWEST);
     }
@@ -171,7 +182,7 @@ class MixedReleasesTest {
         Files.writeString(
             directory.resolve("t.yaml"), "kind: tool\nname: t\neffect: read\nurl: http://tool\n");
 
-    Command last = Command.run(LAST_RELEASE, "validate", tool, file);
+    Command last = Command.run(release("467f7b0b"), "validate", tool, file);
 
     assertThat(NewerSyntax.in(Json.parse(source)).isPresent())
         .as(last.printed())

@@ -19,8 +19,7 @@ import java.util.function.Consumer;
 public final class RollingUpgrade {
   private static final Duration LIMIT = Duration.ofMinutes(2);
 
-  /** This release's. An older release may have it too. */
-  private static final int NEWEST_FORMAT = 4;
+  private static final int NEWEST_FORMAT = 5;
 
   /**
    * They move leaderships, logs and snapshots between the releases, and restart nodes as they are.
