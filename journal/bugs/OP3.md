@@ -7,5 +7,8 @@ Found by a tester of the operator's tools.
 - **Fix.** The metadata group gets all its replicas first. One of two drops the other, by itself once that is removed and silent, or on `recover`. Each commit and each change of members needs both, so a replica that has not restarted has them all. `recover` also reports each group that lacks a majority.
 - **Not chosen.** Adding the first two peers in one change. Ratis can skip the joint step after an election, which is safe only for one member at a time.
 - **Tests.** `PairTest`, and `PlacementTest#theMetadataGroupHasAllItsReplicasBeforeAShardLeavesItsFounder`. The models do not have this step.
-- **Limits.** These still need an empty node with the dead one's id and address: a survivor that has restarted, a death between the two entries that admit a third member, and a metadata group of two whose founder hears of another node with shards.
-- **Cost.** One more reach into Ratis's private parts.
+- **Missed at first.** Three cases still needed an empty node with the dead one's address. Each has a test in `PairTest` that failed before.
+  - The survivor has restarted. It cannot tell its disk from an old one, so it goes on only by `recover`. An old disk may also hide a third member, so each node that could be one must answer first.
+  - The death falls between the two entries that admit a third. The change is then ended without the dead one. Going on alone was the first idea, but a partner that is only cut off could commit with the third.
+  - The founder hears of a node with shards, and at its next start would take its metadata for an old disk. It now notes that it has survived, and then asks for the others' logs instead.
+- **Cost.** One more reach into Ratis's private parts. A replica that has survived so, and is alone, starts with one silent address in its config.

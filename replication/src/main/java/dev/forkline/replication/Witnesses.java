@@ -17,6 +17,11 @@ public interface Witnesses {
    */
   Answer of(int group);
 
+  /** The same for a group that has had two members, of which one is written off. */
+  default Answer afterALoss(int group) {
+    return of(group);
+  }
+
   /**
    * Whether a node is known to have no place in the group any more. Its disk is then outside the
    * limit on lost data, so its word must not count. This must not block.

@@ -55,6 +55,7 @@ final class Cluster implements AutoCloseable {
   volatile long snapshotEvery = 1_000_000;
   volatile long electionMillis = ELECTION_MILLIS;
   volatile String[] witnesses = {};
+  volatile boolean isKnownToHaveGrown;
 
   private final Path root;
   private final Map<String, Integer> ports = new ConcurrentHashMap<>();
@@ -106,6 +107,11 @@ final class Cluster implements AutoCloseable {
     return new Witnesses() {
       @Override
       public Answer of(int group) {
+        return isKnownToHaveGrown ? new Grown() : afterALoss(group);
+      }
+
+      @Override
+      public Answer afterALoss(int group) {
         return new Ask(members(witnesses).stream().filter(m -> !m.id().equals(node)).toList());
       }
 

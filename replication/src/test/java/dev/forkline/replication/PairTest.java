@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.replication.GroupStatus.Role;
+import dev.forkline.replication.wire.Message;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +42,103 @@ class PairTest extends ClusterStory {
     cluster.awaitWaiting("a", "an answer from b");
 
     assertThatThrownBy(this::goesOnAlone).hasMessageContaining("silent: [b]");
+  }
+
+  @Test
+  void afterARestartItTakesTheOperatorsWord() throws Exception {
+    cluster.found("a", "b");
+    cluster.commit("before");
+    restartAWithoutB();
+
+    recover("a");
+
+    cluster.assertNothingLost("a");
+    cluster.start("b", "c");
+    cluster.changeMembers("a", "b", "c");
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  void notFromAnOldDiskWhileANodeThatMayHaveJoinedSinceIsSilent() throws Exception {
+    cluster.witnesses = new String[] {"a", "b", "c"};
+    cluster.found("a", "b");
+    cluster.kill("a");
+    Path old = cluster.copyDisk("a");
+    cluster.start("a", "c");
+    cluster.changeMembers("a", "b", "c");
+    cluster.assertNothingLost("a", "b", "c");
+    cluster.kill("a", "b", "c");
+    cluster.rollBack("a", old);
+    cluster.start("a");
+    cluster.awaitWaiting("a", "an answer from b");
+    cluster.unheard.addAll(List.of("b", "c"));
+
+    assertThatThrownBy(cluster.ledger("a").log.forceResume()::get).hasMessageContaining("silent");
+
+    cluster.start("c");
+    recover("a");
+    cluster.assertNothingLost("a", "c");
+  }
+
+  @Test
+  void itsNextStartDoesNotTakeItsFilesForOldOnes() throws Exception {
+    cluster.found("a", "b");
+    cluster.commit("before");
+    cluster.isKnownToHaveGrown = true;
+    cluster.kill("b");
+    recover("a");
+    cluster.assertNothingLost("a");
+
+    cluster.restart("a");
+
+    cluster.assertNothingLost("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aThirdThatWasBeingAdmittedTakesItsPlace(boolean restarts) throws Exception {
+    cluster.found("a", "b");
+    cluster.commit("before");
+    cluster.start("c");
+    cluster.wires.drop(call -> call.to().equals("b") && call.admits("c"));
+    cluster.wires.drop(call -> call.from().equals("b") && call.request() instanceof Message.Vote);
+    cluster.awaitNoLag("a");
+    // A leader that b elected in mid-change would end the change by itself.
+    var logged = new AtomicBoolean();
+    cluster.wires.watcher = call -> logged.compareAndSet(false, call.admits("c"));
+    cluster.wires.drop(call -> logged.get() && call.touches("b"));
+    cluster.beginChange("a", cluster.members("a", "b", "c"), logged::get);
+    cluster.await("c to log it", () -> cluster.status("c").members().size() == 3);
+    awaitLeaderless();
+    if (restarts) {
+      restartAWithoutB();
+    }
+
+    recover("a", "c");
+
+    cluster.assertNothingLost("a", "c");
+  }
+
+  private void restartAWithoutB() throws Exception {
+    cluster.kill("a", "b");
+    cluster.start("a");
+    cluster.awaitWaiting("a", "an answer from b");
+  }
+
+  /** As `forkline recover` does. */
+  private void recover(String... nodes) throws Exception {
+    cluster.unheard.add("b");
+    awaitLeaderless();
+    cluster.await(
+        "the group to go on",
+        () -> {
+          for (String node : nodes) {
+            Log log = cluster.ledger(node).log;
+            boolean recovers = log.status().role() == Role.RECOVERING;
+            var _ = Cluster.succeeds(recovers ? log.forceResume() : log.goOnAlone());
+          }
+          return cluster.latestLeader().isPresent();
+        });
   }
 
   @Test

@@ -66,6 +66,7 @@ public final class ForcedRecovery {
   }
 
   private CompletableFuture<Map<Integer, String>> askAll(Map<Integer, String> soFar) {
+    soFar.replaceAll((group, outcome) -> peers.leader(group) == null ? outcome : RESUMED);
     CompletableFuture<Map<Integer, String>> all = completedFuture(soFar);
     for (String node : peers.live()) {
       all = all.thenCompose(outcomes -> resumeAt(node, outcomes));

@@ -148,7 +148,8 @@ public final class Mover implements AutoCloseable {
 
   /** Every group that spreads passes through two replicas, which need each other. */
   private boolean hasLostItsOnlyPeer(GroupStatus status, Topology topology) {
-    return status.members().size() == 2
+    boolean mayBeAdmitting = status.members().size() == 3 && status.leader() == null;
+    return (status.members().size() == 2 || mayBeAdmitting)
         && status.members().stream()
             .map(Member::id)
             .anyMatch(id -> topology.removed().contains(id) && !mesh.live().contains(id));

@@ -67,6 +67,23 @@ public final class OldDiskWitnesses implements Witnesses {
     return group == Topology.METADATA ? ofMetadata() : ofShard(group);
   }
 
+  /** Nothing tells the lost one's address, so it is taken to be the one that is silent. */
+  @Override
+  public Answer afterALoss(int group) {
+    if (group != Topology.METADATA) {
+      return ofShard(group);
+    }
+    List<Contact> live = mesh.contacts();
+    List<String> silent = silentSeeds(live);
+    return silent.size() > 1
+        ? new Unknown("an answer from " + String.join(" or ", silent))
+        : ask(live);
+  }
+
+  private List<String> silentSeeds(List<Contact> live) {
+    return seeds.notAmong(live).stream().filter(seed -> !removed.contains(seed)).toList();
+  }
+
   @Override
   public boolean hasLeft(int group, String node) {
     Topology topology = metadata.isCurrent() ? metadata.topology() : null;
@@ -108,8 +125,7 @@ public final class OldDiskWitnesses implements Witnesses {
     }
     ClusterBinding.announceFounding(mesh);
     boolean spreads = origin.spreads();
-    List<String> silent =
-        seeds.notAmong(live).stream().filter(seed -> !removed.contains(seed)).toList();
+    List<String> silent = silentSeeds(live);
     for (Contact node : live) {
       if (spreads && !node.id().equals(mesh.self())) {
         Holding holding =

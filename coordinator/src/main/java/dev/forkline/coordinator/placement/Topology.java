@@ -158,10 +158,10 @@ public record Topology(
    * How many replicas a group needs before it is trusted with anything.
    *
    * @param named how many coordinators a node's config names. One that is meant to be alone, as on
-   *     a laptop, waits for nobody.
+   *     a laptop, waits for nobody. A joiner's may name only the founder.
    */
   public int copiesNeeded(int named) {
-    return Math.min(replicas, named);
+    return Math.min(replicas, Math.max(named, Math.min(2, staying().size())));
   }
 
   /** Whether a commit by so many replicas is on as many disks as one by {@link #copiesNeeded}. */

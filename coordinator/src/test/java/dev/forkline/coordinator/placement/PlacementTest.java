@@ -246,6 +246,16 @@ class PlacementTest {
     return new Contact("c" + number, "zone" + number % zones, "host:1", "host:2");
   }
 
+  @Test
+  void aJoinerWhoseConfigNamesOnlyTheFounderTrustsNoSingleDisk() {
+    Topology alone = found(1, 3, 3);
+
+    assertThat(alone.commitsSafely(1, 1)).isTrue();
+    assertThat(alone.with(contact(1, 3)).commitsSafely(1, 1)).isFalse();
+    assertThat(alone.with(contact(1, 3)).commitsSafely(2, 1)).isTrue();
+    assertThat(found(2, 3, 1).commitsSafely(1, 1)).isTrue();
+  }
+
   /** An earlier release could leave it so. */
   @Test
   @KnownBug("GR2")

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.recovery.MemberChange;
-import dev.forkline.replication.recovery.Roster;
 import dev.forkline.replication.recovery.Standing;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,7 +17,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -57,20 +55,6 @@ final class MemberSteps {
         .ask(members)
         .forEach(answer -> silent.removeIf(member -> member.id().equals(answer.id())));
     return silent;
-  }
-
-  /** See {@link dev.forkline.replication.Log#goOnAlone}. */
-  boolean goOnAlone(Predicate<String> mayDrop) throws IOException, InterruptedException {
-    Standing own = trustFilter.standing();
-    Roster roster = own.roster();
-    List<String> silent = silentAmong(roster.all()).stream().map(Member::id).toList();
-    if (!roster.includes(own.id()) || roster.quorum(id -> !silent.contains(id))) {
-      return false;
-    }
-    if (!silent.stream().allMatch(mayDrop) || !trustFilter.dropOnlyPeer()) {
-      throw new IOException("a majority must answer; silent: " + silent);
-    }
-    return true;
   }
 
   /**

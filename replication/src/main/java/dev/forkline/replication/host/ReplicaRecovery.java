@@ -150,16 +150,17 @@ final class ReplicaRecovery {
     }
   }
 
-  /** Gives this replica, and each other that is recovering, the same forced bound. */
-  void force(Supplier<Standing> own) throws IOException, InterruptedException {
+  /** The answers on which a bound may be forced. */
+  RecoveryPoll pollToForce(Supplier<Standing> own) throws IOException, InterruptedException {
     if (witnesses.hasLeft(peers.group(), own.get().id())) {
       throw new IOException("this replica has been replaced");
     }
     ask(own.get()); // Finds the members, if this replica's own list is out of date.
-    RecoveryPoll poll = ask(own.get());
-    Trust.Bound bound =
-        poll.forcedBound()
-            .orElseThrow(() -> new IOException("a majority must answer; silent: " + poll.silent()));
+    return ask(own.get());
+  }
+
+  /** Gives this replica, and each other that is recovering, the same forced bound. */
+  void force(RecoveryPoll poll, Trust.Bound bound) throws IOException {
     if (poll.answers().stream().anyMatch(Standing::leads) && poll.bound().isPresent()) {
       return; // The group is not waiting, so nothing needs to be written off.
     }

@@ -23,11 +23,14 @@ record SoleMemberCheck(String self, GroupCalls peers, Witnesses witnesses, LogTi
    *
    * @throws CorruptSnapshotException if the files are old, to have them set aside
    */
-  @Nullable String obstacle() throws CorruptSnapshotException, InterruptedException {
+  @Nullable String obstacle(boolean hasSurvived)
+      throws CorruptSnapshotException, InterruptedException {
     if (!tip.last().reaches(past.joined()) || !past.allows(tip.last())) {
       throw outgrown();
     }
-    return switch (witnesses.of(peers.group())) {
+    return switch (hasSurvived
+        ? witnesses.afterALoss(peers.group())
+        : witnesses.of(peers.group())) {
       case Witnesses.Unknown(String waitingFor) -> waitingFor;
       case Witnesses.Grown() -> throw outgrown();
       case Witnesses.Ask(List<Member> nodes) -> ask(nodes);

@@ -297,12 +297,13 @@ final class TrustFilter {
   }
 
   /** It has this lock, so that no entry arrives meanwhile. */
-  synchronized boolean dropOnlyPeer() throws IOException {
-    if (stale || !(trust() instanceof Trust.Whole) || engine.provenRoster().all().size() != 2) {
+  synchronized boolean goOnWithout(String partner) throws IOException {
+    if (stale || !(trust() instanceof Trust.Whole)) {
       return false;
     }
     recovery.marks().membersMayChange();
-    return engine.dropOnlyPeer();
+    dir.noteSurvival(engine.last());
+    return engine.goOnWithout(partner);
   }
 
   /** The standings of those that answer, after this replica's own. */

@@ -2,6 +2,7 @@ package dev.forkline.replication.ratis;
 
 import static org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase.CONFIGURATIONENTRY;
 
+import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.LogTip;
 import dev.forkline.replication.recovery.Roster;
 import java.io.IOException;
@@ -36,11 +37,10 @@ final class Rosters {
         Protos.members(conf.getCurrentPeers()), Protos.members(conf.getPreviousPeers()));
   }
 
-  /** This replica then elects itself, and its term's first entry names it alone. */
-  void keepOnlySelf() throws IOException {
-    var members =
-        RaftConfigurationProto.newBuilder()
-            .addPeers(division.getRaftConf().getPeer(division.getId()).getRaftPeerProto());
+  /** These alone then elect this replica, and its term's first entry names them. */
+  void assume(List<Member> voters) throws IOException {
+    var members = RaftConfigurationProto.newBuilder();
+    Protos.peers(voters).forEach(peer -> members.addPeers(peer.getRaftPeerProto()));
     RatisInternals.assumeMembers(
         division,
         LogEntryProto.newBuilder()

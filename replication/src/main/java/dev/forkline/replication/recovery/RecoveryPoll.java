@@ -41,6 +41,20 @@ public record RecoveryPoll(List<Standing> answers) {
         : Optional.empty();
   }
 
+  /** The one silent member, if the group {@link Roster#outlives} it. */
+  public Optional<String> lostPartner() {
+    List<String> silent = silent();
+    return silent.stream().filter(id -> silent.size() == 1 && roster().outlives(id)).findAny();
+  }
+
+  /** The bound if that one is written off. A replica that is left alone is sent nothing more. */
+  public Optional<Trust.Bound> boundWithout(String partner) {
+    Standing source = roster().all().size() == 2 ? answers.getFirst() : best();
+    return lostPartner()
+        .filter(id -> id.equals(partner) && source.roster().outlives(id))
+        .map(_ -> new Trust.Bound(term() + FORCED_TERM_GAP, source.last()));
+  }
+
   /** The members according to the most complete log. An older disk may name members long gone. */
   public Roster roster() {
     return best().roster();

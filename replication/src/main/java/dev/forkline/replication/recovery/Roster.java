@@ -39,6 +39,18 @@ public record Roster(List<Member> current, List<Member> previous) {
     return majority(current, nodes) || majority(previous, nodes);
   }
 
+  /**
+   * Whether the group needs this node only because it is one of two, so that the other has all that
+   * was committed. A third may be joining.
+   */
+  public boolean outlives(String lost) {
+    int members = all().size();
+    boolean admitsAThird = members == 3 && current.size() == 3 && previous.size() == 2;
+    return (members == 2 || admitsAThird)
+        && !anyMajority(lost::equals)
+        && !quorum(id -> !id.equals(lost));
+  }
+
   private static boolean majority(List<Member> members, Predicate<String> nodes) {
     return 2 * members.stream().map(Member::id).filter(nodes).count() > members.size();
   }

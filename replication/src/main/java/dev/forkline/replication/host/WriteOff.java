@@ -1,0 +1,92 @@
+package dev.forkline.replication.host;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.forkline.replication.Member;
+import dev.forkline.replication.Witnesses;
+import dev.forkline.replication.recovery.RecoveryPoll;
+import dev.forkline.replication.recovery.Roster;
+import dev.forkline.replication.recovery.Standing;
+import dev.forkline.replication.recovery.Trust;
+import dev.forkline.replication.wire.Message;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** Has a replica go on without members that are not coming back. */
+record WriteOff(TrustFilter replica, GroupCalls peers, Witnesses witnesses) {
+  /** A forced term reaches the disk only with the replica's next call for votes. */
+  private static final long WHOLE_NANOS = SECONDS.toNanos(5);
+
+  private static final long LOOK_MILLIS = 20;
+
+  /** See {@link dev.forkline.replication.Log#forceResume}. */
+  void force() throws IOException, InterruptedException {
+    ReplicaRecovery recovery = replica.recovery();
+    RecoveryPoll poll = recovery.pollToForce(replica::standing);
+    Optional<String> partner = poll.lostPartner().filter(id -> !witnesses.hears(id));
+    if (partner.isPresent()) {
+      recovery.hearOf(bystanders(partner.get()));
+      poll = recovery.pollToForce(replica::standing);
+    }
+    List<String> silent = poll.silent();
+    Optional<Trust.Bound> ofMajority = poll.forcedBound();
+    Optional<Trust.Bound> ofSurvivor = partner.flatMap(poll::boundWithout);
+    recovery.force(poll, ofMajority.or(() -> ofSurvivor).orElseThrow(() -> tooFew(silent)));
+    if (ofSurvivor.isPresent()) {
+      awaitWhole();
+      var _ = goOnAlone();
+    }
+  }
+
+  /** Files that name two members may be old, and then one of these nodes has a later log. */
+  private List<Member> bystanders(String partner) throws IOException, InterruptedException {
+    List<Member> nodes =
+        switch (witnesses.afterALoss(peers.group())) {
+          case Witnesses.Ask(var all) ->
+              all.stream().filter(node -> !node.id().equals(partner)).toList();
+          case Witnesses.Unknown(var waitingFor) ->
+              throw new IOException("it waits for " + waitingFor);
+          case Witnesses.Grown() -> throw tooFew(List.of(partner));
+        };
+    for (Member node : nodes) {
+      if (peers.callAll(List.of(node), new Message.Probe(replica.standing(), false)).isEmpty()) {
+        throw tooFew(List.of(partner, node.id()));
+      }
+    }
+    return nodes;
+  }
+
+  private void awaitWhole() throws InterruptedException {
+    long due = System.nanoTime() + WHOLE_NANOS;
+    while (!(replica.trust() instanceof Trust.Whole) && due - System.nanoTime() > 0) {
+      MILLISECONDS.sleep(LOOK_MILLIS);
+    }
+  }
+
+  /** See {@link dev.forkline.replication.Log#goOnAlone}. */
+  boolean goOnAlone() throws IOException, InterruptedException {
+    Standing own = replica.standing();
+    Roster roster = own.roster();
+    if (!roster.includes(own.id()) || witnesses.hasLeft(peers.group(), own.id())) {
+      return false;
+    }
+    var poll = new RecoveryPoll(replica.ask(roster.all()));
+    if (roster.quorum(id -> poll.answers().stream().anyMatch(it -> it.id().equals(id)))) {
+      return false;
+    }
+    // A partner that runs could go on too, and nobody votes for a log that is behind its own.
+    Optional<String> partner = poll.lostPartner().filter(id -> !witnesses.hears(id));
+    if (partner.isEmpty()
+        || !poll.answers().stream().allMatch(it -> own.last().reaches(it.last()))
+        || !replica.goOnWithout(partner.get())) {
+      throw tooFew(poll.silent());
+    }
+    return true;
+  }
+
+  private static IOException tooFew(List<String> silent) {
+    return new IOException("a majority must answer; silent: " + silent);
+  }
+}
