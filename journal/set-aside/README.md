@@ -16,7 +16,7 @@ The other files here are its new design entries, unchanged. They describe 59afbe
 | deposed-leader-hears-a-word, group-doubt-without-args, half-surrogate-pairs, late-job-clock, members-arguments-sorted, orphan-dated-from-its-permit, sleeping-through-a-mend, write-spins-on-a-gone-worker | Yes | Mended |
 | parking | All but the parts on undo | Mended, with the parked write that `max_concurrency` missed |
 | scout-through-nginx (KN4) | Its last two sections | Mended afresh, as [CA1](../bugs/CA1.md). A part is open. |
-| V132, the second cause | Yes, by its entry | **Open.** Its `ReadPortions` is not yet brought over. |
+| V132, the second cause | Yes, by its entry | [Brought over](../bugs/V132.md) |
 | 422-by-its-words | The fragile match, with no wrong answer | Its fix needs a new format. |
 | overload-feeds-itself, slow-start-taken-for-a-limit, predictor-too-small-for-many-namespaces | Probably; not reproduced | By their entries they cost only time or gain, so they wait. |
 | deaf-connection, doubled-headers | No, by reading | They wait with the speed work. |

@@ -7,7 +7,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.vertx.core.http.Http1ServerConfig;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
@@ -39,9 +38,6 @@ final class WatchedTransport extends NioTransport implements Transport {
           .setMaxHeaderSize(ApiLimits.MAX_HEADER_BYTES)
           .setMaxInitialLineLength(ApiLimits.MAX_URL_BYTES);
 
-  /** A hundred submissions or so. Netty's own bound lets one connection keep a loop for seconds. */
-  private static final int READ_BYTES_PER_TURN = 16 << 10;
-
   private final ApiLimits.Patience patience;
   private final UnreadAnswers backlog;
   private final long maxConnections;
@@ -57,9 +53,7 @@ final class WatchedTransport extends NioTransport implements Transport {
   @Override
   public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
     super.configure(config, domainSocket, bootstrap);
-    bootstrap.childOption(
-        ChannelOption.RECVBUF_ALLOCATOR,
-        new FixedRecvByteBufAllocator(READ_BYTES_PER_TURN).maxMessagesPerRead(1));
+    bootstrap.childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadPortions(System::nanoTime));
     bootstrap.handler(
         new ChannelInitializer<>() {
           @Override
