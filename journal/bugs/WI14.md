@@ -1,9 +1,11 @@
-# WI14. A loop over an object that an expression builds is not sorted (open)
+# WI14. A loop over an object that an expression builds was not sorted
 
 Found by the tester of connectors.
 
-- **Shows.** `{'b': 1, 'a': 2}.map(k, k)` gives `b, a`, and the same object from a reply `a, b`.
-- **Cause.** Only objects from JSON are sorted. CEL keeps its own in the written order.
-- **Why it is open.** An open workflow must keep its order, or a new leader would pair a list's finished writes with other items. So the change needs a third dialect, which the last release would read as the second.
-- **Design.** From the next format on, a submission gets `rules: 2`, in which `Linker` sorts a map that a loop ranges over. Calls to pools' workers keep naming the second dialect until their link has a newer format.
-- **Test.** `ExpressionsTest.aLoopOverAnObjectThatAnExpressionBuildsIsSorted` is marked.
+- **Showed.** `{'b': 1, 'a': 2}.map(k, k)` gave `b, a`, and the same object from a reply `a, b`.
+- **Cause.** Only objects from JSON were sorted. CEL keeps its own in the written order.
+- **Fix.** From format 5 on a submission gets a third dialect, in which `LoopOrder` sorts what a loop ranges over. An open workflow keeps its dialect, or a new leader would pair a list's finished writes with other items.
+- **Cost.** A key is still spelt in the second dialect, since a new spelling would repeat a write within its window. A pool's worker of the last release reads the third dialect as the second, hence the upgrade step.
+- **Wrong guess.** The first design kept pools' tools in the second dialect, which would have left the bug there for good.
+- **What failed.** The first try planned a program before its tariff, and a test's huge regular expression filled the heap.
+- **Tests.** `ExpressionsTest`: `aLoopOverAnObjectThatAnExpressionBuildsIsSorted`, and the two after it.

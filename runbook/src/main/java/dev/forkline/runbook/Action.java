@@ -86,7 +86,7 @@ sealed interface Action {
     }
 
     Demand demand(ScopeBindings bindings, Consumer<JsonNode> onSingleArgs) {
-      if (flaw != null && bindings.dialect() == Dialect.REVISED) {
+      if (flaw != null && bindings.dialect() != Dialect.ORIGINAL) {
         throw new ExpressionException(flaw);
       }
       if (forEach == null) {

@@ -147,7 +147,7 @@ final class DryEvaluation {
           OpenArgs.objection(args, it -> callee.objection(step, it)).ifPresent(this::fail);
         }
         if (call.sharedKey() != null) {
-          isInKey = dialect() == Dialect.REVISED;
+          isInKey = dialect() != Dialect.ORIGINAL;
           fill(call.sharedKey());
           isInKey = false;
         }

@@ -46,7 +46,7 @@ final class Inputs {
         return "of type " + type;
       }
       boolean chosen =
-          dialect == Dialect.REVISED
+          dialect != Dialect.ORIGINAL
               ? choices.stream().anyMatch(choice -> Json.sameValue(choice, value))
               : choices.contains(value);
       return choices.isEmpty() || chosen ? null : "one of " + choices;
@@ -127,7 +127,7 @@ final class Inputs {
     }
     ObjectNode all = JsonNodeFactory.instance.objectNode();
     input.forEachEntry(all::set);
-    JsonNode absent = dialect == Dialect.REVISED ? NotGiven.INSTANCE : all.nullNode();
+    JsonNode absent = dialect != Dialect.ORIGINAL ? NotGiven.INSTANCE : all.nullNode();
     inputs.keySet().forEach(name -> all.putIfAbsent(name, absent));
     return KeyOrder.withSortedNames(all);
   }
@@ -155,7 +155,7 @@ final class Inputs {
             complaints.add("input " + Wording.quote(name) + " is required, and has no default.");
           } else if (input.flaw() != null
               && !object.has(name)
-              && dialect == Dialect.REVISED
+              && dialect != Dialect.ORIGINAL
               && !begun) {
             complaints.add("input " + Wording.quote(name) + " is not given, and " + input.flaw());
           } else if (unmet != null) {

@@ -46,12 +46,12 @@ public final class KeyOrder {
 
   /** A value as a workflow of this dialect passes it on. */
   public static Json ofValue(JsonNode value, Dialect dialect, int maxBytes) {
-    return dialect == Dialect.REVISED ? Json.inOrder(value, maxBytes) : Json.of(value, maxBytes);
+    return dialect != Dialect.ORIGINAL ? Json.inOrder(value, maxBytes) : Json.of(value, maxBytes);
   }
 
   /** The same, for one that is made of parts that are within the limits. */
   public static Json ofValue(JsonNode value, Dialect dialect) {
-    return dialect == Dialect.REVISED ? Json.inOrder(value) : Json.of(value);
+    return dialect != Dialect.ORIGINAL ? Json.inOrder(value) : Json.of(value);
   }
 
   private static JsonNode sortedAbove(JsonNode node, String path, int depth) {

@@ -65,7 +65,7 @@ public final class OutputCheck {
   /** For whichever workflow of the runbook may come to read it. */
   public static OutputCheck ofAnyWorkflow(Runbook runbook, Step step, Callee callee) {
     return new OutputCheck(
-        step, Scope.start(runbook, "", 0, Json.NULL).in(Dialect.REVISED), null, callee);
+        step, Scope.start(runbook, "", 0, Json.NULL).in(Dialect.SORTING), null, callee);
   }
 
   /** Why it will not do, as words that follow "The output", or null if it will. */

@@ -79,11 +79,12 @@ final class Rendering {
   }
 
   /**
-   * A key outlives workflows, so one of the original dialect spells it as later ones do, if it can.
+   * A key outlives workflows, so all spell it in the revised dialect, and one of the original does
+   * if it can.
    */
   static String sharedKey(Template key, ScopeBindings bindings) {
-    if (bindings.dialect() == Dialect.REVISED) {
-      return spell(key, bindings);
+    if (bindings.dialect() != Dialect.ORIGINAL) {
+      return spell(key, bindings.in(Dialect.REVISED));
     }
     try {
       return spell(key, bindings.in(Dialect.REVISED));

@@ -61,7 +61,7 @@ public final class UnusedArgs {
    */
   public static @Nullable String ofWrite(
       Step step, Tool pinned, Tool current, Json args, Dialect dialect) {
-    boolean revised = dialect == Dialect.REVISED;
+    boolean revised = dialect != Dialect.ORIGINAL;
     boolean strict = revised && !current.ignoresSpareArgs() && mayBeMisnamed(current, args);
     String unused =
         firstDropped(
@@ -114,7 +114,8 @@ public final class UnusedArgs {
             current,
             args,
             name ->
-                uses(pinned, name) || (dialect == Dialect.REVISED && isNamed(step, current, name)));
+                uses(pinned, name)
+                    || (dialect != Dialect.ORIGINAL && isNamed(step, current, name)));
     return unused != null ? unused : firstUnsent(step, pinned, current, args, dialect);
   }
 
@@ -128,7 +129,7 @@ public final class UnusedArgs {
         () -> writtenIn(step),
         arg ->
             (arg.isIn(pinned.argsSent()) && (write || !current.names(arg.path())))
-                || (dialect == Dialect.REVISED && arg.mayBeMisnamed(current)));
+                || (dialect != Dialect.ORIGINAL && arg.mayBeMisnamed(current)));
   }
 
   private static @Nullable String firstUnsent(

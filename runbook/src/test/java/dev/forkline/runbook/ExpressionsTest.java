@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import dev.forkline.testkit.KnownBug;
+import dev.forkline.runbook.expression.Dialect;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -202,9 +202,32 @@ class ExpressionsTest {
   }
 
   @Test
-  @KnownBug("WI14")
   void aLoopOverAnObjectThatAnExpressionBuildsIsSorted() {
     assertThat(evaluate("${{ {'b': 1, 'a': 2}.map(k, k) }}", "{}")).isEqualTo("[\"a\",\"b\"]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {10: 'x', 9: 'y'}.map(k, k)                                   | [9,10]
+          cel.bind(m, {'b': 1, 'a': 2}, m.map(k, m[k]))                 | [2,1]
+          [{'b': 1, 'a': 2}, steps.a].map(m, m.filter(k, true).join())  | ["ab","yz"]
+          {'o': {'b': 1, 'a': 2}}.o.map(k, k)                           | ["a","b"]
+          ([2] + [1]).map(n, {'b': n, 'a': 0}.b)                        | [2,1]
+          """)
+  void onlyALoopSortsSuchAnObject(String expression, String value) {
+    assertThat(evaluate("${{ " + expression + " }}", "{'z':1,'y':2}")).isEqualTo(value);
+  }
+
+  @Test
+  void aWorkflowFromBeforeTheFifthFormatKeepsItsOrder() {
+    Runbook runbook =
+        runbook("steps: [{id: a, tool: logs}]\noutput: \"${{ {2: 0, 1: 0}.map(k, k) }}\"");
+    assertThat(runbook.output(scope(runbook, "{}", "{}").in(Dialect.REVISED)).value())
+        .hasToString("[2,1]");
   }
 
   @Test

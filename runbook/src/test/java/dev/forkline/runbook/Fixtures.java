@@ -50,7 +50,7 @@ public final class Fixtures {
 
   /** The scope after the first steps have given these outputs. */
   static Scope scope(Runbook runbook, String input, String... outputs) {
-    Scope scope = Scope.start(runbook, "inc-1", STARTED_AT, json(input)).in(Dialect.REVISED);
+    Scope scope = Scope.start(runbook, "inc-1", STARTED_AT, json(input)).in(Dialect.SORTING);
     for (int step = 0; step < outputs.length; step++) {
       scope = scope.with(step, runbook.steps().get(step).view(json(outputs[step])));
     }

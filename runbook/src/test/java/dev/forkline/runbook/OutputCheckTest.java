@@ -241,7 +241,7 @@ class OutputCheckTest {
 
   private static @Nullable String flaw(String text, String output) {
     Runbook runbook = runbook(text);
-    Scope scope = Scope.start(runbook, "a", 0, Json.parse("{\"n\": 1}")).in(Dialect.REVISED);
+    Scope scope = Scope.start(runbook, "a", 0, Json.parse("{\"n\": 1}")).in(Dialect.SORTING);
     return OutputCheck.of(
             runbook.steps().getFirst(), scope, new OutputCheck.Place(0, List.of()), (_, _) -> null)
         .flawOf(Json.parse(output));

@@ -399,7 +399,7 @@ class RetryTimeTest {
     story.on(new Event.WorkerLost(Story.WORKER));
     story.pass(30);
     String tool = requireNonNull(story.stage.tool("default", "metrics")).digest();
-    var query = SharedQuery.of("default", tool, Dialect.REVISED, Story.json("{}"));
+    var query = SharedQuery.of("default", tool, Dialect.SORTING, Story.json("{}"));
     var neighbour =
         new CallSearch(story.sharedReads, query, new Requirement(null, 0, 0, 0), () -> {});
     assertThat(neighbour.offer(new CallId(7, 1, 1), 10_000, story.now())).isTrue();

@@ -72,7 +72,7 @@ class SharedReadsTest {
   /** A workflow of another shard opens a call. Returns how to answer it. */
   private static Runnable neighbourCalls(Story story, String output) {
     String tool = Objects.requireNonNull(story.stage.tool("default", "metrics")).digest();
-    var query = SharedQuery.of("default", tool, Dialect.REVISED, Story.json("{}"));
+    var query = SharedQuery.of("default", tool, Dialect.SORTING, Story.json("{}"));
     var call = new CallId(7, 1, story.now());
     var seeker = new CallSearch(story.sharedReads, query, new Requirement(null, 0, 0, 0), () -> {});
     assertThat(seeker.offer(call, 10_000, story.now())).isTrue();

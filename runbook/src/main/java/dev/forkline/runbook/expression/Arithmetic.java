@@ -77,7 +77,7 @@ final class Arithmetic {
   }
 
   static void bind(CelRuntimeBuilder runtime, Dialect dialect) {
-    boolean mends = dialect == Dialect.REVISED;
+    boolean mends = dialect != Dialect.ORIGINAL;
     if (mends) {
       runtime.setStandardFunctions(
           CelStandardFunctions.newBuilder()

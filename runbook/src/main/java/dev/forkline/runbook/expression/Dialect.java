@@ -10,15 +10,22 @@ public enum Dialect {
   /** Of a workflow that began before its cluster had format 3. */
   ORIGINAL,
   /** Gives the right value, or an error, where the original gives a wrong one. */
-  REVISED;
+  REVISED,
+
+  /** From format 5 on. As the revised, but a loop sorts an object that its expression builds. */
+  SORTING;
 
   /** The dialect that a submission or a call names. */
   public static Dialect of(@Nullable Integer rules) {
-    return rules == null ? ORIGINAL : REVISED;
+    return rules == null ? ORIGINAL : rules == 2 ? SORTING : REVISED;
   }
 
   /** How a submission or a call names it. */
   public @Nullable Integer rules() {
-    return this == REVISED ? Integer.valueOf(1) : null;
+    return switch (this) {
+      case ORIGINAL -> null;
+      case REVISED -> 1;
+      case SORTING -> 2;
+    };
   }
 }

@@ -43,17 +43,25 @@ public final class Expression {
       MaskWatch masks,
       Supplier<Set<Long>> written,
       @Nullable Function<Dialect, CelRuntime.Program> withQuotients,
-      CelRuntime.Program revised,
+      CelRuntime.Program sorting,
+      Supplier<CelRuntime.Program> revised,
       Supplier<CelRuntime.Program> original) {
     static Program of(Hoisting hoisting) {
+      var tariff = new WorkCosts(hoisting.rewritten());
+      CelRuntime.Program sorting = plan(hoisting, Dialect.SORTING);
       return new Program(
           hoisting.rewritten().getExpr(),
-          new WorkCosts(hoisting.rewritten()),
+          tariff,
           Shortcut.of(hoisting),
           new MaskWatch(hoisting.rewritten()),
           Suppliers.memoize(() -> KeyBindings.writtenIn(hoisting.rewritten().getExpr())),
           QuotientLinker.dividesAndCompares(hoisting.rewritten()) ? withQuotients(hoisting) : null,
-          plan(hoisting, Dialect.REVISED),
+          sorting,
+          Suppliers.memoize(
+              () ->
+                  LoopOrder.mattersIn(hoisting.rewritten())
+                      ? plan(hoisting, Dialect.REVISED)
+                      : sorting),
           Suppliers.memoize(() -> plan(hoisting, Dialect.ORIGINAL)));
     }
 
@@ -70,7 +78,8 @@ public final class Expression {
 
     CelRuntime.Program in(Dialect dialect) {
       return switch (dialect) {
-        case REVISED -> revised;
+        case SORTING -> sorting;
+        case REVISED -> revised.get();
         case ORIGINAL -> original.get();
       };
     }
@@ -166,7 +175,7 @@ public final class Expression {
   }
 
   private JsonNode evaluate(Bindings bindings, Function<Object, JsonNode> toJson) {
-    if (flaw != null && bindings.dialect() == Dialect.REVISED) {
+    if (flaw != null && bindings.dialect() != Dialect.ORIGINAL) {
       throw failure(flaw);
     }
     try {
@@ -277,7 +286,7 @@ public final class Expression {
         JsonNode end = bindings.budget().read(follow(accesses.get(slot)));
         hasMasks |= Masks.find(end) != null;
         quotesMasks |=
-            bindings.dialect() == Dialect.REVISED
+            bindings.dialect() != Dialect.ORIGINAL
                 && Masks.isShownIn(end)
                 && bindings.quotesMask(accesses.get(slot));
         value = operand(accesses.get(slot), end);

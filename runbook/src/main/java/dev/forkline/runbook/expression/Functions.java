@@ -72,6 +72,7 @@ final class Functions {
     order("<=", order -> order <= 0);
     order(">", order -> order > 0);
     order(">=", order -> order >= 0);
+    unary(LoopOrder.FUNCTION, LoopOrder::of);
     unary("reverse", Functions::reverse);
 
     sorting("", false);
@@ -142,7 +143,7 @@ final class Functions {
   /** The name of our own code for a call, or null if the library's serves. */
   static @Nullable String find(String function, int operands, Dialect dialect) {
     String revised = overload(REVISED + function, operands);
-    if (dialect == Dialect.REVISED && BINDINGS.containsKey(revised)) {
+    if (dialect != Dialect.ORIGINAL && BINDINGS.containsKey(revised)) {
       return revised;
     }
     return BINDINGS.containsKey(overload(function, operands)) ? overload(function, operands) : null;

@@ -147,7 +147,7 @@ final class Language {
 
   static CelRuntime.Program plan(CelAbstractSyntaxTree linked, Dialect dialect) {
     try {
-      return (dialect == Dialect.REVISED ? RUNTIME : ORIGINAL_RUNTIME.get()).createProgram(linked);
+      return (dialect != Dialect.ORIGINAL ? RUNTIME : ORIGINAL_RUNTIME.get()).createProgram(linked);
     } catch (CelEvaluationException e) {
       throw new ExpressionException(String.valueOf(e.getMessage()));
     }

@@ -74,12 +74,16 @@ final class Linker {
     List<CelMutableExpr> nodes =
         CelNavigableMutableAst.fromAst(ast).getRoot().allNodes().map(node -> node.expr()).toList();
     lastId = nodes.stream().mapToLong(CelMutableExpr::id).max().orElseThrow();
+    boolean sorts = dialect == Dialect.SORTING && LoopOrder.mattersIn(checked);
     for (CelMutableExpr node : nodes) {
       if (node.getKind() == Kind.SELECT) {
         linkSelection(node);
       }
       if (node.getKind() == Kind.CALL) {
         linkCall(node);
+      }
+      if (node.getKind() == Kind.COMPREHENSION && sorts) {
+        linkLoop(node);
       }
     }
     return CelAbstractSyntaxTree.newCheckedAst(
@@ -94,10 +98,21 @@ final class Linker {
     CelMutableSelect select = node.select();
     boolean ofOptional =
         checked.getType(select.operand().id()).filter(OptionalType.class::isInstance).isPresent();
-    if (select.testOnly() || (ofOptional && dialect == Dialect.REVISED)) {
+    if (select.testOnly() || (ofOptional && dialect != Dialect.ORIGINAL)) {
       var key = CelMutableExpr.ofConstant(++lastId, CelConstant.ofValue(select.field()));
       node.setCall(
           CelMutableCall.create(select.testOnly() ? Functions.HAS : "_[_]", select.operand(), key));
+    }
+  }
+
+  private void linkLoop(CelMutableExpr node) {
+    CelMutableExpr range = node.comprehension().iterRange();
+    if (range.getKind() != Kind.LIST) {
+      var sorted =
+          CelMutableExpr.ofCall(
+              LoopOrder.callOf(node.id()), CelMutableCall.create(LoopOrder.FUNCTION, range));
+      linkCall(sorted);
+      node.comprehension().setIterRange(sorted);
     }
   }
 
@@ -130,7 +145,7 @@ final class Linker {
   /** Whether its first operand is the reply's body itself, which only the revised dialect heeds. */
   private boolean isOfBody(CelMutableCall call) {
     AccessPath operand = hoisting.at(call.args().getFirst().id());
-    return dialect == Dialect.REVISED
+    return dialect != Dialect.ORIGINAL
         && operand != null
         && operand.variable() == Variable.BODY
         && operand.hops().isEmpty();

@@ -194,7 +194,7 @@ final class Shortcut {
         return null;
       }
       Equality rules =
-          run.bindings.dialect() == Dialect.REVISED ? Equality.REVISED : Equality.ORIGINAL;
+          run.bindings.dialect() != Dialect.ORIGINAL ? Equality.REVISED : Equality.ORIGINAL;
       boolean equal = rules.equal(x, y);
       return !equal && rules.equalAsNumbers(x, y) ? null : (Object) (equal == wanted);
     };

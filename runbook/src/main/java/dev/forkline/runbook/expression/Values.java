@@ -116,7 +116,7 @@ final class Values {
         items.forEach(item -> array.add(toJson(item, dialect)));
         yield array;
       }
-      case SortedMembers sorted when dialect == Dialect.REVISED -> sorted.object;
+      case SortedMembers sorted when dialect != Dialect.ORIGINAL -> sorted.object;
       case Map<?, ?> map -> object(map, dialect);
       default -> throw new ExpressionException("its value has no JSON form");
     };

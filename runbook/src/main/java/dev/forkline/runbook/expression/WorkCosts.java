@@ -37,8 +37,8 @@ final class WorkCosts {
   private static final int MAX_DEPTH = 2 * Limits.MAX_JSON_DEPTH;
 
   /**
-   * Nodes that hand on a loop's growing list, which would be counted n times, and the objects of
-   * which {@code has} looks at one key.
+   * Nodes that hand on a loop's range or its growing list, which would be counted again, and the
+   * objects of which {@code has} looks at one key.
    */
   private final Set<Long> free = new HashSet<>();
 
@@ -62,6 +62,7 @@ final class WorkCosts {
   private void classify(CelExpr node) {
     if (node.getKind() == Kind.COMPREHENSION) {
       isAccumulator(node.comprehension().loopStep(), node.comprehension().accuVar());
+      free.add(LoopOrder.callOf(node.id()));
     } else if (node.getKind() == Kind.SELECT && node.select().testOnly()) {
       free.add(node.select().operand().id());
     } else if (node.getKind() == Kind.CALL

@@ -29,7 +29,7 @@ final class HtmlPages {
   static boolean include(Tool tool, Dialect dialect, MediaType type, String text) {
     return type.isHtml()
         ? TAG_FIRST.matcher(text).lookingAt()
-            || (dialect == Dialect.REVISED && TAG_INSIDE.matcher(text).find())
+            || (dialect != Dialect.ORIGINAL && TAG_INSIDE.matcher(text).find())
         : includeMislabelled(tool, type, text);
   }
 

@@ -63,7 +63,7 @@ public sealed interface Payload {
         return new Value(Json.NULL);
       }
       boolean plain = isPlain(type);
-      boolean lines = dialect == Dialect.REVISED && isLines(type);
+      boolean lines = dialect != Dialect.ORIGINAL && isLines(type);
       Json json = (plain || lines) && !opensStructure(utf8) ? null : parsed(utf8);
       if (json != null) {
         return new Value(json);

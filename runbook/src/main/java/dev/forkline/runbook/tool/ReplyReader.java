@@ -253,7 +253,7 @@ public record ReplyReader(
     for (String name : expression.headers()) {
       String value = reply.headers().apply(name);
       if (value != null) {
-        headers.put(name, dialect == Dialect.REVISED ? asText(value) : value);
+        headers.put(name, dialect != Dialect.ORIGINAL ? asText(value) : value);
       }
     }
     return Json.of(headers);

@@ -87,7 +87,7 @@ public final class RequestBuilder {
     Endpoint endpoint = tool.endpoint();
     Dialect dialect = bindings.dialect();
     try {
-      if (dialect == Dialect.REVISED && tool.flaw() != null) {
+      if (dialect != Dialect.ORIGINAL && tool.flaw() != null) {
         throw new IllegalArgumentException(tool.flaw());
       }
       Map<String, String> headers = headers(endpoint, bindings, keepsFilters);

@@ -179,6 +179,9 @@ public final class Context {
 
   /** The {@link Submission#rules} of a workflow that is submitted now. */
   public @Nullable Integer newestRules() {
+    if (hasFormat(Formats.FIFTH)) {
+      return Dialect.SORTING.rules();
+    }
     return hasFormat(Formats.THIRD) ? Dialect.REVISED.rules() : null;
   }
 
