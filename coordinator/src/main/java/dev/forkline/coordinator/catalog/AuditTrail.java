@@ -1,9 +1,11 @@
 package dev.forkline.coordinator.catalog;
 
+import com.google.common.collect.Iterables;
 import java.util.AbstractList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePVector;
@@ -50,26 +52,34 @@ final class AuditTrail extends AbstractList<AuditEntry> {
     return isFull() ? without(0).plus(entry) : plus(entry);
   }
 
-  /**
-   * When it is full, the oldest of the namespace with most goes, so that none can erase the rest.
-   */
+  /** When it is full, the oldest of the namespace with most goes, as in formats 3 and 4. */
   AuditTrail withFairly(AuditEntry entry) {
     return isFull() ? without(nextToGo()).plus(entry) : plus(entry);
   }
 
-  private int nextToGo() {
-    String most =
-        crowded.stream()
-            .max(Comparator.comparing(this::count).thenComparing(name -> name))
-            .orElse(null);
-    int index = 0;
-    for (AuditEntry entry : entries) {
-      if (most == null || most.equals(owner(entry))) {
-        break;
-      }
-      index++;
+  /** When it is full, a busy namespace gives up its own oldest, and any other makes it longer. */
+  AuditTrail withAtOwnCost(AuditEntry entry) {
+    if (!isFull()) {
+      return plus(entry);
     }
-    return index;
+    if (crowded.contains(owner(entry))) {
+      return without(oldestOf(owner(entry))).plus(entry);
+    }
+    boolean grows =
+        size() < CatalogLimits.MAX_AUDIT_ENTRIES
+            && entry.at() - getFirst().at() < CatalogLimits.AUDIT_MEMORY_MILLIS;
+    return grows ? plus(entry) : with(entry);
+  }
+
+  private int nextToGo() {
+    return crowded.stream()
+        .max(Comparator.comparing(this::count).thenComparing(name -> name))
+        .map(this::oldestOf)
+        .orElse(0);
+  }
+
+  private int oldestOf(String owner) {
+    return Iterables.indexOf(entries, entry -> owner.equals(owner(entry)));
   }
 
   private AuditTrail plus(AuditEntry entry) {
@@ -115,8 +125,9 @@ final class AuditTrail extends AbstractList<AuditEntry> {
     if (!isFull() || of(command) != null) {
       return false;
     }
-    long oldest = get(nextToGo()).at();
-    return command.at() < oldest && oldest <= now;
+    return IntStream.concat(IntStream.of(0), crowded.stream().mapToInt(this::oldestOf))
+        .mapToLong(index -> get(index).at())
+        .anyMatch(oldest -> command.at() < oldest && oldest <= now);
   }
 
   private boolean isFull() {

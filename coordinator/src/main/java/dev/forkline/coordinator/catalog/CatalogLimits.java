@@ -29,6 +29,11 @@ public final class CatalogLimits {
 
   public static final int KEPT_AUDIT_ENTRIES = 10_000;
 
+  /** The trail grows to this size, sooner than give up another namespace's entry under this age. */
+  static final int MAX_AUDIT_ENTRIES = 50_000;
+
+  static final long AUDIT_MEMORY_MILLIS = 30L * 24 * 60 * 60 * 1000;
+
   /** Past this count or this silence, the alert that was heard of longest ago is forgotten. */
   public static final int KEPT_ALERTS = 100_000;
 

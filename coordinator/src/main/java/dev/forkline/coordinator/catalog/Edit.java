@@ -414,7 +414,10 @@ final class Edit {
             namespace,
             action,
             created);
-    audit = command.rules() == null ? audit.with(entry) : audit.withFairly(entry);
+    audit =
+        command.follows(Formats.FIFTH)
+            ? audit.withAtOwnCost(entry)
+            : command.rules() == null ? audit.with(entry) : audit.withFairly(entry);
     changed = true;
   }
 }

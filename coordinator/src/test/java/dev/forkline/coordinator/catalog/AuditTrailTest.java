@@ -3,7 +3,6 @@ package dev.forkline.coordinator.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Formats;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class AuditTrailTest {
@@ -22,16 +21,40 @@ class AuditTrailTest {
   }
 
   @Test
-  @KnownBug("KN18")
   void aFloodOfATrailThatIsFullPushesOutNoEntryOfOthers() {
     for (int i = 0; i < CatalogLimits.KEPT_AUDIT_ENTRIES; i++) {
-      note(i % 20 == 0 ? "loud" : "quiet" + i % 20, Formats.FOURTH);
+      note(i % 20 == 0 ? "loud" : "quiet" + i % 20, Formats.FIFTH);
     }
     long before = entriesOfOthers();
 
-    flood(Formats.FOURTH);
+    flood(Formats.FIFTH);
 
     assertThat(entriesOfOthers()).isEqualTo(before);
+  }
+
+  @Test
+  void itGrowsNeitherPastItsBoundNorForAnEntryThatHasHadItsTime() {
+    for (int i = 0; i < CatalogLimits.KEPT_AUDIT_ENTRIES; i++) {
+      note("old" + i % 100, Formats.FIFTH);
+    }
+    now += CatalogLimits.AUDIT_MEMORY_MILLIS;
+    note("new", Formats.FIFTH);
+    assertThat(state.audit()).hasSize(CatalogLimits.KEPT_AUDIT_ENTRIES);
+
+    for (int i = 0; i <= CatalogLimits.MAX_AUDIT_ENTRIES; i++) {
+      note("new" + i % 100, Formats.FIFTH);
+    }
+    assertThat(state.audit()).hasSize(CatalogLimits.MAX_AUDIT_ENTRIES);
+  }
+
+  @Test
+  void itKnowsWhatABusyNamespaceHasGivenUpThoughAnotherHasMore() {
+    flood(Formats.FIFTH);
+    Command first = note("second", Formats.FIFTH);
+    while (state.hasMade(first.id())) {
+      note("second", Formats.FIFTH);
+    }
+    assertThat(state.mayHaveForgotten(first, now)).isTrue();
   }
 
   private long entriesOfOthers() {
