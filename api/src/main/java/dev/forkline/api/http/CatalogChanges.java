@@ -61,9 +61,10 @@ public final class CatalogChanges {
     }
     boolean refused = mark != null && apiRequest.catalog().hasRefused(id);
     CatalogAccess.accepted(refused ? Verdict.Refused.before() : change.apply(id).join());
-    CompletableFuture<Verdict> noted = log(action);
     if (mark != null && mark.again()) {
-      CatalogAccess.accepted(noted.join());
+      CatalogAccess.accepted(coordinator.change(log(action)).join());
+    } else {
+      note(action);
     }
   }
 
@@ -97,14 +98,15 @@ public final class CatalogChanges {
     return mark != null && apiRequest.catalog().hasMade(id);
   }
 
-  /** Adds to the audit trail without waiting, so that emergencies need no metadata leader. */
+  /** Adds to the audit trail as an {@link AuditNote}. It blocks. */
   public void note(String action) {
-    log(action);
+    Command note = log(action);
+    var _ = AuditNote.add(() -> coordinator.change(note));
   }
 
-  private CompletableFuture<Verdict> log(String action) {
+  private Command log(String action) {
     LoggerFactory.getLogger(CatalogChanges.class).info("{} {}", apiRequest.token().name(), action);
-    return coordinator.change(command(id, new Change.Note(apiRequest.scope(), action)));
+    return command(id, new Change.Note(apiRequest.scope(), action));
   }
 
   private Command command(String under, Change change) {
