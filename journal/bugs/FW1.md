@@ -5,4 +5,4 @@
 - **Cause.** The first fix of [SI3](SI3.md). I had guessed that a server which answers has finished, and that a process which has lost its parent is a service. Neither need be so.
 - **Fix.** Any unknown write kills all of the server's session, and each child whose input is neither a file, `/dev/null` nor inherited. Only a service in a session of its own is spared.
 - **Test.** `StdioServersTest.anUnknownWriteAlsoEndsTheOlderProcessesThatMayBeMakingIt`.
-- **Cost.** A service that was started without `setsid` dies at a later unknown write. To spare it, a worker would have to report an end without `sender_stopped`, which needs a new format.
+- **Cost.** That killed a service that was started without `setsid`. [FW6](FW6.md) replaced the kill by a doubt without `sender_stopped`.

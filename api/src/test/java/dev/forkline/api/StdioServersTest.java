@@ -2,9 +2,9 @@ package dev.forkline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How MCP servers on standard input start and end, and what ends with them. */
 @EnabledOnOs(OS.LINUX)
@@ -63,36 +63,60 @@ class StdioServersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"exit 1", "answer true"})
-  void anUnknownWriteAlsoEndsTheOlderProcessesThatMayBeMakingIt(String second) throws IOException {
-    String first =
-        """
-        setsid bash -c 'echo $$ >apart; exec sleep 600' >/dev/null &
-        (sleep 600 >/dev/null & echo $! >orphan)
-        sleep 600 >/dev/null & echo $! >child
-        : | setsid bash -c 'echo $$ >fed; exec sleep 600' >/dev/null &
-        answer""";
-    site.start(server("", first, second), COMMAND);
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          (nohup sleep 600 &>/dev/null & echo $! >older)               ~ answer true
+          sleep 600 >/dev/null & echo $! >older                        ~ exit 1
+          : | setsid bash -c 'echo $$ >older; exec sleep 600' >/dev/null & ~ answer true
+          """)
+  void aSenderHasNotStoppedWhileAnOlderProcessMayBeMakingItsWrite(String older, String second)
+      throws IOException {
+    String apart = "setsid bash -c 'echo $$ >apart; exec sleep 600' >/dev/null &";
+    site.start(
+        server("echo $$ >server", String.join("\n", apart, older, "answer"), second), COMMAND);
     assertThat(site.run(FIRST).get("status").asText()).isEqualTo("completed");
-    List<String> all = List.of("apart", "orphan", "child", "fed");
+    List<String> all = List.of("server", "apart", "older");
     assertThat(all).allMatch(site::runs);
 
-    site.awaitSenderStopped(site.submit(SECOND));
+    String id = site.submit(SECOND);
 
-    assertThat(all).filteredOn(site::runs).containsExactly("apart");
+    assertThat(site.team.settled(id).at("/in_doubt/sender_stopped").toString()).isEqualTo("false");
+    assertThat(all).filteredOn(site::runs).containsExactly("apart", "older");
+
+    ProcessHandle.of(Long.parseLong(site.awaitLine("older"))).orElseThrow().destroyForcibly();
+    site.awaitSenderStopped(id);
+    assertThat(site.runs("apart")).isTrue();
   }
 
   @Test
-  @KnownBug("FW6")
-  void anErrorSparesAServiceThatIsStillInTheServersSession() throws IOException {
-    site.start(
-        server("", "(nohup sleep 600 &>/dev/null & echo $! >service); answer", "answer true"),
-        COMMAND);
+  void anErrorSparesAServiceThatAnEarlierWritesScriptStartsMeanwhile() throws IOException {
+    String first = "mkfifo go; (read -r <go; sleep 600 &>/dev/null & echo $! >service) & answer";
+    site.start(server("", first, "echo >go; wait; answer true"), COMMAND);
     site.run(FIRST);
 
     site.run(SECOND);
 
     assertThat(site.runs("service")).isTrue();
+  }
+
+  @Test
+  void aServiceHoldsUpNoDrain() throws Exception {
+    Process worker =
+        site.startApart(
+            server("", "sleep 600 &>/dev/null & echo $! >service; answer", "answer true"), COMMAND);
+    site.run(FIRST);
+    String id = site.submit(SECOND);
+    site.team.settled(id);
+
+    worker.destroy();
+
+    assertThat(worker.waitFor(Duration.ofMinutes(2))).isTrue();
+    assertThat(worker.exitValue()).isZero();
+    assertThat(site.runs("service")).isTrue();
+    assertThat(site.team.settled(id).at("/in_doubt/sender_stopped").toString()).isEqualTo("false");
   }
 
   @Test

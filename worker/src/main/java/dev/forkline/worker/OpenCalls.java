@@ -273,6 +273,13 @@ final class OpenCalls {
       tellLater(new WorkerEvent.WriteOverdue(id, timeoutMillis));
     }
 
+    @Override
+    public void outlived(long timeoutMillis, String reason) {
+      room.hold(0);
+      loop.execute(() -> heldUntilEnd.forEach(ByteBudget.Reservation::close));
+      tellLater(new WorkerEvent.WriteOutlived(id, timeoutMillis, reason));
+    }
+
     void askedToWait(long millis) {
       tellLater(new WorkerEvent.AskedToWait(id, millis));
     }

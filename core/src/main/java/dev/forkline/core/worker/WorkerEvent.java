@@ -39,6 +39,12 @@ public sealed interface WorkerEvent {
   /** A write has used up its time-out, but bytes of it may leave until it ends. */
   record WriteOverdue(CallId call, long timeoutMillis) implements WorkerEvent {}
 
+  /**
+   * A write has ended unknown, but a process that its worker must spare may still be making it. Its
+   * {@link CallEnded} comes only once that has gone, which may be never.
+   */
+  record WriteOutlived(CallId call, long timeoutMillis, String reason) implements WorkerEvent {}
+
   /** The coordinators are those of another cluster, whose terms and calls are counted afresh. */
   record ClusterChanged() implements WorkerEvent {}
 

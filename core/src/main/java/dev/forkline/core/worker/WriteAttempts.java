@@ -66,7 +66,7 @@ final class WriteAttempts {
   }
 
   boolean allAcknowledged() {
-    return attempts.values().stream().allMatch(attempt -> attempt.acknowledged);
+    return attempts.values().stream().allMatch(attempt -> attempt.acknowledged || attempt.outlived);
   }
 
   void released(String from, ToWorker.Release release, boolean draining, long now) {
@@ -123,12 +123,24 @@ final class WriteAttempts {
     }
   }
 
+  /** Its leader goes on hearing that it is overdue, but the worker no longer waits for it. */
+  void outlived(CallId call, long timeoutMillis, long now) {
+    Attempt attempt = attempts.get(call);
+    if (attempt != null && attempt.outcome == null && !attempt.outlived) {
+      attempt.outlived = true;
+      open--;
+      overdue(call, timeoutMillis, now);
+    }
+  }
+
   void ended(CallId call, Outcome outcome, long now) {
     Attempt attempt = attempts.get(call);
     if (attempt == null) {
       return;
     }
-    if (attempt.outcome == null) {
+    if (attempt.outlived) {
+      attempt.outlived = false;
+    } else if (attempt.outcome == null) {
       open--;
     } else {
       if (outcome instanceof Outcome.NotApplied refusal) {
@@ -205,6 +217,7 @@ final class WriteAttempts {
     long tookMillis;
     long repeatAt;
     boolean acknowledged;
+    boolean outlived;
     boolean ofAnotherCluster;
     boolean tellsAge;
     boolean tellsTimes;

@@ -11,12 +11,14 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a worker's commands, each at most as many times at once as its owner says. */
 public final class Commands implements AutoCloseable {
@@ -118,11 +120,11 @@ public final class Commands implements AutoCloseable {
                     "the command has no free place under its at_once", 0, write));
       } else {
         order.room().beginWait();
-        threads.execute(() -> order.report().accept(make(order)));
+        threads.execute(() -> Optional.ofNullable(make(order)).ifPresent(order.report()));
       }
     }
 
-    private Outcome make(CommandOrder order) {
+    private @Nullable Outcome make(CommandOrder order) {
       keeper.awaitStart();
       order.room().endWait();
       var time = new CommandTime(order, clock);

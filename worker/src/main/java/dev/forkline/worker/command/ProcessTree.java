@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -19,35 +20,38 @@ import org.jspecify.annotations.Nullable;
  * @param leader the program, whose number the session has
  * @param own it, and those that it had started before its first call
  * @param spared these go on, with their descendants; null for all but its own
+ * @param takesOrphans false if one in its session may come from a process that is spared
  */
-record ProcessTree(Identity leader, Set<Identity> own, @Nullable Set<Identity> spared)
+record ProcessTree(
+    Identity leader, Set<Identity> own, @Nullable Set<Identity> spared, boolean takesOrphans)
     implements Serializable {
   private static final long LONGEST_PAUSE_MILLIS = 1_000;
   private static final long LOOK_MILLIS = 20;
+  private static final long WATCH_MILLIS = 250;
   private static final long CLOSING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A process that waits for a disk cannot stop, but does nothing more before it has. */
   private static final long LAST_STOPPING_PAUSE_MILLIS = 128;
 
   /**
-   * What a server's next call would take with it. Neither has a service that an earlier one
-   * started.
+   * The processes of a server's next call.
    *
-   * @param withHelpers also the older processes to which the server may have handed that call
+   * @param alone those that end with it, of which no earlier call has started any
+   * @param withHelpers also the older ones to which the server may have handed it
    */
   record NextCall(ProcessTree alone, ProcessTree withHelpers) {}
 
   static ProcessTree of(Identity leader) {
-    return new ProcessTree(leader, Set.of(leader), Set.of());
+    return new ProcessTree(leader, Set.of(leader), Set.of(), true);
   }
 
   /** Counts all that runs now as its own, such as the real server under a wrapper. */
   ProcessTree started() {
-    return new ProcessTree(leader, idsOf(members(new ProcessTable(), own)), spared);
+    return new ProcessTree(leader, idsOf(members(new ProcessTable(), own)), spared, takesOrphans);
   }
 
   ProcessTree onlyOwn() {
-    return new ProcessTree(leader, own, null);
+    return new ProcessTree(leader, own, null, false);
   }
 
   NextCall beforeCall() {
@@ -59,9 +63,28 @@ record ProcessTree(Identity leader, Set<Identity> own, @Nullable Set<Identity> s
             .filter(it -> own.contains(it.id()) || it.session() == leader.pid())
             .toList();
     Set<Identity> helpers = idsOf(table.from(near, ProcessTree::mayWorkFor));
+    boolean sharesSession = near.stream().anyMatch(it -> !own.contains(it.id()));
     return new NextCall(
-        new ProcessTree(leader, own, Set.copyOf(Sets.difference(all, own))),
-        new ProcessTree(leader, helpers, Set.copyOf(Sets.difference(all, helpers))));
+        new ProcessTree(leader, own, Set.copyOf(Sets.difference(all, own)), !sharesSession),
+        new ProcessTree(leader, helpers, Set.copyOf(Sets.difference(all, helpers)), true));
+  }
+
+  /** Completes once none of it runs. It holds no thread meanwhile. */
+  CompletableFuture<Boolean> whenGone() {
+    var gone = new CompletableFuture<Boolean>();
+    watch(gone);
+    return gone;
+  }
+
+  private void watch(CompletableFuture<Boolean> gone) {
+    // One look can miss a child that is just being made.
+    ProcessTree left = own.stream().allMatch(Identity::runs) ? this : started().started();
+    if (left.own.isEmpty()) {
+      gone.complete(true);
+    } else {
+      CompletableFuture.delayedExecutor(WATCH_MILLIS, TimeUnit.MILLISECONDS, ProcessSession.PIPES)
+          .execute(() -> left.watch(gone));
+    }
   }
 
   private static boolean mayWorkFor(ProcessEntry parent, ProcessEntry child) {
@@ -137,7 +160,10 @@ record ProcessTree(Identity leader, Set<Identity> own, @Nullable Set<Identity> s
     boolean reused =
         !table.where(it -> it.id().pid() == leader.pid() && !it.id().equals(leader)).isEmpty();
     return table.from(
-        table.where(it -> known.contains(it.id()) || (it.session() == leader.pid() && !reused)));
+        table.where(
+            it ->
+                known.contains(it.id())
+                    || (it.session() == leader.pid() && takesOrphans && !reused)));
   }
 
   private static Set<Identity> idsOf(Collection<ProcessEntry> processes) {

@@ -7,6 +7,7 @@ import dev.forkline.worker.call.CommandOrder;
 import dev.forkline.worker.command.StdioWire.Ending;
 import io.modelcontextprotocol.spec.McpSchema;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -24,8 +25,7 @@ final class StdioServer {
   private final StdioWire wire;
   private ProcessTree whole;
 
-  /** What ends with it, if its last request has failed. */
-  private ProcessTree ofLastRequest;
+  private ProcessTree.NextCall ofLastRequest;
 
   private boolean hasWritten;
   private int requests;
@@ -34,7 +34,7 @@ final class StdioServer {
   StdioServer(ProcessSession session, Consumer<StdioServer> whenOver) {
     this.session = session;
     whole = session.tree;
-    ofLastRequest = whole;
+    ofLastRequest = new ProcessTree.NextCall(whole, whole);
     wire = new StdioWire(session.pipes.output, session.pipes.input);
     wire.listen(() -> whenOver.accept(this));
   }
@@ -54,17 +54,13 @@ final class StdioServer {
 
   /** Null if it has become too late to send it. */
   @Nullable Ending call(CommandOrder order, CommandTime time) throws InterruptedException {
-    boolean write = order.verdicts().write();
-    var reach = hasWritten ? whole.beforeCall() : new ProcessTree.NextCall(whole, whole);
-    // A write that is unknown must not run on, since its doubt will say that its sender has
-    // stopped.
-    ofLastRequest = write ? reach.withHelpers() : reach.alone();
-    hasWritten |= write;
+    ofLastRequest = hasWritten ? whole.beforeCall() : new ProcessTree.NextCall(whole, whole);
+    hasWritten |= order.verdicts().write();
     int id = ++requests;
     Runnable tellKeeper =
         () ->
             session.pipes.bequeath(
-                ofLastRequest,
+                ofLastRequest.alone(),
                 new Will.AwaitAnswer(Integer.toString(id), time.dueAtNanos(), atRest()));
     tellKeeper.run();
     if (!time.mayBegin()) {
@@ -81,9 +77,14 @@ final class StdioServer {
     session.pipes.bequeath(atRest(), new Will.Close());
   }
 
-  /** Returns once nothing runs that could act on its last request. */
+  /** Returns once it has gone, with all that its last request is known to have started. */
   void kill() throws InterruptedException {
-    session.kill(ofLastRequest);
+    session.kill(ofLastRequest.alone());
+  }
+
+  /** Completes once nothing runs that could act on its last request. */
+  CompletableFuture<Boolean> whenStopped() {
+    return ofLastRequest.withHelpers().whenGone();
   }
 
   /** Ends its input, and kills it later if that is not enough. */

@@ -15,10 +15,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Calls one command's MCP servers, and keeps them between calls, since they are slow to start. */
 final class StdioServers {
+  private static final Logger LOG = LoggerFactory.getLogger(StdioServers.class);
   private static final Executor WHEN_UNUSED =
       CompletableFuture.delayedExecutor(5, TimeUnit.MINUTES, ProcessSession.PIPES);
 
@@ -40,7 +44,8 @@ final class StdioServers {
     this.environment = environment;
   }
 
-  Outcome call(CommandOrder order, CommandTime time) throws InterruptedException {
+  /** Null if it will report the outcome itself, later. */
+  @Nullable Outcome call(CommandOrder order, CommandTime time) throws InterruptedException {
     StdioServer kept = takeIdle();
     for (; kept != null && !kept.isUsable(); kept = takeIdle()) {
       kept.close();
@@ -52,17 +57,16 @@ final class StdioServers {
       return Commands.unstarted(order.verdicts(), e);
     }
     boolean failed = true;
+    Outcome outcome = new Outcome.NotSent();
     try {
       Outcome refusal = kept != null ? null : shakeHands(server, order, time);
       if (refusal != null) {
         return refusal;
       }
-      Outcome outcome = new Outcome.NotSent();
       if (time.mayBegin() && (kept != null || time.excuseStart())) {
         outcome = judge(server.call(order, time), server, order.verdicts());
       }
       failed = outcome instanceof Outcome.Unknown;
-      return outcome;
     } finally {
       if (failed) {
         server.kill();
@@ -73,6 +77,31 @@ final class StdioServers {
         server.close();
       }
     }
+    return outcome instanceof Outcome.Unknown unknown && order.verdicts().write()
+        ? onceStopped(unknown, server, order)
+        : outcome;
+  }
+
+  /**
+   * A leader takes a write's outcome for the end of its sender. An older process may be a helper
+   * that is still making it, but cannot be killed, since it may as well be an earlier write's
+   * service.
+   */
+  private static @Nullable Outcome onceStopped(
+      Outcome.Unknown unknown, StdioServer server, CommandOrder order) {
+    CompletableFuture<Boolean> stopped = server.whenStopped();
+    if (stopped.copy().completeOnTimeout(false, EXIT_MILLIS, TimeUnit.MILLISECONDS).join()) {
+      return unknown;
+    }
+    LOG.warn(
+        "Step {} of {} is in doubt, and an older process of its MCP server may still be making it: {}",
+        order.call().step(),
+        order.call().workflow().id(),
+        unknown.reason());
+    order.sending().outlivedProgram(unknown.reason());
+    Consumer<Outcome> report = order.report(); // The order's arguments are not kept.
+    var _ = stopped.thenRun(() -> report.accept(unknown));
+    return null;
   }
 
   private StdioServer start() throws IOException {

@@ -19,11 +19,15 @@ public final class Sending {
 
     /** Its time-out has passed, and its socket stays open. */
     void overdue(long timeoutMillis);
+
+    /** It has ended unknown, but what may still be making it cannot be stopped. */
+    void outlived(long timeoutMillis, String reason);
   }
 
   private final @Nullable Watcher watcher;
   private volatile long timeoutMillis;
   private volatile long lingerMillis;
+  private volatile boolean deduplicated;
   private volatile boolean overdue;
   private volatile @Nullable CompletableFuture<Boolean> goAhead;
   private boolean hurried;
@@ -39,6 +43,7 @@ public final class Sending {
   public void takeLimitsOf(Tool tool) {
     timeoutMillis = tool.timeoutMillis();
     lingerMillis = WorkerState.lingerMillis(tool);
+    deduplicated = tool.deduplicatesMillis() > 0;
   }
 
   /** Before it is sent. No request of it leaves unless this completes with true. */
@@ -78,6 +83,10 @@ public final class Sending {
     return goAhead;
   }
 
+  boolean isDeduplicated() {
+    return deduplicated;
+  }
+
   boolean isCut() {
     return cut;
   }
@@ -97,6 +106,13 @@ public final class Sending {
   public void leftForProgram() {
     if (watcher != null) {
       watcher.left();
+    }
+  }
+
+  /** From any thread: its program has gone, and its report waits for others. */
+  public void outlivedProgram(String reason) {
+    if (watcher != null) {
+      watcher.outlived(timeoutMillis, reason);
     }
   }
 
