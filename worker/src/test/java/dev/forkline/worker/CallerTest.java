@@ -9,7 +9,6 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
@@ -42,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class CallerTest {
   private static final long SEND_BY = 4_000;
+  private static final String SQUID = "X-Squid-Error: ERR_ACCESS_DENIED 0";
 
   @AutoClose private final ScriptedTool server = new ScriptedTool();
 
@@ -171,13 +171,15 @@ class CallerTest {
   @ParameterizedTest
   @ValueSource(ints = {404, 409, 429})
   void withoutATunnelItsRefusalMayBeThatOfASecondCopy(int status) throws Exception {
+    proxyHeader = SQUID;
     assertThat(writeThroughProxy("DELETE", 403, status)).isInstanceOf(Outcome.Unknown.class);
   }
 
   @ParameterizedTest
   @CsvSource({"DELETE, 200, Succeeded", "DELETE, 407, Rejected", "POST, 404, Rejected"})
-  void aProxyThatGivesNoTunnelStillCarriesWrites(String method, int status, String outcome)
+  void aSquidThatGivesNoTunnelStillCarriesWrites(String method, int status, String outcome)
       throws Exception {
+    proxyHeader = SQUID;
     assertThat(writeThroughProxy(method, 403, status)).asString().startsWith(outcome);
     assertThat(server.seen).filteredOn(seen -> seen.line().startsWith(method)).hasSize(1);
   }
@@ -190,15 +192,40 @@ class CallerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"X-Squid-Error: ERR_ACCESS_DENIED 0, true", "Server: any, false"})
-  void squidIsGivenAnEmptyBodyWhichKeepsItFromRepeatingAWrite(String header, boolean chunked)
+  @ValueSource(strings = {SQUID, "Server: Apache/2.4", "Server: ATS/9.2"})
+  void aProxyThatRepeatsNoBodyIsGivenOneThatEndsOnlyOnceTheToolAsks(String header)
+      throws Exception {
+    server.script =
+        request -> {
+          if (request.line().startsWith("CONNECT")) {
+            request.reply(403, "", header);
+          } else if (request.line().startsWith("DELETE")) {
+            request.write("HTTP/1.1 100 Continue\r\n\r\n".repeat(2));
+          } else {
+            request.reply(200, "{}");
+          }
+        };
+
+    assertThat(writeThroughProxy("DELETE")).isInstanceOf(Outcome.Succeeded.class);
+    assertThat(server.seen.get(1).headers())
+        .containsEntry("Transfer-Encoding", "chunked")
+        .containsEntry("Expect", "100-continue")
+        .doesNotContainKey("Content-Length");
+    assertThat(server.seen.get(2).line()).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT, 400, Server: nginx", "DELETE, 403, Server: any", "GET, 403, Server: ATS/9.2"})
+  void anyOtherProxyIsNotHandedAWriteThatItMightRepeat(String method, int status, String header)
       throws Exception {
     proxyHeader = header;
 
-    assertThat(writeThroughProxy("DELETE", 403, 200)).isInstanceOf(Outcome.Succeeded.class);
-    Map<String, String> sent = server.seen.get(1).headers();
-    assertThat(sent.containsKey("Transfer-Encoding")).isEqualTo(chunked);
-    assertThat(sent.containsKey("Content-Length")).isEqualTo(!chunked);
+    assertThat(writeThroughProxy(method, status, 200))
+        .asString()
+        .startsWith("NotApplied")
+        .contains("allow CONNECT");
+    assertThat(server.seen).hasSize(1);
+    assertThat(writeThroughProxy(method, "deduplicates: 1h")).isInstanceOf(Outcome.Succeeded.class);
   }
 
   @ParameterizedTest
@@ -209,7 +236,6 @@ class CallerTest {
   }
 
   @Test
-  @KnownBug("WI2")
   void aWriteArrivesOnceThroughAnyProxyThatGivesNoTunnel() throws Exception {
     try (var tool = new ScriptedTool()) {
       tool.script = request -> request.socket().close();
@@ -243,8 +269,12 @@ class CallerTest {
   }
 
   private Outcome writeThroughProxy(String method) throws Exception {
+    return writeThroughProxy(method, "");
+  }
+
+  private Outcome writeThroughProxy(String method, String field) throws Exception {
     Json tool =
-        StandInLeader.tool("write", "http://tool.test", "method: " + method, "timeout: 10m");
+        StandInLeader.tool("write", "http://tool.test", "method: " + method, "timeout: 10m", field);
     var ended = new CompletableFuture<Outcome>();
     caller(Map.of("HTTP_PROXY", "http://worker:checkout@127.0.0.1:" + server.port()))
         .write(call(tool, "k"), SEND_BY, ReplyRoom.unlimited(), new Sending(null), ended::complete);

@@ -1,17 +1,23 @@
 package dev.forkline.worker;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_32BE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replies that are within the documented bounds, or just outside what a tool should send. */
@@ -271,5 +277,31 @@ class UnusualRepliesTest extends Rig {
     assertThat(leader.read(tool("read", "replies: text"), "{}"))
         .asString()
         .contains("chunked twice");
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void aBodyThatCannotBeToldFromAPageDoesNotCompleteAWrite(String coding, byte[] body)
+      throws Exception {
+    server.script = request -> request.reply(200, body, "Content-Encoding: " + coding);
+
+    assertThat(leader.write(tool("write"), "{}")).isInstanceOf(Outcome.Unknown.class);
+    assertThat(leader.write(tool("write", "outcome: \"'applied'\""), "{}"))
+        .isInstanceOf(Outcome.Succeeded.class);
+  }
+
+  static List<Arguments> aBodyThatCannotBeToldFromAPageDoesNotCompleteAWrite() throws IOException {
+    String page = "<!DOCTYPE html><title>Sign in</title>";
+    byte[] coded = ScriptedTool.gzip(page);
+    byte[] opening = ScriptedTool.gzip("<!-- sso --> <!DOC");
+    return List.of(
+        argumentSet("in br", "br", coded),
+        argumentSet("in a coding with no name", "x-new", coded),
+        argumentSet("in too many codings", "gzip, gzip, gzip, gzip", coded),
+        argumentSet("cut before its text", "gzip", Arrays.copyOf(coded, 10)),
+        argumentSet("cut in its first tag", "gzip", Arrays.copyOf(opening, opening.length - 8)),
+        argumentSet("in UTF-16 with no mark", "identity", page.getBytes(UTF_16LE)),
+        argumentSet("in UTF-32", "identity", ("\uFEFF" + page).getBytes(UTF_32BE)),
+        argumentSet("too large", "identity", (page + " ".repeat(5 << 20)).getBytes(ISO_8859_1)));
   }
 }

@@ -7,6 +7,13 @@ import java.util.regex.Pattern;
 
 /** Tells a gateway's page, as for signing in, from a tool's answer. */
 final class HtmlPages {
+  /** An XML declaration, comments or the bytes of a byte order mark may come first. */
+  private static final String PREAMBLE =
+      "(?:\\s|\\xEF\\xBB\\xBF|[\\xFE\\xFF]|<\\?xml[^>]*+>|<!--(?:[^-]|-(?!->))*+-->)*+";
+
+  private static final Pattern NO_WHOLE_TAG =
+      Pattern.compile("(?s)" + PREAMBLE + "(?:<!--.*+|<[^>]*+)?");
+
   private static final Pattern TAG_FIRST = Pattern.compile("\\s*+<");
 
   /** Webhooks answer a bare "ok" as text/html, or "ok&lt;br&gt;" or "owner &lt;none&gt;". */
@@ -28,7 +35,7 @@ final class HtmlPages {
 
   static boolean include(Tool tool, Dialect dialect, MediaType type, String text) {
     return type.isHtml()
-        ? TAG_FIRST.matcher(text).lookingAt()
+        ? TAG_FIRST.matcher(narrowed(text)).lookingAt()
             || (dialect != Dialect.ORIGINAL && TAG_INSIDE.matcher(text).find())
         : includeMislabelled(tool, type, text);
   }
@@ -37,7 +44,8 @@ final class HtmlPages {
    * Gateways send their pages under any type. A write needs less of a sign, since a page that
    * passes for its reply loses it unseen. XML needs more, since its names may be those of HTML.
    */
-  static boolean includeMislabelled(Tool tool, MediaType type, String text) {
+  static boolean includeMislabelled(Tool tool, MediaType type, String body) {
+    String text = narrowed(body);
     boolean write = tool.effect() == ToolEffect.WRITE;
     boolean otherFormat =
         type.name().contains("xml") || text.startsWith("<?xml") || text.startsWith("{");
@@ -48,9 +56,17 @@ final class HtmlPages {
             && (POSSIBLE.matcher(text).lookingAt() || ROOT_INSIDE.matcher(text).find()));
   }
 
-  /** An XML declaration, comments or the bytes of UTF-8's byte order mark may come first. */
+  /** Whether this start of a body is too short to show that it is no page. */
+  static boolean mayBeginWith(String start) {
+    return NO_WHOLE_TAG.matcher(narrowed(start)).matches();
+  }
+
+  /** Undeclared UTF-16 and UTF-32 have zeros beside each letter. */
+  private static String narrowed(String text) {
+    return text.replace("\0", "");
+  }
+
   private static Pattern opening(String tags) {
-    return Pattern.compile(
-        "(?i)(?:\\s|\\xEF\\xBB\\xBF|<\\?xml[^>]*+>|<!--(?:[^-]|-(?!->))*+-->)*+<(?:" + tags + ")");
+    return Pattern.compile("(?i)" + PREAMBLE + "<(?:" + tags + ")");
   }
 }

@@ -33,7 +33,8 @@ public sealed interface Payload {
   /**
    * Nothing that is read from it can be trusted.
    *
-   * @param isPage whether it is HTML, and so may come from a proxy that never passed the call on
+   * @param isPage whether it may be HTML, and so may come from a proxy that never passed the call
+   *     on
    */
   record Unreadable(String why, boolean isPage) implements Payload {
     public Unreadable(String why) {
@@ -48,6 +49,13 @@ public sealed interface Payload {
         !tool.endpoint().textReplies()
             && (type.isHtml()
                 || HtmlPages.includeMislabelled(tool, type, new String(body, ISO_8859_1))));
+  }
+
+  /** The same for one that is known to go on. If too little of it shows, it may be a page. */
+  static Payload begun(Tool tool, MediaType type, byte[] start, String why) {
+    return !tool.endpoint().textReplies() && HtmlPages.mayBeginWith(new String(start, ISO_8859_1))
+        ? new Unreadable(why, true)
+        : damaged(tool, type, start, why);
   }
 
   /** Reads a body from which any content coding has been taken off. */

@@ -34,11 +34,17 @@ public final class ByteBlocks {
 
   /** Gives all of them, and keeps none. */
   public byte[] take() {
-    boolean exact = blocks.size() == 1;
-    byte[] whole = exact ? blocks.getFirst() : new byte[size];
-    for (int index = 0, at = 0; !exact && at < size; at += blocks.get(index++).length) {
+    return take(size);
+  }
+
+  /** Gives at most so many from the start, and keeps none. */
+  byte[] take(int most) {
+    int count = Math.min(size, most);
+    boolean exact = blocks.size() == 1 && count == size;
+    byte[] whole = exact ? blocks.getFirst() : new byte[count];
+    for (int index = 0, at = 0; !exact && at < count; at += blocks.get(index++).length) {
       byte[] block = blocks.get(index);
-      System.arraycopy(block, 0, whole, at, Math.min(block.length, size - at));
+      System.arraycopy(block, 0, whole, at, Math.min(block.length, count - at));
     }
     clear();
     return whole;

@@ -59,10 +59,16 @@ public final class Codings {
     List<String> codings = body.length == 0 ? List.of() : of(reply.headers());
     if (codings.size() > MAX_LAYERS) {
       throw new UndecodedException(
-          "the reply has more than " + MAX_LAYERS + " content codings", body);
+          "the reply has more than " + MAX_LAYERS + " content codings", new byte[0]);
     }
-    for (String coding : codings.reversed()) {
-      body = body.length > maxBytes ? body : decoded(coding, body, maxBytes);
+    for (int layer = codings.size() - 1; layer >= 0; layer--) {
+      try {
+        body = decoded(codings.get(layer), body, maxBytes);
+      } catch (UndecodedException e) {
+        throw new UndecodedException(
+            reply.tooLarge() ? ReplyReader.tooLarge(maxBytes) : String.valueOf(e.getMessage()),
+            layer == 0 ? e.start() : new byte[0]);
+      }
     }
     if (reply.tooLarge() || body.length > maxBytes) {
       throw new UndecodedException(ReplyReader.tooLarge(maxBytes), body);
@@ -72,8 +78,9 @@ public final class Codings {
 
   private static byte[] decoded(String coding, byte[] body, int maxBytes)
       throws UndecodedException {
+    boolean mayBePlain = !NOT_READ.contains(coding) && Payload.isUtf8Text(body);
     // Servers put other things here, such as their charset.
-    if (!READ.contains(coding) && !NOT_READ.contains(coding) && Payload.isUtf8Text(body)) {
+    if (mayBePlain && !READ.contains(coding)) {
       return body;
     }
     var inflation = new Inflation(body, maxBytes);
@@ -82,12 +89,15 @@ public final class Codings {
         throw new IOException("only gzip and deflate are supported");
       }
       inflation.read(!coding.equals("deflate"));
-      return inflation.plain();
     } catch (IOException e) {
-      byte[] start = inflation.plain();
       throw new UndecodedException(
           "the reply's coding " + coding + " cannot be decoded: " + e.getMessage(),
-          start.length > 0 ? start : body);
+          mayBePlain && body.length > 1 ? body : inflation.plain());
     }
+    byte[] plain = inflation.plain();
+    if (plain.length > maxBytes) {
+      throw new UndecodedException(ReplyReader.tooLarge(maxBytes), plain);
+    }
+    return plain;
   }
 }

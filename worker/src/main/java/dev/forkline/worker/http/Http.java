@@ -128,15 +128,16 @@ public final class Http {
         halfTime,
         tap,
         ending -> {
-          if (ending instanceof RequestEnding.NoConnection
-              && (tls == null
-                  ? first.refusal() != TunnelRefusal.TOOL_UNREACHED
-                  : tls.needsGeneral(to))) {
-            Order again =
-                first.refusal() == TunnelRefusal.BY_SQUID ? order.unrepeatableBySquid() : order;
-            exchange(again, connection(order, addresses), halfTime, tap, listener);
-          } else {
+          TunnelRefusal refusal = first.refusal();
+          if (!(ending instanceof RequestEnding.NoConnection(String why))
+              || (tls == null ? refusal == TunnelRefusal.UNREACHED : !tls.needsGeneral(to))) {
             listener.accept(ending);
+          } else if (tls != null || order.sending().isDeduplicated()) {
+            exchange(order, connection(order, addresses), halfTime, tap, listener);
+          } else if (refusal.passesOnce(order.request().method())) {
+            exchange(order.withSomeBody(), connection(order, addresses), halfTime, tap, listener);
+          } else {
+            listener.accept(new RequestEnding.NoConnection(TunnelRefusal.ADVICE + why));
           }
         });
   }

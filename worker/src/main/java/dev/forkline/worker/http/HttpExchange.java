@@ -8,12 +8,14 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
@@ -62,6 +64,7 @@ final class HttpExchange {
   private @Nullable ChannelFuture writing;
   private @Nullable HttpResponse head;
   private long declaredBytes;
+  private boolean owesLastChunk;
 
   HttpExchange(
       Order order,
@@ -127,7 +130,8 @@ final class HttpExchange {
       if (write) {
         sending.leftBy(this);
       }
-      writing = connection.write(request, write);
+      owesLastChunk = HttpUtil.isTransferEncodingChunked(request);
+      writing = connection.write(owesLastChunk ? headOf(request) : request, write);
     }
   }
 
@@ -143,6 +147,10 @@ final class HttpExchange {
       // A 1xx is not the reply, which comes after it.
       head = response.status().code() < 200 ? null : response;
       declaredBytes = HttpUtil.getContentLength(response, 0L);
+      if (owesLastChunk) {
+        owesLastChunk = false;
+        connection.endBody();
+      }
       if (response.status().codeClass() == HttpStatusClass.SUCCESS) {
         if (!isWritten()) {
           hangUp(new RequestEnding.Broken("the tool answered before the request was all sent"));
@@ -161,7 +169,7 @@ final class HttpExchange {
             new RequestEnding.Replied(
                 head.status().code(),
                 head.headers(),
-                new byte[0],
+                intake.startOfBody(),
                 true,
                 RequestEnding.End.MARKED,
                 mayBeRepeated));
@@ -264,6 +272,11 @@ final class HttpExchange {
     } else if (before == Stage.LINGERING && sending.isWatched()) {
       listener.accept(new RequestEnding.TimedOut());
     }
+  }
+
+  private static HttpRequest headOf(HttpRequest whole) {
+    return new DefaultHttpRequest(
+        whole.protocolVersion(), whole.method(), whole.uri(), whole.headers());
   }
 
   private FullHttpRequest encode(ToolRequest request) {

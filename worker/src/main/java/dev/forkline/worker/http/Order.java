@@ -54,15 +54,16 @@ public record Order(
   }
 
   /**
-   * Squid repeats no request that has a body. An empty one counts if it comes in chunks, and the
-   * tool still gets a length of 0. Other proxies may not take chunks at all.
+   * An empty body counts as one if it comes in chunks. Its end waits until the tool asks for it, or
+   * one proxy would hand the next a request with none.
    */
-  Order unrepeatableBySquid() {
+  Order withSomeBody() {
     if (request.body().length > 0) {
       return this;
     }
     var headers = new LinkedHashMap<>(request.headers());
     headers.put("Transfer-Encoding", "chunked");
+    headers.put("Expect", "100-continue");
     return then(
         new ToolRequest(request.method(), request.target(), headers, request.body()),
         write,

@@ -98,6 +98,11 @@ final class ReplyIntake {
     return body.take();
   }
 
+  /** Enough of a body that is too large to show what it is. */
+  byte[] startOfBody() {
+    return body.take(ByteBudget.SMALL_BYTES);
+  }
+
   /** It no longer touches the connection, which may go to another call. */
   void close() {
     closed = true;

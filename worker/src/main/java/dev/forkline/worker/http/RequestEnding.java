@@ -29,7 +29,7 @@ public sealed interface RequestEnding {
   }
 
   /**
-   * @param body empty if it was too large
+   * @param body only its start, if it was too large
    * @param maybeToACopy whether a proxy may have sent the write twice, and this answers the second
    */
   record Replied(

@@ -11,11 +11,13 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.proxy.ProxyConnectionEvent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
@@ -115,7 +117,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   TunnelRefusal refusal() {
-    return refusal;
+    return channel == null ? TunnelRefusal.UNREACHED : refusal;
   }
 
   /** For a way of connecting that some networks drop in silence, while another is left to try. */
@@ -155,10 +157,15 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
     holder = null;
   }
 
-  ChannelFuture write(FullHttpRequest request, boolean isWrite) {
+  /** For a request of which only the head was written. Its tool may have answered and gone. */
+  void endBody() {
+    var _ = requireNonNull(channel).writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+  }
+
+  ChannelFuture write(HttpRequest request, boolean isWrite) {
     used = true;
     Channel open = requireNonNull(channel);
-    if (isWrite && request.content().readableBytes() > SEND_BUFFER_BYTES) {
+    if (isWrite && HttpUtil.getContentLength(request, 0) > SEND_BUFFER_BYTES) {
       open.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
     }
     ChannelFuture written = open.writeAndFlush(request);

@@ -5,21 +5,37 @@ import java.util.regex.Pattern;
 
 /** What a failure to connect shows of a proxy that was asked for a tunnel. */
 enum TunnelRefusal {
-  /** It tried, and could not reach the tool. The plain way would fare no better. */
-  TOOL_UNREACHED,
-  BY_SQUID,
+  /** The proxy or the tool cannot be reached. The plain way would fare no better. */
+  UNREACHED,
+  /** Squid and Apache pass a body on as it comes, so they cannot send it again. */
+  KEEPS_NO_BODY,
+  /** Traffic Server does too, but repeats a GET or HEAD all the same. */
+  REPEATS_ONLY_GETS,
   OTHER;
 
+  static final String ADVICE =
+      "the proxy gives no tunnel, and could deliver the write twice without one. Let it allow CONNECT to this port. ";
+
   /** Netty gives the status only in its message. */
-  private static final Pattern UNREACHED = Pattern.compile("status: 50[0234]\\b");
+  private static final Pattern TOOL_UNREACHED = Pattern.compile("status: 50[0234]\\b");
 
   static TunnelRefusal in(Throwable failure) {
     if (!(failure instanceof HttpProxyConnectException refusal) || refusal.headers() == null) {
       return OTHER;
     }
-    if (UNREACHED.matcher(String.valueOf(refusal.getMessage())).find()) {
-      return TOOL_UNREACHED;
+    if (TOOL_UNREACHED.matcher(String.valueOf(refusal.getMessage())).find()) {
+      return UNREACHED;
     }
-    return refusal.headers().contains("X-Squid-Error") ? BY_SQUID : OTHER;
+    return switch (refusal.headers().get("Server", "").split("/", 2)[0]) {
+      case "Apache" -> KEEPS_NO_BODY;
+      case "ATS" -> REPEATS_ONLY_GETS;
+      default -> refusal.headers().contains("X-Squid-Error") ? KEEPS_NO_BODY : OTHER;
+    };
+  }
+
+  /** Whether this proxy delivers such a request only once, if it has a body. */
+  boolean passesOnce(String method) {
+    return this == KEEPS_NO_BODY
+        || (this == REPEATS_ONLY_GETS && !method.equals("GET") && !method.equals("HEAD"));
   }
 }
