@@ -3,6 +3,7 @@
 - **Found by.** The tester of sites, a model.
 - **Showed.** A script with `until curl ...` paged 17 times after its worker got SIGKILL, and no time-out ended it. Scripts with no retry died at their next message.
 - **Cause.** Only the worker read a command's pipes and kept its time-out. An MCP server also saw its input end in mid-call, and a process that a success had left lost its pipes at once.
-- **Fix.** Each worker with commands has [a keeper](../command-keeper.md), which holds the pipes and takes over when the worker dies. Pipes that are still open after a call go to a `cat` that discards.
+- **Fix.** Each running command has [a keeper](../command-keeper.md), which holds the pipes and takes over when the worker dies. Pipes that are still open after a call go to a `cat` that discards.
+- **Left by the first fix.** Its keeper was a JVM, so a kill of every JVM broke the pipes again, and it spared what a failed program had left. `alsoIfEveryJvmOfItsWorkerIsKilledAtOnce` failed with SIGPIPE.
 - **Test.** `SignalledWorkerTest`, and `CommandsTest.aProcessThatASuccessLeavesMayGoOnPrinting`.
-- **Cost.** One more small JVM for each such worker. The design's entry has the figures.
+- **Cost.** One `sh` for each running command, where the last release had a `cat`.

@@ -1,10 +1,13 @@
 package dev.forkline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.lang.module.ModuleDescriptor.Version;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
@@ -12,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of a command when its worker's process is killed or stopped. */
 @Tag("long")
@@ -19,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 class SignalledWorkerTest {
   private static final String KILL_WORKER =
       "kill -9 $(<worker); while [ -e /proc/$(<worker)/fd/0 ]; do sleep 0.05; done; ";
+
+  private static final String AWAIT_GO = "echo $$ >script; until [ -e go ]; do sleep 0.05; done; ";
 
   private final Path directory;
   @AutoClose private final Site site;
@@ -37,6 +44,51 @@ class SignalledWorkerTest {
     site.submit("effect: write, timeout: 1m");
 
     assertThat(site.awaitLine("printed")).isEqualTo("0");
+  }
+
+  @Test
+  void alsoIfEveryJvmOfItsWorkerIsKilledAtOnce() throws IOException {
+    Process worker =
+        site.startApart(
+            AWAIT_GO + "seq 100000; echo $? >printed; sleep 600", "effect: write, run: [./it]");
+    site.submit("effect: write, timeout: 15s");
+    assertThat(site.runs("script")).isTrue();
+    List<ProcessHandle> others =
+        worker
+            .descendants()
+            .filter(it -> it.info().command().orElse("").endsWith("/java"))
+            .toList();
+
+    worker.destroyForcibly();
+    others.forEach(ProcessHandle::destroyForcibly);
+    Rig.until(
+        () -> !worker.isAlive() && others.stream().allMatch(it -> it.info().command().isEmpty()));
+    Files.createFile(directory.resolve("go"));
+
+    assertThat(site.awaitLine("printed")).isEqualTo("0");
+    Rig.until(() -> !site.runs("script"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void whatItLeavesGoesOnOnlyIfItSucceeds(int code) throws IOException {
+    Process worker =
+        site.startApart(
+            "sleep 600 & echo $! >child; " + AWAIT_GO + KILL_WORKER + "exit " + code,
+            "effect: write, run: [./it]");
+    site.submit("effect: write, timeout: 5m");
+    assertThat(site.runs("child")).isTrue();
+    ProcessHandle keeper = keepersOf(worker).findFirst().orElseThrow();
+    assumeTrue(
+        Version.parse(System.getProperty("os.version").split("[^0-9.]", 2)[0])
+                .compareTo(Version.parse("6.15"))
+            >= 0);
+    Rig.until(() -> Files.isSymbolicLink(Path.of("/proc/" + keeper.pid() + "/fd/6")));
+
+    Files.createFile(directory.resolve("go"));
+
+    Rig.until(() -> !isKeeper(keeper));
+    assertThat(site.runs("child")).isEqualTo(code == 0);
   }
 
   @Test
@@ -86,7 +138,11 @@ class SignalledWorkerTest {
   }
 
   private static Stream<ProcessHandle> keepersOf(Process worker) {
-    return worker.children().filter(it -> it.info().command().orElse("").endsWith("/java"));
+    return worker.children().filter(SignalledWorkerTest::isKeeper);
+  }
+
+  private static boolean isKeeper(ProcessHandle process) {
+    return process.info().commandLine().orElse("").contains(" keeper ");
   }
 
   @Test

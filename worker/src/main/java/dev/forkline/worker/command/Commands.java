@@ -12,7 +12,9 @@ import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +27,7 @@ public final class Commands implements AutoCloseable {
   private static final int SHOWN_ERROR_CHARS = 380;
 
   private final LongSupplier clock;
-  private final Keeper keeper = new Keeper();
+  private final Set<KeptPipes> kept = ConcurrentHashMap.newKeySet();
   private final Map<String, Runner> runners = new HashMap<>();
 
   /** No program inherits a variable of Forkline's, or one that holds the {@code token}. */
@@ -41,7 +43,7 @@ public final class Commands implements AutoCloseable {
         .removeIf(it -> it.getKey().startsWith("FORKLINE_") || it.getValue().contains(token));
     commands.forEach((name, command) -> runners.put(name, new Runner(name, command, inherited)));
     if (!commands.isEmpty()) {
-      keeper.warm();
+      ProcessSession.PIPES.execute(Linux::load);
     }
   }
 
@@ -49,10 +51,10 @@ public final class Commands implements AutoCloseable {
     requireNonNull(runners.get(order.verdicts().tool().command())).submit(order);
   }
 
-  /** Leaves the programs that run to their keeper, as the worker's death would. */
+  /** Leaves the programs that run to their keepers, as the worker's death would. */
   @Override
   public void close() {
-    keeper.close();
+    kept.forEach(KeptPipes::leaveToKeeper);
   }
 
   /** Nothing has run. All but a missing program is this worker's trouble, which may pass. */
@@ -90,7 +92,7 @@ public final class Commands implements AutoCloseable {
       this.command = command;
       environment = new HashMap<>(inherited);
       environment.putAll(command.environment());
-      servers = new StdioServers(command, environment, keeper);
+      servers = new StdioServers(command, environment, kept);
       threads =
           new ThreadPoolExecutor(
               command.atOnce(),
@@ -125,7 +127,7 @@ public final class Commands implements AutoCloseable {
     }
 
     private @Nullable Outcome make(CommandOrder order) {
-      keeper.awaitStart();
+      Linux.load();
       order.room().endWait();
       var time = new CommandTime(order, clock);
       try {
@@ -134,7 +136,7 @@ public final class Commands implements AutoCloseable {
         }
         return command.mcpTools() != null
             ? servers.call(order, time)
-            : new ProgramCall(command, order, time).make(environment, keeper);
+            : new ProgramCall(command, order, time).make(environment, kept);
       } catch (InterruptedException | RuntimeException | StackOverflowError bug) {
         return Verdicts.unreadable(bug);
       } finally {

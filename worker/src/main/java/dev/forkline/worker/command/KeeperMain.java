@@ -1,64 +1,104 @@
 package dev.forkline.worker.command;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.IOException;
-import java.io.ObjectInputStream;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-/**
- * The process that outlives a worker. It holds the pipes of the worker's programs, and hears each
- * one's {@link Will}. When its input ends it carries those out, and exits.
- */
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Does for one program what its dead worker would have done. Its {@link Keeper} starts this. */
 final class KeeperMain {
-  /** Its answer to each message. */
-  static final int HEARD = 6;
+  private static final long LOOK_MILLIS = 20;
+  private static final int MOST_LOOKS = 100;
+  private static final long READING_NANOS = 1_000_000_000;
+
+  // As keeper.sh has opened them.
+  private static final PipeEnd OUTPUT = new PipeEnd(3);
+  private static final PipeEnd ERRORS = new PipeEnd(4);
+  private static final PipeEnd INPUT = new PipeEnd(5);
+  private static final ProcessFile PROGRAM = new ProcessFile(6);
 
   private KeeperMain() {}
 
-  public static void main(String[] args) throws ClassNotFoundException {
-    // A signal to all of a service's processes only begins the worker's drain.
-    Thread main = Thread.currentThread();
-    Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> Uninterruptibles.joinUninterruptibly(main)));
-    // This opens every jar, which an upgrade may remove before they are needed.
-    var _ = ClassLoader.getSystemResource("in none of them");
-
-    var wards = new HashMap<PipeEnd.Address, Ward>();
-    try (var worker = new ObjectInputStream(System.in)) {
-      Linux.load();
-      while (true) {
-        if (worker.readObject() instanceof Will will && !heed(will, wards)) {
-          System.out.close(); // A worker that lives then replaces this process.
-        }
-        System.out.write(HEARD);
-        System.out.flush();
-      }
-    } catch (IOException workerHasGone) {
-      List<Thread> threads =
-          wards.values().stream().map(ward -> Thread.ofPlatform().start(ward::seeOut)).toList();
-      threads.forEach(Uninterruptibles::joinUninterruptibly);
+  public static void main(String[] args)
+      throws ClassNotFoundException, IOException, InterruptedException {
+    Will will = Will.in(args[0]);
+    ProcessTree tree = will.tree() != null ? will.tree() : findByPipes();
+    if (tree != null) {
+      end(will, tree);
     }
   }
 
-  private static boolean heed(Will will, Map<PipeEnd.Address, Ward> wards) {
-    Ward ward = wards.get(will.output());
-    if (will.wish() instanceof Will.Forget) {
-      if (ward != null) {
-        wards.remove(will.output());
-        ward.close();
+  private static void end(Will will, ProcessTree tree) throws IOException, InterruptedException {
+    switch (will.wish()) {
+      case Will.AwaitExit(long dueAt) -> {
+        drain(OUTPUT);
+        if (!tree.exitsBy(dueAt) || tree.leader().showsAFailure() || PROGRAM.showsAFailure()) {
+          tree.kill();
+        }
       }
-    } else if (ward != null) {
-      ward.amend(will);
-    } else {
-      try {
-        wards.put(will.output(), new Ward(will));
-      } catch (IOException e) {
-        System.err.println("The keeper cannot hold a command's pipes: " + e.getMessage());
-        return false;
+      case Will.AwaitAnswer(String request, long dueAt, ProcessTree onceAnswered) -> {
+        OutputStream requests = INPUT.writer();
+        var wire = new StdioWire(OUTPUT.reader(), requests);
+        var ending = wire.expect(request, _ -> {});
+        wire.listen(() -> {});
+        // An answer may have come in time, while this process was starting.
+        ending.completeOnTimeout(
+            new StdioWire.Ending.TimedOut(),
+            Math.max(dueAt - System.nanoTime(), READING_NANOS),
+            NANOSECONDS);
+        if (ending.join() instanceof StdioWire.Ending.Answered answer && !answer.isError()) {
+          requests.close();
+          INPUT.close();
+          onceAnswered.killOnceClosed();
+        } else {
+          tree.kill();
+        }
       }
+      case Will.Close() -> {
+        drain(OUTPUT);
+        if (will.hasInput()) {
+          INPUT.close();
+        }
+        tree.killOnceClosed();
+      }
+      case Will.Kill() -> tree.kill();
     }
-    return true;
+  }
+
+  /** For a worker that died just as it started the program. Null if it had not. */
+  private static @Nullable ProcessTree findByPipes() throws IOException, InterruptedException {
+    String output = OUTPUT.name();
+    String errors = ERRORS.name();
+    for (int looks = 0; looks < MOST_LOOKS && !(OUTPUT.isHungUp() && ERRORS.isHungUp()); looks++) {
+      Optional<ProcessEntry.Identity> leader =
+          ProcessEntry.allRunning().stream()
+              .filter(it -> it.session() == it.id().pid())
+              .filter(it -> it.opened(1).equals(output) || it.opened(2).equals(errors))
+              .map(ProcessEntry::id)
+              .min(
+                  comparingLong(ProcessEntry.Identity::startedAt)
+                      .thenComparing(ProcessEntry.Identity::pid));
+      if (leader.isPresent()) {
+        return ProcessTree.of(leader.get());
+      }
+      Thread.sleep(LOOK_MILLIS);
+    }
+    return null;
+  }
+
+  private static void drain(PipeEnd pipe) throws IOException {
+    InputStream reader = pipe.reader();
+    ProcessSession.PIPES.execute(
+        () -> {
+          try (reader) {
+            reader.transferTo(OutputStream.nullOutputStream());
+          } catch (IOException e) {
+            System.err.println("The keeper cannot read a command's output: " + e);
+          }
+        });
   }
 }

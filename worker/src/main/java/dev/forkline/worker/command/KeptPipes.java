@@ -6,6 +6,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,16 +25,18 @@ final class KeptPipes implements AutoCloseable {
   /** It leads nowhere, unless the program is a server. */
   final OutputStream input;
 
-  private final Keeper keeper;
+  private final Set<KeptPipes> kept;
   private final List<Closeable> opened = new ArrayList<>();
   private final PipeEnd.Pipe outputPipe;
   private final PipeEnd.Pipe errorPipe;
   private final PipeEnd.@Nullable Pipe inputPipe;
   private @Nullable Will will;
+  private Keeper keeper;
+  private @Nullable ProcessFile program;
 
-  /** Returns once the keeper holds them too. */
-  KeptPipes(Keeper keeper, boolean ofServer, Will.Wish wish) throws IOException {
-    this.keeper = keeper;
+  /** Returns once a keeper holds them too. They are among the {@code kept} until let go. */
+  KeptPipes(Set<KeptPipes> kept, boolean ofServer, Will.Wish wish) throws IOException {
+    this.kept = kept;
     try {
       outputPipe = newPipe();
       errorPipe = newPipe();
@@ -41,15 +45,12 @@ final class KeptPipes implements AutoCloseable {
       errors = noted(errorPipe.reading().reader());
       input =
           inputPipe == null ? OutputStream.nullOutputStream() : noted(inputPipe.writing().writer());
-      var first =
-          new Will(
-              outputPipe.reading().address(),
-              errorPipe.reading().address(),
-              inputPipe == null ? null : inputPipe.writing().address(),
-              null,
-              wish);
-      keeper.entrust(first);
-      will = first;
+      synchronized (this) {
+        var first = new Will(ofServer, null, wish);
+        keeper = newKeeper(first);
+        will = first;
+      }
+      kept.add(this);
     } catch (IOException e) {
       opened.forEach(KeptPipes::close);
       throw e;
@@ -67,6 +68,7 @@ final class KeptPipes implements AutoCloseable {
 
   synchronized void started(ProcessTree tree) {
     if (will != null) {
+      program = inputPipe == null ? ProcessFile.of(tree.leader()) : null;
       bequeath(tree, will.wish());
     }
   }
@@ -74,8 +76,7 @@ final class KeptPipes implements AutoCloseable {
   /** Tells the keeper what to do if the worker dies from now on. */
   synchronized void bequeath(@Nullable ProcessTree tree, Will.Wish wish) {
     if (will != null) {
-      will = will.with(tree, wish);
-      keeper.amend(will);
+      amend(will.with(tree, wish));
     }
   }
 
@@ -86,8 +87,7 @@ final class KeptPipes implements AutoCloseable {
     }
     handOver(outputPipe.reading(), output);
     handOver(errorPipe.reading(), errors);
-    bequeath(null, new Will.Forget());
-    will = null;
+    forget(Keeper::dismiss);
     endInput();
     outputPipe.reading().close();
     errorPipe.reading().close();
@@ -97,8 +97,7 @@ final class KeptPipes implements AutoCloseable {
   synchronized void endInput() {
     if (inputPipe != null) {
       if (will != null) {
-        will = will.withoutInput();
-        keeper.amend(will);
+        amend(will.withoutInput());
       }
       close(input);
       inputPipe.writing().close();
@@ -108,9 +107,54 @@ final class KeptPipes implements AutoCloseable {
   /** For pipes that no program has got. */
   @Override
   public synchronized void close() {
-    bequeath(null, new Will.Forget());
-    will = null;
+    forget(Keeper::dismiss);
     opened.forEach(KeptPipes::close);
+  }
+
+  /** As the worker's death would. */
+  synchronized void leaveToKeeper() {
+    forget(Keeper::leave);
+  }
+
+  private void forget(Consumer<Keeper> parting) {
+    will = null;
+    parting.accept(keeper);
+    kept.remove(this);
+    if (program != null) {
+      program.close();
+      program = null;
+    }
+  }
+
+  private void amend(Will next) {
+    will = next;
+    try {
+      keeper.tell(next, program);
+    } catch (IOException gone) {
+      replace(keeper);
+    }
+  }
+
+  private Keeper newKeeper(Will first) throws IOException {
+    var next =
+        new Keeper(
+            outputPipe.reading(),
+            errorPipe.reading(),
+            inputPipe != null && first.hasInput() ? inputPipe.writing() : null);
+    next.tell(first, program);
+    next.whenGone(() -> replace(next));
+    return next;
+  }
+
+  /** The program runs already, so it goes on even if no keeper can be had. */
+  private synchronized void replace(Keeper gone) {
+    try {
+      if (will != null && gone.equals(keeper)) {
+        keeper = newKeeper(will);
+      }
+    } catch (IOException e) {
+      LOG.warn("A command has no keeper: {}", e.getMessage());
+    }
   }
 
   private PipeEnd.Pipe newPipe() throws IOException {

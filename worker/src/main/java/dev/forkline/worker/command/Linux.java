@@ -12,7 +12,6 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.Path;
 import java.util.List;
 
 /** The system calls that Java has no method for. */
@@ -20,20 +19,46 @@ final class Linux {
   static final int SIGKILL = 9;
   static final int SIGSTOP = 19;
 
-  private static final int O_WRONLY = 1;
   private static final int O_CLOEXEC = 0x80000;
+  private static final long PIDFD_OPEN = 434;
+  private static final long PIDFD_GET_INFO = 0xC040FF0BL;
+  private static final long PIDFD_INFO_EXIT = 8;
 
   private static final MethodHandle KILL = function("kill", List.of(JAVA_INT, JAVA_INT));
   private static final MethodHandle PIPE = function("pipe2", List.of(ADDRESS, JAVA_INT));
   private static final MethodHandle POLL = function("poll", List.of(ADDRESS, JAVA_LONG, JAVA_INT));
   private static final MethodHandle CLOSE = function("close", List.of(JAVA_INT));
-  private static final MethodHandle OPEN =
-      function("open", List.of(ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
+
+  private static final MethodHandle SYSCALL =
+      function(
+          "syscall", List.of(JAVA_LONG, JAVA_LONG, JAVA_LONG), Linker.Option.firstVariadicArg(1));
+  private static final MethodHandle IOCTL =
+      function("ioctl", List.of(JAVA_INT, JAVA_LONG, ADDRESS), Linker.Option.firstVariadicArg(2));
 
   private Linux() {}
 
   /** Links the functions now, which is slow. */
   static void load() {}
+
+  /** Where any process finds what this one has open under that number. */
+  static String pathOf(int descriptor) {
+    return "/proc/" + ProcessHandle.current().pid() + "/fd/" + descriptor;
+  }
+
+  /** A pidfd, or a negative number. */
+  static int openProcess(int pid) {
+    return call(SYSCALL, PIDFD_OPEN, (long) pid, 0L);
+  }
+
+  /** That of a pidfd's process, or 0 if Linux does not tell. */
+  static int exitStatus(int descriptor) {
+    try (Arena arena = Arena.ofConfined()) {
+      // The first field of pidfd_info says what is wanted, and the last is the status.
+      MemorySegment info = arena.allocate(JAVA_LONG, 8);
+      info.set(JAVA_LONG, 0, PIDFD_INFO_EXIT);
+      return call(IOCTL, descriptor, PIDFD_GET_INFO, info) == 0 ? info.getAtIndex(JAVA_INT, 15) : 0;
+    }
+  }
 
   /** Returns false if the process has gone, or is another user's. */
   static boolean signal(int pid, int signal) {
@@ -48,17 +73,6 @@ final class Linux {
         throw new IOException("too many files are open for another pipe");
       }
       return ends.toArray(JAVA_INT);
-    }
-  }
-
-  static int open(Path path, boolean toWrite) throws IOException {
-    try (Arena arena = Arena.ofConfined()) {
-      int flags = O_CLOEXEC | (toWrite ? O_WRONLY : 0);
-      int descriptor = call(OPEN, arena.allocateFrom(path.toString()), flags);
-      if (descriptor < 0) {
-        throw new IOException("cannot open " + path);
-      }
-      return descriptor;
     }
   }
 

@@ -7,11 +7,9 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.Serializable;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
 
 /**
  * One end of a pipe. Java's own pipes cannot be shared before their program starts, and are closed
@@ -20,39 +18,26 @@ import java.nio.file.Path;
 final class PipeEnd implements AutoCloseable {
   record Pipe(PipeEnd reading, PipeEnd writing) {}
 
-  /** Where another process finds an end, and which pipe it should find there. */
-  record Address(String path, String pipe, boolean toWrite) implements Serializable {
-    PipeEnd open() throws IOException {
-      var end = new PipeEnd(Linux.open(Path.of(path), toWrite), toWrite);
-      if (!end.address().pipe.equals(pipe)) {
-        end.close();
-        throw new IOException(path + " has been closed");
-      }
-      return end;
-    }
-  }
-
   private final int descriptor;
-  private final boolean toWrite;
+
   private boolean closed;
 
-  private PipeEnd(int descriptor, boolean toWrite) {
+  PipeEnd(int descriptor) {
     this.descriptor = descriptor;
-    this.toWrite = toWrite;
   }
 
   static Pipe newPipe() throws IOException {
     int[] ends = Linux.pipe();
-    return new Pipe(new PipeEnd(ends[0], false), new PipeEnd(ends[1], true));
+    return new Pipe(new PipeEnd(ends[0]), new PipeEnd(ends[1]));
   }
 
   File file() {
-    return new File("/proc/" + ProcessHandle.current().pid() + "/fd/" + descriptor);
+    return new File(Linux.pathOf(descriptor));
   }
 
-  Address address() throws IOException {
-    return new Address(
-        file().getPath(), Files.readSymbolicLink(file().toPath()).toString(), toWrite);
+  /** Such as {@code pipe:[7]}. */
+  String name() throws IOException {
+    return Files.readSymbolicLink(file().toPath()).toString();
   }
 
   /** It is closed by itself, which wakes a thread that waits in it. */

@@ -19,6 +19,14 @@ record ProcessEntry(Identity id, int parent, int session, boolean stopped) {
       return read(pid).map(ProcessEntry::id).orElse(new Identity(pid, -1));
     }
 
+    /** Known only while nobody has reaped it. */
+    boolean showsAFailure() {
+      String[] fields = fieldsOf(pid);
+      return fields.length > 49
+          && Long.parseLong(fields[19]) == startedAt
+          && !fields[49].equals("0");
+    }
+
     boolean runs() {
       return read(pid).filter(it -> it.id.equals(this)).isPresent();
     }
@@ -44,23 +52,27 @@ record ProcessEntry(Identity id, int parent, int session, boolean stopped) {
   }
 
   private static Optional<ProcessEntry> read(int pid) {
+    String[] fields = fieldsOf(pid);
+    // A process is shown as a zombie once its first thread ends, while others may still run.
+    boolean ended =
+        fields.length < 20 || ("ZX".contains(fields[0]) && Integer.parseInt(fields[17]) <= 1);
+    return ended
+        ? Optional.empty()
+        : Optional.of(
+            new ProcessEntry(
+                new Identity(pid, Long.parseLong(fields[19])),
+                Integer.parseInt(fields[1]),
+                Integer.parseInt(fields[3]),
+                fields[0].equalsIgnoreCase("T")));
+  }
+
+  private static String[] fieldsOf(int pid) {
     try {
       String line = Files.readString(Path.of("/proc/" + pid + "/stat"), ISO_8859_1);
       // The program's name comes before these, and may itself hold spaces and brackets.
-      String[] fields = line.substring(line.lastIndexOf(')') + 1).strip().split(" ", -1);
-      // A process is shown as a zombie once its first thread ends, while others may still run.
-      boolean ended =
-          fields.length < 20 || ("ZX".contains(fields[0]) && Integer.parseInt(fields[17]) <= 1);
-      return ended
-          ? Optional.empty()
-          : Optional.of(
-              new ProcessEntry(
-                  new Identity(pid, Long.parseLong(fields[19])),
-                  Integer.parseInt(fields[1]),
-                  Integer.parseInt(fields[3]),
-                  fields[0].equalsIgnoreCase("T")));
+      return line.substring(line.lastIndexOf(')') + 1).strip().split(" ", -1);
     } catch (IOException gone) {
-      return Optional.empty();
+      return new String[0];
     }
   }
 }

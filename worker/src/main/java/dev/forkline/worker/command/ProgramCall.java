@@ -23,6 +23,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ final class ProgramCall {
     verdicts = order.verdicts();
   }
 
-  Outcome make(Map<String, String> environment, Keeper keeper) throws InterruptedException {
+  Outcome make(Map<String, String> environment, Set<KeptPipes> kept) throws InterruptedException {
     // From a pipe, the program would get too few of them, or none, if this worker died just now.
     File args = null;
     ProcessSession session;
@@ -58,7 +59,7 @@ final class ProgramCall {
       } catch (IOException e) {
         return new Outcome.NotApplied("its worker cannot write a temporary file: " + e, 0, false);
       }
-      var pipes = new KeptPipes(keeper, false, new Will.AwaitExit(time.dueAtNanos()));
+      var pipes = new KeptPipes(kept, false, new Will.AwaitExit(time.dueAtNanos()));
       if (!time.mayBegin()) {
         pipes.close();
         return new Outcome.NotSent();

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +30,7 @@ final class StdioServers {
   private static final long EXIT_MILLIS = 1_000;
 
   private final CommandConfig command;
-  private final Keeper keeper;
+  private final Set<KeptPipes> allPipes;
   private final Map<String, String> environment;
 
   /** From the least lately used. */
@@ -38,8 +39,8 @@ final class StdioServers {
   /** How many of those no call has needed since the last sweep; negative if none is due. */
   private int unneeded = -1;
 
-  StdioServers(CommandConfig command, Map<String, String> environment, Keeper keeper) {
-    this.keeper = keeper;
+  StdioServers(CommandConfig command, Map<String, String> environment, Set<KeptPipes> allPipes) {
+    this.allPipes = allPipes;
     this.command = command;
     this.environment = environment;
   }
@@ -105,7 +106,7 @@ final class StdioServers {
   }
 
   private StdioServer start() throws IOException {
-    var pipes = new KeptPipes(keeper, true, new Will.Close());
+    var pipes = new KeptPipes(allPipes, true, new Will.Close());
     return new StdioServer(new ProcessSession(command, environment, pipes, null), this::dropIfIdle);
   }
 

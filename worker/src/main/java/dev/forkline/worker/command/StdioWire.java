@@ -25,7 +25,12 @@ final class StdioWire {
 
   /** How a request ended. */
   sealed interface Ending {
-    record Answered(JSONRPCResponse response) implements Ending {}
+    record Answered(JSONRPCResponse response) implements Ending {
+      boolean isError() {
+        return !(response.result() instanceof Map<?, ?> result)
+            || Boolean.TRUE.equals(result.get("isError"));
+      }
+    }
 
     record TooLarge() implements Ending {}
 

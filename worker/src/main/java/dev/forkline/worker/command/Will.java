@@ -1,22 +1,22 @@
 package dev.forkline.worker.command;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
 import java.io.Serializable;
+import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What its {@link Keeper} is to do with one program if the worker dies now. Both processes run the
  * same code, and nothing of it is stored.
  *
- * @param input null if the program reads a file, or its input has ended
+ * @param hasInput false if the program reads a file, or its input has ended
  * @param tree null until the worker has heard that the program has started
  */
-record Will(
-    PipeEnd.Address output,
-    PipeEnd.Address errors,
-    PipeEnd.@Nullable Address input,
-    @Nullable ProcessTree tree,
-    Wish wish)
-    implements Serializable {
+record Will(boolean hasInput, @Nullable ProcessTree tree, Wish wish) implements Serializable {
   /** Times are those of {@link System#nanoTime}, which on Linux all processes share. */
   sealed interface Wish extends Serializable {}
 
@@ -30,13 +30,25 @@ record Will(
 
   record Kill() implements Wish {}
 
-  record Forget() implements Wish {}
-
   Will with(@Nullable ProcessTree processes, Wish next) {
-    return new Will(output, errors, input, processes, next);
+    return new Will(hasInput, processes, next);
   }
 
   Will withoutInput() {
-    return new Will(output, errors, null, tree, wish);
+    return new Will(false, tree, wish);
+  }
+
+  String asWord() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new ObjectOutputStream(bytes)) {
+      out.writeObject(this);
+    }
+    return Base64.getEncoder().encodeToString(bytes.toByteArray());
+  }
+
+  static Will in(String word) throws IOException, ClassNotFoundException {
+    return (Will)
+        new ObjectInputStream(new ByteArrayInputStream(Base64.getDecoder().decode(word)))
+            .readObject();
   }
 }
