@@ -151,6 +151,32 @@ class GrowthTest {
     }
   }
 
+  @Test
+  @Tag("long")
+  void aGroupThatLosesItsMajorityInFoundingIsFoundedAnew() throws IOException {
+    try (var cluster = TestCluster.start(directory, 5, 1)) {
+      Topology first = topologyOf(cluster.any());
+      RunningCoordinator asked = cluster.node(first.group(0).members().getFirst());
+      List<String> lost =
+          first.staying().stream().filter(id -> !first.group(0).isHeldBy(id)).toList();
+      lost.forEach(id -> cluster.node(id).parts.host.close());
+      assertThat(asked.grow(4, UUID.randomUUID().toString()).join())
+          .isInstanceOf(Verdict.Accepted.class);
+      assertThat(topologyOf(asked).group(1).members()).containsAll(lost);
+
+      for (String id : lost) {
+        cluster.stop(id);
+        assertThat(asked.removeCoordinator(id, UUID.randomUUID().toString()).join())
+            .isInstanceOf(Verdict.Accepted.class);
+      }
+
+      awaitGrown(cluster);
+      lost.forEach(
+          id ->
+              TestCluster.await(id + " to leave", () -> topologyOf(asked).coordinators().get(id)));
+    }
+  }
+
   private static Topology topologyOf(RunningCoordinator node) {
     return node.parts.metadata.requireTopology();
   }

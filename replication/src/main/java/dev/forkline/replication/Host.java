@@ -18,7 +18,12 @@ public interface Host extends AutoCloseable {
    * Founds a group of which this node is a member. It is a one-time act, which does nothing if the
    * node knows the group. One member is enough; the group starts once all its members run.
    */
-  void found(int group, List<Member> members) throws IOException;
+  void found(GroupName name, List<Member> members) throws IOException;
+
+  /**
+   * Deletes this node's replica if that is of an earlier generation, and takes no such one again.
+   */
+  void supersede(GroupName name) throws IOException;
 
   @Nullable Log log(int group);
 

@@ -28,7 +28,7 @@ class LogTest extends ClusterStory {
   @Test
   void foundingOnOneMemberIsEnough() throws Exception {
     cluster.start("a", "b", "c");
-    cluster.host("a").found(GROUP, cluster.members("a", "b", "c"));
+    cluster.host("a").found(new GroupName(GROUP, 0), cluster.members("a", "b", "c"));
     cluster.assertNothingLost("a", "b", "c");
   }
 

@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.growing;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.forkline.coordinator.clock.ClusterClock;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * On the node that leads the metadata group, asks how far the shards are, and proposes each next
@@ -29,8 +31,9 @@ public final class Grower {
   @Since(Formats.FOURTH)
   record HowFar() {}
 
+  /** {@code generations} are those of its sender's topology, or null for none. */
   @Since(Formats.FOURTH)
-  record SoFar(List<Headway> groups) {}
+  record SoFar(List<Headway> groups, @Since(Formats.FIFTH) @Nullable Integer generations) {}
 
   private static final PeerQuestion<HowFar, SoFar> HEADWAY =
       new PeerQuestion<>("headway", HowFar.class, SoFar.class);
@@ -49,7 +52,17 @@ public final class Grower {
     this.peers = peers;
     this.metadata = metadata;
     this.clock = clock;
-    peers.answer(HEADWAY, _ -> completedFuture(new SoFar(own.get())));
+    peers.answer(
+        HEADWAY,
+        _ -> {
+          int known = generations();
+          return completedFuture(new SoFar(own.get(), known == 0 ? null : Integer.valueOf(known)));
+        });
+  }
+
+  private int generations() {
+    Topology topology = metadata.topology();
+    return topology == null ? 0 : topology.generations();
   }
 
   /** Called every {@link #EVERY_MILLIS}. It never blocks. */
@@ -59,7 +72,7 @@ public final class Grower {
         && topology.hasGrowthToTend()
         && asking.isDone()
         && peers.self().equals(peers.leader(Topology.METADATA))) {
-      asking = headway().thenAccept(reports -> advance(topology, reports));
+      asking = headway(topology.generations()).thenAccept(reports -> advance(topology, reports));
     }
   }
 
@@ -70,15 +83,20 @@ public final class Grower {
       return completedFuture(Optional.empty());
     }
     CompletableFuture<List<Headway>> reports =
-        growth.isUnderWay() ? headway() : completedFuture(List.of());
+        growth.isUnderWay() ? headway(generations()) : completedFuture(List.of());
     return reports.thenApply(all -> Optional.of(GrowthReport.of(growth, all)));
   }
 
-  /** Of every group whose leader answers at once. */
-  private CompletableFuture<List<Headway>> headway() {
+  /** Of every group whose leader answers at once, and would know if it had been placed anew. */
+  private CompletableFuture<List<Headway>> headway(int generations) {
     return peers
         .askAll(HEADWAY, new HowFar(), ASK_MILLIS)
-        .thenApply(all -> all.values().stream().flatMap(it -> it.groups().stream()).toList());
+        .thenApply(
+            all ->
+                all.values().stream()
+                    .filter(it -> requireNonNullElse(it.generations(), 0) == generations)
+                    .flatMap(it -> it.groups().stream())
+                    .toList());
   }
 
   private void advance(Topology topology, List<Headway> reports) {

@@ -86,10 +86,10 @@ public final class Nursery {
       return;
     }
     Log log = host.log(group);
-    if (log != null) {
+    if (log != null && !topology.hasSuperseded(log)) {
       goOnWithoutTheAbsent(log, topology);
     } else if (isUnderWay(topology) || disk.getUsableSpace() >= LEAST_FREE_TO_FOUND_BYTES) {
-      host.found(group, topology.members(group));
+      host.found(topology.groupName(group), topology.members(group));
     }
   }
 

@@ -18,6 +18,7 @@ import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Member;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -112,6 +113,10 @@ public final class Mover implements AutoCloseable {
       // A copy that is not current is good enough to find an heir in, and for nothing else.
       boolean current = metadata.isCurrent() || hasDeparted(topology);
       for (Log log : host.logs()) {
+        if (topology.hasSuperseded(log)) {
+          host.supersede(topology.groupName(log.group()));
+          continue;
+        }
         if (!topology.isFounded(log.group())) {
           continue;
         }
@@ -129,7 +134,7 @@ public final class Mover implements AutoCloseable {
           strays.forget();
         }
       }
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       LOG.warn("Could not move a replica, and will try again", e);
     }
   }

@@ -10,6 +10,7 @@ import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.growth.Growth;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +73,11 @@ record Decision(@Nullable Update update, Verdict verdict) {
       }
     }
 
-    return reshape(now, Placement.next(next, live.stream().map(Contact::id).toList(), dead));
+    List<String> healthy = live.stream().map(Contact::id).toList();
+    if (now.format() >= Formats.FIFTH) {
+      next = Placement.withLostGroupsAnew(next, healthy, dead);
+    }
+    return reshape(now, Placement.next(next, healthy, dead));
   }
 
   /** The wall clock of the one machine that ran the restore may have been wrong. */

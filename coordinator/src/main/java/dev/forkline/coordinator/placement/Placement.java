@@ -2,6 +2,7 @@ package dev.forkline.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.growth.Growth;
 import dev.forkline.core.state.Sharding;
 import java.util.Collection;
 import java.util.Collections;
@@ -83,8 +84,7 @@ public final class Placement {
     for (int i = 0; i <= empty.shards(); i++) {
       int group = i < empty.shards() ? i : Topology.METADATA;
       List<String> members = new Placement(topology, all).firstMembers(group);
-      topology =
-          topology.assign(group, new Assignment(members, List.of(), members.getFirst(), 0, false));
+      topology = topology.assign(group, Assignment.first(members, members.getFirst(), null));
     }
     for (Topology before = empty; !topology.equals(before); ) {
       before = topology;
@@ -105,9 +105,40 @@ public final class Placement {
         List<String> members = new Placement(next, healthy).firstMembers(group);
         String leader =
             Collections.min(members, Comparator.comparingInt(id -> led.getOrDefault(id, 0)));
-        next = next.assign(group, new Assignment(members, List.of(), leader, 0, false));
+        next = next.assign(group, Assignment.first(members, leader, null));
       }
       led.merge(next.group(group).leader(), 1, Integer::sum);
+    }
+    return next;
+  }
+
+  /**
+   * Gives new members to each group that lost its majority before it was founded. It holds nothing,
+   * and could neither begin nor move.
+   */
+  public static Topology withLostGroupsAnew(
+      Topology topology, Collection<String> healthy, Collection<String> dead) {
+    Growth growth = topology.growth();
+    List<String> staying = topology.staying();
+    if (growth == null
+        || staying.stream().filter(healthy::contains).count()
+            < Math.min(topology.replicas(), staying.size())) {
+      return topology;
+    }
+    Topology next = topology;
+    for (int group : topology.groups().keySet()) {
+      List<String> former = topology.group(group).members();
+      long lost =
+          former.stream()
+              .filter(id -> !healthy.contains(id) && (dead.contains(id) || !staying.contains(id)))
+              .count();
+      if (!topology.isFounded(group) && 2 * lost >= former.size()) {
+        List<String> members = new Placement(next, healthy).firstMembers(group);
+        int generation = topology.groupName(group).generation() + 1;
+        next =
+            next.assign(group, Assignment.first(members, members.getFirst(), generation))
+                .with(growth.withReportsVoided());
+      }
     }
     return next;
   }

@@ -1,10 +1,13 @@
 package dev.forkline.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.growth.Growth;
+import dev.forkline.replication.GroupName;
+import dev.forkline.replication.Log;
 import dev.forkline.replication.Member;
 import java.util.Collection;
 import java.util.Collections;
@@ -71,6 +74,21 @@ public record Topology(
   /** A node can be sent a replica of a new shard before its copy has the group. */
   public boolean has(int group) {
     return groups.containsKey(group);
+  }
+
+  /** What the group's replicas call it. */
+  public GroupName groupName(int group) {
+    return new GroupName(group, has(group) ? requireNonNullElse(group(group).generation(), 0) : 0);
+  }
+
+  /** Whether a replica's group has been placed anew since it was made. */
+  public boolean hasSuperseded(Log replica) {
+    return replica.generation() < groupName(replica.group()).generation();
+  }
+
+  /** It rises whenever a group is placed anew. */
+  public int generations() {
+    return groups.keySet().stream().mapToInt(group -> groupName(group).generation()).sum();
   }
 
   /** False for a new shard until the cluster has grown to it. */

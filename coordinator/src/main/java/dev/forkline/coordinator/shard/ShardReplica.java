@@ -79,11 +79,11 @@ final class ShardReplica implements Machine {
   }
 
   @Nullable StewardShell steward() {
-    return steward;
+    return shards.isSuperseded(log) ? null : steward;
   }
 
   synchronized void serve(long raftTerm, int count, @Nullable Descent descent) {
-    if (raftTerm == electedIn) {
+    if (raftTerm == electedIn && !shards.isSuperseded(log)) {
       var seat = new ShardTerm(log.group(), count, raftTerm, ClusterClock.MAX_SKEW_MILLIS, descent);
       LeaderShell next = shards.newTerm(log, seat, store, crashes);
       term = next;

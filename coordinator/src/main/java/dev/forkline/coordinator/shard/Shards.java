@@ -342,6 +342,12 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
         Math.min(topology.fewestCopies(), log.status().members().size()), named);
   }
 
+  /** Its group has been placed anew, and it is about to be deleted. */
+  boolean isSuperseded(Log log) {
+    Topology topology = node.metadata().topology();
+    return topology != null && topology.hasSuperseded(log);
+  }
+
   StewardShell newSteward(ShardReplica replica, Log log, long term, ShardStore store) {
     if (!node.metadata().requireTopology().isInUse(log.group())) {
       node.mesh().claim(log.group(), term); // It does not serve yet, but its parent must find it.
@@ -388,7 +394,10 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   }
 
   private CompletableFuture<StewardShell.Consigned> take(Consignment part) {
-    StewardShell steward = steward(part.child());
+    // Only a copy of the metadata in which it is founded is sure to name the child's generation.
+    Topology topology = node.metadata().topology();
+    StewardShell steward =
+        topology != null && topology.isFounded(part.child()) ? steward(part.child()) : null;
     return steward == null ? failedFuture(LeaderShell.deposed()) : steward.take(part);
   }
 

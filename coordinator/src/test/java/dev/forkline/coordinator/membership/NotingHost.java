@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.membership;
 
+import dev.forkline.replication.GroupName;
 import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.Log;
@@ -39,7 +40,10 @@ final class NotingHost implements Host {
   }
 
   @Override
-  public void found(int group, List<Member> members) {}
+  public void found(GroupName name, List<Member> members) {}
+
+  @Override
+  public void supersede(GroupName name) {}
 
   @Override
   public void setAddress(Member member) {}

@@ -3,7 +3,6 @@ package dev.forkline.coordinator.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.growth.Growth;
-import dev.forkline.testkit.KnownBug;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -258,7 +257,6 @@ class PlacementTest {
 
   /** An earlier release could leave it so. */
   @Test
-  @KnownBug("GR2")
   void aGroupThatLostItsMajorityBeforeItWasFoundedIsPlacedAnew() {
     Topology first =
         Topology.found("test", 1, 3, List.of(contact(0, 3), contact(1, 3), contact(2, 3)));
@@ -270,7 +268,20 @@ class PlacementTest {
             .removing(contact(1, 3).id())
             .removing(contact(2, 3).id());
 
-    assertThat(Placement.withGroupsFor(stuck, 2, stuck.staying()).group(1).members())
-        .containsExactlyInAnyOrderElementsOf(stuck.staying());
+    Topology anew = Placement.withLostGroupsAnew(stuck, stuck.staying(), List.of());
+
+    assertThat(anew.group(1).members()).containsExactlyInAnyOrderElementsOf(stuck.staying());
+    assertThat(anew.groupName(1).generation()).isEqualTo(1);
+    assertThat(anew.group(0)).as("one that is founded").isEqualTo(stuck.group(0));
+    assertThat(Placement.withLostGroupsAnew(anew, anew.staying(), List.of())).isEqualTo(anew);
+    assertThat(Placement.withLostGroupsAnew(stuck, stuck.coordinators().keySet(), List.of()))
+        .as("while they still run")
+        .isEqualTo(stuck);
+  }
+
+  @Test
+  void anAssignmentKeepsTheTextThatOlderLineagesHave() {
+    assertThat(Assignment.first(List.of("a"), "a", null))
+        .hasToString("Assignment[members=[a], outgoing=[], leader=a, moves=0, moving=false]");
   }
 }

@@ -136,6 +136,11 @@ public record Growth(
         : abandoned(why + ", " + MAX_FAILURES + " times", now);
   }
 
+  /** A step is taken only from the very growth that it was proposed for, which this is not. */
+  public Growth withReportsVoided() {
+    return at(stage, since + 1, setback);
+  }
+
   public Growth abandoned(String why, long now) {
     return isUnderWay() ? at(GrowthStage.ABANDONED, now, why) : this;
   }

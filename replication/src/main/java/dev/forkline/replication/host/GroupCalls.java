@@ -3,6 +3,7 @@ package dev.forkline.replication.host;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.forkline.replication.GroupName;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.wire.Message;
 import dev.forkline.replication.wire.ReplicaNetwork;
@@ -31,22 +32,22 @@ final class GroupCalls {
   private static final int BULK_BYTES = 64 << 10;
 
   private final ReplicaNetwork network;
-  private final int group;
+  private final int number;
   private final long electionMillis;
   private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
 
-  GroupCalls(ReplicaNetwork network, int group, long electionMillis) {
+  GroupCalls(ReplicaNetwork network, int number, long electionMillis) {
     this.network = network;
-    this.group = group;
+    this.number = number;
     this.electionMillis = electionMillis;
   }
 
   int group() {
-    return group;
+    return GroupName.of(number).group();
   }
 
   Message.Reply call(Member to, Message.Request request) throws IOException {
-    Message.Reply reply = network.call(to, group, request, timeoutMillis(request));
+    Message.Reply reply = network.call(to, number, request, timeoutMillis(request));
     if (reply instanceof Message.Failed(String reason)) {
       throw new IOException(to.id() + ": " + reason);
     }
@@ -63,7 +64,7 @@ final class GroupCalls {
       try {
         replies.add(call.get(due - System.nanoTime(), NANOSECONDS));
       } catch (ExecutionException | TimeoutException e) {
-        LOG.trace("A member of group {} is silent", group, e);
+        LOG.trace("A member of group {} is silent", group(), e);
       }
     }
     return replies;

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.forkline.replication.GroupName;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Log;
@@ -22,6 +23,7 @@ import dev.forkline.replication.wire.ReplicaDialer;
 import dev.forkline.replication.wire.ReplicaNetwork;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +45,10 @@ public final class LocalHost implements Host {
   private final Function<Log, Machine> machines;
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private final Map<String, Member> moved = new ConcurrentHashMap<>();
+
+  /** The latest that this process has heard of, by group. */
+  private final Map<Integer, Integer> generations = new HashMap<>();
+
   private final Marks marks;
   private final FileChannel lock;
   private final Listener listener;
@@ -86,13 +92,13 @@ public final class LocalHost implements Host {
             (to, group, request, timeout) ->
                 dialer.call(moved.getOrDefault(to.id(), to), group, request, timeout));
     for (int group : groups) {
-      open(dirOf(group));
+      open(dirOf(GroupName.of(group)));
     }
     listener.start(this::handle);
   }
 
-  private GroupDir dirOf(int group) {
-    return new GroupDir(config.dataDir(), group, room);
+  private GroupDir dirOf(GroupName name) {
+    return new GroupDir(config.dataDir(), name.number(), room);
   }
 
   private void open(GroupDir dir) throws IOException {
@@ -101,9 +107,12 @@ public final class LocalHost implements Host {
     replica.start();
   }
 
-  private Message.Reply handle(int group, Message.Request request) throws IOException {
-    Replica replica = replicas.get(group);
-    return replica != null ? replica.handle(request) : handleAbsent(dirOf(group), request);
+  private Message.Reply handle(int number, Message.Request request) throws IOException {
+    var name = GroupName.of(number);
+    Replica replica = replicas.get(name.group());
+    return replica != null && replica.generation() == name.generation()
+        ? replica.handle(request)
+        : handleAbsent(dirOf(name), request);
   }
 
   /**
@@ -116,8 +125,7 @@ public final class LocalHost implements Host {
     if (request instanceof Message.Probe(Standing asker, boolean invite)
         && (invite || asker.introduces(config.nodeId()))
         && (left.isEmpty() || isWantedBack(dir.group(), left.get(), asker, invite))
-        && !closed
-        && !replicas.containsKey(dir.group())) {
+        && makesWayFor(dir.name())) {
       dir.join(asker);
       open(dir);
     }
@@ -132,14 +140,30 @@ public final class LocalHost implements Host {
   }
 
   @Override
-  public synchronized void found(int group, List<Member> members) throws IOException {
+  public synchronized void found(GroupName name, List<Member> members) throws IOException {
     if (!names(members)) {
       throw new IllegalArgumentException(config.nodeId() + " is not one of " + members);
     }
-    GroupDir dir = dirOf(group);
-    if (!closed && !replicas.containsKey(group) && dir.tombstone().isEmpty()) {
+    GroupDir dir = dirOf(name);
+    if (makesWayFor(name) && dir.tombstone().isEmpty()) {
       dir.found(members, null);
       open(dir);
+    }
+  }
+
+  private boolean makesWayFor(GroupName name) throws IOException {
+    supersede(name);
+    return !closed
+        && !replicas.containsKey(name.group())
+        && generations.getOrDefault(name.group(), 0) == name.generation();
+  }
+
+  @Override
+  public synchronized void supersede(GroupName name) throws IOException {
+    generations.merge(name.group(), name.generation(), Math::max);
+    Replica held = replicas.get(name.group());
+    if (held != null && held.generation() < name.generation()) {
+      delete(held, List.of());
     }
   }
 
@@ -177,7 +201,8 @@ public final class LocalHost implements Host {
     }
     replica.supervisor().stop();
     replica.close(true);
-    dirOf(replica.group()).remove(new Tombstone(members, replica.supervisor().lastHeld()));
+    dirOf(new GroupName(replica.group(), replica.generation()))
+        .remove(new Tombstone(members, replica.supervisor().lastHeld()));
     return true;
   }
 
