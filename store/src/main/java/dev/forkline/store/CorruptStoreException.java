@@ -4,10 +4,19 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Stored files are damaged. Trying again will not help: another replica must supply them. */
-public final class CorruptStoreException extends IOException {
+public sealed class CorruptStoreException extends IOException {
   private static final long serialVersionUID = 1;
 
   CorruptStoreException(String what, @Nullable Throwable cause) {
     super("The store is corrupt: " + what, cause);
+  }
+
+  /** A record was lost while there was one replica, so no later one has it either. */
+  static final class BeyondRepair extends CorruptStoreException {
+    private static final long serialVersionUID = 1;
+
+    BeyondRepair(String problem) {
+      super(problem, null);
+    }
   }
 }

@@ -190,13 +190,12 @@ final class Expiry {
     return endings.size() == CHUNK;
   }
 
-  /** One that may be displaced belongs with another key, which its own name does not tell. */
   private boolean dropMovedKeys(Change change, Descent own) throws RocksDBException {
     List<SharedKey> keys =
         database.range(movedKeysFrom, Keys.ALL_APPLIED_KEYS.end(), RECEIPTS, SharedKey.class);
     for (SharedKey key : keys) {
       movedKeysFrom = Keys.appliedKey(key.id()).end();
-      if (!key.mayBeDisplaced() && key.id().shard(own.shards()) != own.shard()) {
+      if (key.knowsItsShard() && key.shard(own.shards()) != own.shard()) {
         change.delete(Keys.appliedKey(key.id()));
         change.delete(Keys.keyExpiry(key.forgottenAt(), key.id()));
         tables.indexHasDeleted.set(true);
@@ -229,10 +228,21 @@ final class Expiry {
       change.delete(row);
     }
     tables.histories.onDropped(ended.key());
-    StoredHistory history = tables.histories.of(ended);
-    if (history != null) {
-      history.drop(change, ended.committed());
+    try {
+      StoredHistory history = tables.histories.of(ended);
+      if (history != null) {
+        history.drop(change, ended.committed());
+      }
+    } catch (FileFailedException e) {
+      if (e.isDamage()) {
+        releaseContents(tables, ended); // The thinning that meets the damage finds the rest.
+      }
+      throw e;
     }
+    releaseContents(tables, ended);
+  }
+
+  private static void releaseContents(Tables tables, Summary ended) {
     if (ended.contents() != null) {
       tables.files.release(ended.contents());
     }
@@ -332,13 +342,15 @@ final class Expiry {
     }
     droppedAny = true;
     try {
-      excessBytes -= excessBytes > 0 ? bytesOf(ended) : 0;
-      dropHistory(tables, change, ended);
+      try {
+        excessBytes -= excessBytes > 0 ? bytesOf(ended) : 0;
+      } finally {
+        dropHistory(tables, change, ended);
+      }
     } catch (FileFailedException e) {
       if (!e.isDamage()) {
         throw e;
       }
-      tables.hasOrphans = true;
       damage = e; // Where there is no other copy, the later ones must still expire.
     }
   }

@@ -167,7 +167,7 @@ final class FactWriter {
     giveUp(key);
     dropEarlier(key);
     programs.add(submission.program());
-    tables.programs.usedBy(submission);
+    tables.users.add(change, submission, submission.startedAt());
     if (undated.remove(submission.program())) {
       tables.programs.logged(change, submission.program(), programs, submission.startedAt());
     }
@@ -216,6 +216,7 @@ final class FactWriter {
     if (row.status() == Status.FAILED) {
       Submission submission = started.containsKey(key) ? started.get(key) : tables.submission(key);
       Programs.keep(change, requireNonNull(submission).program(), row.endedAt());
+      tables.users.add(change, submission, row.endedAt());
     }
     for (Key listed : Keys.rows(row)) {
       change.put(listed, row);

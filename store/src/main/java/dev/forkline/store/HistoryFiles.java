@@ -163,6 +163,10 @@ final class HistoryFiles {
     if (record.hasRemaining() || !RecordHeader.isOf(extent, record)) {
       throw new CorruptStoreException(path(file) + " fails its checksum at " + offset, null);
     }
+    if (RecordHeader.isStandIn(extent.address(), record, 0)) {
+      throw new CorruptStoreException.BeyondRepair(
+          path(file) + " has lost the record at " + offset);
+    }
     return record.array();
   }
 

@@ -17,6 +17,7 @@ import dev.forkline.core.state.WriteId;
  *          v write                              Fact.WriteMoved, if it has moved since
  *          k key                                SharedKey without a receipt
  *          u digest                             Programs.Use
+ *          z digest namespace                   ProgramUsers.User
  *          m                                    Marks
  *          a                                    Fact.Allowed
  *          n                                    Fact.OlderKeysEnded
@@ -55,6 +56,7 @@ final class Keys {
   static final Key ALL_FIRINGS = new Key(Family.INDEX, 'f');
   static final Key ALL_REFILLS = new Key(Family.OPEN, 'r');
   static final Key ALL_USES = new Key(Family.OPEN, 'u');
+  static final Key ALL_USERS = new Key(Family.OPEN, 'z');
   static final Key MARKS = new Key(Family.OPEN, 'm');
   static final Key ALL_ENDINGS = new Key(Family.INDEX, 'e');
   static final Key ALL_APPLIED_KEYS = new Key(Family.INDEX, 'k');
@@ -100,6 +102,10 @@ final class Keys {
 
   static Key use(String digest) {
     return ALL_USES.and(digest);
+  }
+
+  static Key users(String digest) {
+    return ALL_USERS.and(digest);
   }
 
   static Key id(WorkflowKey workflow) {

@@ -6,11 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
  * Releases the records that no workflow refers to. Only so can those of an expired workflow be
- * found, if its {@link Contents} are damaged. No {@link Thinning} may run meanwhile.
+ * found, if its {@link Contents} are damaged. No file may be replaced meanwhile.
  */
 final class Orphans {
   private static final int PAGE = 1024;
@@ -30,17 +31,24 @@ final class Orphans {
   private final Tables tables;
   private final NavigableMap<Long, Tally> byFirstAddress = new TreeMap<>();
 
-  Orphans(Tables tables) {
+  private final List<HistoryFile> damaged;
+  private final NavigableMap<Long, Extent> neededInDamaged = new TreeMap<>();
+
+  Orphans(Tables tables, List<HistoryFile> damaged) {
     this.tables = tables;
+    this.damaged = damaged;
   }
 
-  /** Returns false if it must be done again, since other records were released meanwhile. */
-  boolean release() throws RocksDBException {
+  /**
+   * Returns the records of the damaged files that are still needed, by address. Null if it must be
+   * done again, since other records were released meanwhile.
+   */
+  @Nullable NavigableMap<Long, Extent> release() throws RocksDBException {
     noteLive();
     List<EndedWorkflow> page = tables.endings(0, PAGE);
     while (!page.isEmpty()) {
       if (tables.closing) {
-        return false;
+        return null;
       }
       for (EndedWorkflow each : page) {
         noteEnded(each.number());
@@ -51,7 +59,7 @@ final class Orphans {
     for (Tally tally : byFirstAddress.values()) {
       whole &= tally.file.keepOnly(tally.needed, tally.neededBytes, tally.keptAtFirst);
     }
-    return whole;
+    return whole ? neededInDamaged : null;
   }
 
   private void noteLive() {
@@ -94,6 +102,9 @@ final class Orphans {
     Map.Entry<Long, Tally> home = byFirstAddress.floorEntry(record.address());
     if (home != null && home.getValue().file.mark(record, home.getValue().needed)) {
       home.getValue().neededBytes += record.length();
+      if (damaged.contains(home.getValue().file)) {
+        neededInDamaged.put(record.address(), record);
+      }
     }
   }
 }

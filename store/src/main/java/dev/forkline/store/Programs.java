@@ -3,13 +3,10 @@ package dev.forkline.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.state.Program;
-import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.store.Database.Change;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.rocksdb.RocksDBException;
@@ -29,38 +26,23 @@ final class Programs {
   private final Tables tables;
   private long sweptAt;
 
-  /** Every namespace that has used a program, for those that were first stored since the start. */
-  private final Map<String, Set<String>> users = new HashMap<>();
-
   Programs(Tables tables) {
     this.tables = tables;
   }
 
   void put(Change change, Program program) throws RocksDBException {
     if (!tables.database.has(Keys.use(program.digest()))) {
-      users.putIfAbsent(program.digest(), new HashSet<>());
+      tables.users.begin(program.digest());
     }
     change.put(Keys.program(program.digest()), program);
-  }
-
-  void usedBy(Submission workflow) {
-    Set<String> known = users.get(workflow.program());
-    if (known != null) {
-      known.add(workflow.key().namespace());
-    }
   }
 
   /** For a quiet shard. A leader logs a program anew for each namespace that begins to use it. */
   void expire(Change change, long appliedThrough, Ages ages, Predicate<String> isDeleted)
       throws RocksDBException {
-    sweep(change, Set.of(), ages.before(appliedThrough, KEPT_MILLIS) + KEPT_MILLIS);
-    var orphans = new HashSet<String>();
-    users.forEach(
-        (digest, namespaces) -> {
-          if (!namespaces.isEmpty() && namespaces.stream().allMatch(isDeleted)) {
-            orphans.add(digest);
-          }
-        });
+    long neededFrom = ages.before(appliedThrough, KEPT_MILLIS);
+    sweep(change, Set.of(), neededFrom + KEPT_MILLIS);
+    Set<String> orphans = tables.users.orphans(neededFrom, isDeleted);
     orphans.removeAll(orphans.isEmpty() ? Set.of() : running());
     for (String digest : orphans) {
       drop(change, digest);
@@ -70,7 +52,7 @@ final class Programs {
   private void drop(Change change, String digest) throws RocksDBException {
     change.delete(Keys.program(digest));
     change.delete(Keys.use(digest));
-    users.remove(digest);
+    tables.users.forget(change, digest);
     tables.indexHasDeleted.set(true);
   }
 

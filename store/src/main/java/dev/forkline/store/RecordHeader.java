@@ -19,6 +19,13 @@ final class RecordHeader {
     to.putInt(at, checksum(to, at, BYTES + record.length));
   }
 
+  /** Takes a lost record's place. It passes a file's check, and fails every read of that record. */
+  static ByteBuffer standInFor(Extent lost) {
+    var record = ByteBuffer.allocate(lost.length());
+    put(record, ~lost.address(), new byte[lost.length() - BYTES]);
+    return record;
+  }
+
   static int lengthAt(ByteBuffer bytes, int at) {
     return bytes.getInt(at + Integer.BYTES);
   }
@@ -33,7 +40,11 @@ final class RecordHeader {
   }
 
   static boolean isAt(long address, ByteBuffer bytes, int at) {
-    return bytes.getInt(at + 2 * Integer.BYTES) == (int) address;
+    return bytes.getInt(at + 2 * Integer.BYTES) == (int) address || isStandIn(address, bytes, at);
+  }
+
+  static boolean isStandIn(long address, ByteBuffer bytes, int at) {
+    return bytes.getInt(at + 2 * Integer.BYTES) == (int) ~address;
   }
 
   private static int checksum(ByteBuffer bytes, int at, int length) {

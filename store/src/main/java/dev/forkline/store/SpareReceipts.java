@@ -7,8 +7,9 @@ import java.util.concurrent.atomic.LongAdder;
 import org.rocksdb.RocksDBException;
 
 /**
- * A growth gives every child the receipts whose owners it cannot tell. Each counts against the
- * budget only in the shard that its name hashes to, and is spare in the others.
+ * A growth gives every child the receipts from before the fifth format whose owners it cannot tell.
+ * Each counts against the budget only in the shard that its name hashes to, and is spare in the
+ * others.
  */
 final class SpareReceipts {
   private SpareReceipts() {}
@@ -20,7 +21,7 @@ final class SpareReceipts {
       tables.database.scanBytes(
           Keys.ALL_APPLIED_KEYS,
           record -> {
-            if (Codec.decode(record, SharedKey.class).id().shard(own.shards()) != own.shard()) {
+            if (Codec.decode(record, SharedKey.class).shard(own.shards()) != own.shard()) {
               bytes.add(asInABlob.compress(record).length);
             }
           });

@@ -1,18 +1,14 @@
 package dev.forkline.store;
 
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.NavigableMap;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 
 /**
  * One round of taking released records off the disk. Most files go whole. What another still holds,
@@ -28,23 +24,26 @@ final class Thinning {
   private static final int MIN_JOINED_BYTES = 1 << 20;
 
   private final HistoryFiles files;
-  private final BooleanSupplier givenUp;
-  private final Runnable onErased;
+  private final Tables tables;
   private final CopyRoom copyRoom;
+  private final DamageListener troubles;
   private @Nullable FileFailedException failure;
 
-  Thinning(HistoryFiles files, CopyRoom copyRoom, BooleanSupplier givenUp, Runnable onErased) {
-    this.files = files;
+  /** More may have been released then, in any file. */
+  private boolean hasPassedDamage;
+
+  Thinning(Tables tables, CopyRoom copyRoom, DamageListener troubles) {
+    this.tables = tables;
+    files = tables.files;
     this.copyRoom = copyRoom;
-    this.givenUp = givenUp;
-    this.onErased = onErased;
+    this.troubles = troubles;
   }
 
   /**
    * Leaves at most so many released bytes, in the files that would be dearest to copy. Returns
-   * false if it has left more, for want of room.
+   * false if it may have left more.
    */
-  boolean run(long leftBytes) {
+  boolean run(long leftBytes) throws RocksDBException {
     record Candidate(HistoryFile file, int released) {}
     List<Candidate> cheapestFirst =
         files.ended().stream()
@@ -66,10 +65,10 @@ final class Thinning {
     if (failure != null) {
       throw failure;
     }
-    return left <= leftBytes;
+    return left <= leftBytes && !hasPassedDamage;
   }
 
-  private void joinSmallFiles() {
+  private void joinSmallFiles() throws RocksDBException {
     long most = Math.max(files.bytes() / JOINED_FILES_IN_ALL, MIN_JOINED_BYTES);
     most = Math.min(most, files.fileBytes.getAsInt());
     var groups = new ArrayList<List<HistoryFile>>();
@@ -82,9 +81,11 @@ final class Thinning {
       groups.getLast().add(file);
       room -= file.size();
     }
-    groups.stream()
-        .filter(group -> group.size() >= FILES_WORTH_JOINING && copyRoom.allows(keptIn(group), 0))
-        .forEach(this::rewrite);
+    for (List<HistoryFile> group : groups) {
+      if (group.size() >= FILES_WORTH_JOINING && copyRoom.allows(keptIn(group), 0)) {
+        rewrite(group);
+      }
+    }
   }
 
   private static long keptIn(List<HistoryFile> some) {
@@ -92,16 +93,15 @@ final class Thinning {
   }
 
   /** One damaged file must not keep the others on the disk. */
-  private void rewrite(List<HistoryFile> neighbours) {
+  private void rewrite(List<HistoryFile> neighbours) throws RocksDBException {
     boolean erases = neighbours.stream().anyMatch(file -> file.releasedBytes() > 0);
     try {
       boolean done = false;
-      while (!done && !givenUp.getAsBoolean()) {
-        long kept = keptIn(neighbours);
-        done = files.replace(neighbours, kept, kept == 0 ? List.of() : List.of(copy(neighbours)));
+      while (!done && !tables.closing) {
+        done = replace(neighbours);
       }
       if (erases) {
-        onErased.run();
+        tables.dropped.set(true);
       }
     } catch (FileFailedException e) {
       failure = e;
@@ -110,64 +110,29 @@ final class Thinning {
     }
   }
 
-  private HistoryFile copy(List<HistoryFile> sources) throws IOException {
-    long number = files.takeNumber();
-    Path path = HistoryFile.in(files.directory, number);
-    try (var out = new BufferedOutputStream(Files.newOutputStream(path), 256 << 10)) {
-      var copy = new Copy(out);
-      for (HistoryFile source : sources) {
-        copy.addKept(source, files.path(source));
-      }
-      return new HistoryFile(
-          number, copy.addresses.build().toArray(), copy.offsets.build().toArray(), copy.size);
-    } catch (IOException | FileFailedException e) {
-      Files.deleteIfExists(path);
-      throw e;
+  private boolean replace(List<HistoryFile> sources) throws IOException, RocksDBException {
+    if (keptIn(sources) == 0) {
+      return files.replace(sources, 0, List.of());
     }
+    HistoryFile copy = copy(sources).orElse(null);
+    if (copy != null && copy.size() == 0) {
+      Files.delete(files.path(copy));
+      return false;
+    }
+    return copy != null && files.replace(sources, copy.size(), List.of(copy));
   }
 
-  private static final class Copy {
-    final LongStream.Builder addresses = LongStream.builder();
-    final IntStream.Builder offsets = IntStream.builder();
-    int size;
-    private final OutputStream out;
-    private long runEnd = -1;
-
-    Copy(OutputStream out) {
-      this.out = out;
-    }
-
-    void addKept(HistoryFile source, Path path) {
-      try {
-        if (Files.size(path) != source.size()) {
-          throw new CorruptStoreException(path + " has the wrong size", null);
-        }
-        HistoryFile frozen = source.frozen();
-        int before = size;
-        RecordScan.ofSound(
-            path,
-            source::addressAt,
-            (offset, record) -> {
-              if (!frozen.isReleased(offset)) {
-                add(source.addressAt(offset), record);
-              }
-            });
-        if (size - before != frozen.keptBytes()) {
-          throw new CorruptStoreException(path + " fails its checksums", null);
-        }
-      } catch (IOException e) {
-        throw new FileFailedException(path, e);
-      }
-    }
-
-    private void add(long address, ByteBuffer record) throws IOException {
-      if (address != runEnd) {
-        addresses.add(address);
-        offsets.add(size);
-      }
-      out.write(record.array(), record.arrayOffset(), record.capacity());
-      size += record.capacity();
-      runEnd = address + record.capacity();
+  /** Empty if it must be tried again. */
+  private Optional<HistoryFile> copy(List<HistoryFile> sources)
+      throws IOException, RocksDBException {
+    try {
+      return Optional.of(FileCopy.of(files, sources, null, troubles));
+    } catch (CorruptStoreException damage) {
+      NavigableMap<Long, Extent> needed = new Orphans(tables, sources).release();
+      hasPassedDamage |= needed != null;
+      return needed == null
+          ? Optional.empty()
+          : Optional.of(FileCopy.of(files, sources, needed, troubles));
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
@@ -13,7 +14,6 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What has expired or been deleted leaves the files themselves. */
 class ErasedValuesTest extends StoreFixture {
@@ -51,18 +53,43 @@ class ErasedValuesTest extends StoreFixture {
         new SharedKey(new KeyId("default", "page", key), holder, window, receipt));
   }
 
-  @Test
-  void aProgramGoesWithTheLastNamespaceThatUsedIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProgramGoesWithTheLastNamespaceThatUsedIt(boolean restarts) throws Exception {
     store.apply(start("gone", "own", secret).end(0, Status.FAILED, 1));
     store.apply(start("gone", "common", Json.NULL).end(0, Status.FAILED, 1));
     store.apply(start("stays", "common", Json.NULL).end(0, Status.COMPLETED, 1));
     assertThat(isOnDisk(secret)).isTrue();
+    if (restarts) {
+      store.restore(snapshot("restart"));
+    }
     stores.tellDeletedBy("gone"::equals);
 
     expireAt(HOUR);
 
     assertThat(isOnDisk(secret)).isFalse();
     assertThat(store.program("common")).isNotNull();
+  }
+
+  @Test
+  void whoUsesAProgramOfAnEarlierReleaseIsKnownAfterADay() throws Exception {
+    var earlier = new Facts(new WorkflowKey("stays", "w"), "common", 0);
+    var facts = new ArrayList<>(earlier.start().facts());
+    facts.addFirst(new Fact.ProgramLogged(new Program("common", secret, Map.of())));
+    store.apply(new Batch(facts), Formats.FOURTH);
+    store.apply(earlier.end(0, Status.FAILED, 1), Formats.FOURTH);
+    store.restore(snapshot("upgrade"));
+    stores.tellDeletedBy("gone"::equals);
+
+    store.apply(start("gone", "common", secret, HOUR).end(0, Status.COMPLETED, HOUR));
+    store.hasAppliedThrough(2 * HOUR);
+    expireAt(2 * HOUR);
+    assertThat(store.program("common")).as("while the other may resume").isNotNull();
+
+    store.apply(start("gone", "common", secret, DAY).end(0, Status.COMPLETED, DAY));
+    store.hasAppliedThrough(DAY + 3 * HOUR);
+    expireAt(DAY + 3 * HOUR);
+    assertThat(isOnDisk(secret)).isFalse();
   }
 
   @Test
@@ -109,15 +136,56 @@ class ErasedValuesTest extends StoreFixture {
   }
 
   @Test
-  @KnownBug("KN37")
   void whatHasExpiredLeavesAFileThatHasSuchARecord() throws Exception {
     Facts.of("old", 0).run(store, secret, 0);
-    start("default", "live", Json.NULL);
+    Json later = Facts.noise(random, 2000);
+    Facts.of("young", 0).run(store, later, 2 * DAY);
+    Facts live = start("default", "live", Json.NULL);
     damageTheLast(10);
 
     expireAt(8 * DAY);
+    assertThat(isOnDisk(secret)).isFalse();
+    assertThat(isOnDisk(later)).isTrue();
+
+    Path thinned = snapshot("thinned");
+    try (var files = Files.newDirectoryStream(thinned)) {
+      for (Path file : files) {
+        store.verify(file);
+      }
+    }
+    store.restore(thinned);
+    store.reportTo(_ -> true); // It has replicas now, which must not all give up their files.
+    expireAt(10 * DAY);
+    assertThat(isOnDisk(later)).isFalse();
+    assertThatThrownBy(() -> store.submission(live.key()))
+        .hasCauseInstanceOf(CorruptStoreException.class);
+  }
+
+  @Test
+  void aReplicaThatCanBeRefilledDoesNotPaperOverSuchARecord() throws Exception {
+    Facts.of("old", 0).run(store, secret, 0);
+    start("default", "live", Json.NULL);
+    damageTheLast(10);
+    store.reportTo(_ -> true);
+
+    expireAt(8 * DAY);
+
+    assertThatThrownBy(() -> snapshot("thinned")).isInstanceOf(CorruptStoreException.class);
+  }
+
+  @Test
+  void aWorkflowThatExpiresWithDamagedContentsKeepsItsIdAndNothingElse() throws Exception {
+    Facts old = Facts.of("old", 0);
+    old.run(store, secret, 0);
+    damageTheLast(10);
+
+    assertThatThrownBy(() -> store.expire(2 * HOUR, Ages.STEADY, HOUR, Long.MAX_VALUE))
+        .hasCauseInstanceOf(CorruptStoreException.class);
+    store.restore(snapshot("before it is thinned"));
+    expireAt(2 * HOUR);
 
     assertThat(isOnDisk(secret)).isFalse();
+    assertThat(store.progress(old.key())).isNotNull();
   }
 
   private void damageTheLast(int bytes) throws IOException {
@@ -132,7 +200,11 @@ class ErasedValuesTest extends StoreFixture {
   }
 
   private Facts start(String namespace, String digest, Json source) {
-    var workflow = new Facts(new WorkflowKey(namespace, digest), digest, 0);
+    return start(namespace, digest, source, 0);
+  }
+
+  private Facts start(String namespace, String digest, Json source, long at) {
+    var workflow = new Facts(new WorkflowKey(namespace, digest), digest, at);
     var facts = new ArrayList<>(workflow.start().facts());
     facts.addFirst(new Fact.ProgramLogged(new Program(digest, source, Map.of())));
     store.apply(new Batch(facts));

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,6 +143,7 @@ class GrowthFactsTest extends StoreFixture {
                         receipt,
                         true,
                         i < 20 ? null : Long.valueOf(DAY),
+                        null,
                         null))
             .toList();
     commit(store, new Batch(keys.stream().<Fact>map(Fact.KeyChanged::new).toList()));
@@ -149,6 +151,24 @@ class GrowthFactsTest extends StoreFixture {
     for (SharedKey key : keys) {
       boolean moves = key.id().shard(2) == 1 || key.keptUntil() != null;
       assertThat(child.key(key.id())).isEqualTo(moves ? key : null);
+    }
+  }
+
+  @Test
+  void aReceiptThatNamesItsKeyGoesOnlyWhereThatDoes() {
+    var holder = new WriteId(moving(0).key(), "n0", "page", 0);
+    var receipt = new SharedKey.Receipt(Json.NULL, Json.NULL, null, null, 0);
+    IntFunction<KeyId> named = i -> new KeyId("default", "pager", "k" + i);
+    for (int i = 0; i < 20; i++) {
+      var displaced =
+          new SharedKey(named.apply(-i), holder, HOUR, receipt).keptWith(named.apply(7 * i));
+      commit(store, new Batch(List.of(new Fact.KeyChanged(displaced))));
+    }
+
+    grow();
+
+    for (int i = 0; i < 20; i++) {
+      assertThat(child.key(named.apply(-i)) != null).isEqualTo(named.apply(7 * i).shard(2) == 1);
     }
   }
 
@@ -244,6 +264,7 @@ class GrowthFactsTest extends StoreFixture {
               receipt,
               true,
               keptUntil,
+              null,
               null);
       commit(store, new Batch(List.of(new Fact.KeyChanged(key))));
     }

@@ -159,11 +159,10 @@ final class Export {
     }
     SharedKey.Receipt receipt = key.receipt();
     long bytes = receipt == null ? 0 : (long) receipt.args().size() + receipt.output().size();
-    if (key.mayBeDisplaced()) {
-      // It belongs with the key that it was displaced from, which its own name does not tell.
-      crates.addToAll(new Fact.KeyChanged(key), bytes);
+    if (key.knowsItsShard()) {
+      crates.add(key.shard(crates.shards), new Fact.KeyChanged(key), bytes);
     } else {
-      crates.add(id.shard(crates.shards), new Fact.KeyChanged(key), bytes);
+      crates.addToAll(new Fact.KeyChanged(key), bytes);
     }
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param revised set unless its text comes from the rules of release 0.1
  * @param keptUntil set if some who waited within its window may ask for its receipt after that
  * @param precursors set while it is open, if its write may have been made already
+ * @param home for one that may be displaced, the digest of the key that its holder was granted
  */
 public record SharedKey(
     KeyId id,
@@ -19,19 +20,37 @@ public record SharedKey(
     @Nullable Receipt receipt,
     @Since(Formats.THIRD) @Nullable Boolean revised,
     @Since(Formats.THIRD) @Nullable Long keptUntil,
-    @Since(Formats.FOURTH) @Nullable Precursors precursors) {
+    @Since(Formats.FOURTH) @Nullable Precursors precursors,
+    @Since(Formats.FIFTH) @Nullable String home) {
 
   public SharedKey(KeyId id, WriteId holder, long windowMillis, @Nullable Receipt receipt) {
-    this(id, holder, windowMillis, receipt, null, null, null);
+    this(id, holder, windowMillis, receipt, null, null, null, null);
   }
 
   public SharedKey withReceipt(Receipt applied, @Nullable Long until) {
-    return new SharedKey(id, holder, windowMillis, applied, revised, until, null);
+    return new SharedKey(id, holder, windowMillis, applied, revised, until, null, null);
   }
 
   /** The same, stored under another name. */
   public SharedKey movedTo(KeyId other) {
-    return new SharedKey(other, holder, windowMillis, receipt, revised, keptUntil, precursors);
+    return new SharedKey(
+        other, holder, windowMillis, receipt, revised, keptUntil, precursors, home);
+  }
+
+  /** The same, so that it follows this key through a growth, whatever name it is stored under. */
+  public SharedKey keptWith(KeyId key) {
+    return new SharedKey(
+        id, holder, windowMillis, receipt, revised, keptUntil, precursors, key.digest());
+  }
+
+  /** False if it may have been displaced from a key that nothing tells. */
+  public boolean knowsItsShard() {
+    return home != null || !mayBeDisplaced();
+  }
+
+  /** The one that needs it, if it {@link #knowsItsShard}. */
+  public int shard(int shards) {
+    return home == null ? id.shard(shards) : Sharding.shardOf(home, shards);
   }
 
   /**

@@ -8,7 +8,9 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Json;
@@ -16,6 +18,7 @@ import dev.forkline.runbook.Tool;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -255,6 +258,14 @@ class RestoreTest {
 
     releaseAfter(story, 20_000);
 
+    List<SharedKey> keys =
+        story.batches.stream()
+            .flatMap(batch -> batch.facts().stream())
+            .flatMap(it -> it instanceof Fact.KeyChanged(var key) ? Stream.of(key) : Stream.empty())
+            .toList();
+    assertThat(keys)
+        .as("after a growth")
+        .allMatch(key -> key.knowsItsShard() && key.shard(512) == keys.getFirst().id().shard(512));
     assertThat(story.get("held").steps()).extracting(StepRecord::sharedFrom).contains("other");
     assertThat(story.writes).noneMatch(it -> it.write().workflow().id().equals("held"));
   }

@@ -73,6 +73,7 @@ final class Shapes {
         "coordinator.catalog.VolumeIndex",
         "store.Marks",
         "store.Programs$Use",
+        "store.ProgramUsers$User",
         "store.Summary");
   }
 

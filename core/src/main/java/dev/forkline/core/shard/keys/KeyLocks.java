@@ -346,17 +346,23 @@ public final class KeyLocks {
       if (key != null
           && (rival != null || context.now() < requireNonNullElse(key.keptUntil(), 0L))) {
         invariant(key.mayBeDisplaced(), "growth can tell what may be displaced", id);
-        slot(displacedId(id, key.holder())).keep(key);
+        slot(displacedId(id, key.holder())).keep(ownedHere(key));
         Restore restore = context.node.catalog().restore();
         if (restore != null && isFromBefore(restore.at(), key.receipt())) {
-          slot(restoredId(id)).keep(key);
+          slot(restoredId(id)).keep(ownedHere(key));
         }
       }
       Boolean revised = (claim.spelling() != null && claim.spelling().older()) ? null : true;
       change(
           new SharedKey(
-              id, claim.claimant(), claim.windowMillis(), null, revised, null, precursors));
+              id, claim.claimant(), claim.windowMillis(), null, revised, null, precursors, null));
       askHolder();
+    }
+
+    private SharedKey ownedHere(SharedKey applied) {
+      return applied.mayBeDisplaced() && context.hasFormat(Formats.FIFTH)
+          ? applied.keptWith(id)
+          : applied;
     }
 
     private void keep(SharedKey displaced) {
@@ -411,7 +417,7 @@ public final class KeyLocks {
       SharedKey open = requireNonNull(key);
       SharedKey.Receipt receipt = reported == null ? null : dated(reported, open);
       SharedKey applied =
-          receipt == null ? null : open.withReceipt(receipt, keptUntil(open, receipt));
+          receipt == null ? null : ownedHere(open.withReceipt(receipt, keptUntil(open, receipt)));
       change(applied != null ? applied : supplantedBy(open));
       List<Waiter> waiting = List.copyOf(waiters.values());
       waiters.clear();

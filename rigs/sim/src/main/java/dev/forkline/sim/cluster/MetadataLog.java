@@ -126,8 +126,12 @@ final class MetadataLog {
         .forEach(key -> compare(parent, key.shard(to), key, store -> allOf(key, store)));
     Stream.concat(
             parent.openKeys().stream().map(SharedKey::id), parent.appliedKeys(null, ALL).stream())
-        .filter(id -> id.shard(done.from()) == shard)
-        .forEach(id -> compare(parent, id.shard(to), id, store -> Arrays.asList(store.key(id))));
+        .map(id -> Objects.requireNonNull(parent.key(id)))
+        .filter(key -> key.shard(done.from()) == shard)
+        .forEach(
+            key ->
+                compare(
+                    parent, key.shard(to), key.id(), store -> Arrays.asList(store.key(key.id()))));
     parent.alerts(null, ALL).stream()
         .filter(key -> key.shard(done.from()) == shard)
         .forEach(
