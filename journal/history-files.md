@@ -48,5 +48,5 @@ The first version [lost large results](bugs/large-result.md).
 ## What is left
 
 - An answer still decodes each step, and writes its values into the JSON as they are. Stored steps are not JSON.
-- With one replica, a damaged file cannot be thinned until its damaged records have expired. See [KN37](bugs/KN37.md).
+- With one replica, a damaged file could not be thinned. See [KN37](bugs/KN37.md).
 - The number of files that are copied in a round grows with how many live workflows are older than the history.

@@ -3,7 +3,8 @@
 Known from the design of [history files](../history-files.md).
 
 - **Cause.** A workflow's records are found through its table of contents, so damage there kept them for good. Damage anywhere in a file stopped it from being thinned.
-- **Fix.** After such an expiry, `Orphans` releases every record that no workflow refers to. Thinning passes over damage, and fails only if a record that is still needed is missing from the copy.
+- **Fix.** When thinning meets damage, `Orphans` releases every record that no workflow refers to. Thinning passes over damage.
 - **Test.** `ErasedValuesTest#aSoleReplicaDropsAWorkflowWhoseContentsAreDamaged`.
-- **Cost.** One walk over the shard's tables of contents for each round that meets such damage. A restart between that round and the walk forgets it.
-- **Still open.** A file whose damaged record is still needed stays whole until that workflow has expired. `ErasedValuesTest#whatHasExpiredLeavesAFileThatHasSuchARecord` shows it. Without the record, its workflow would pass for expired, and a copy with it would fail the next snapshot's check. It needs a sound record that says "lost", which is a new format.
+- **Cost.** One walk over the shard's tables of contents for each round that meets such damage.
+- **Missed at first.** A file whose damaged record was still needed stayed whole. Without the record, its workflow would pass for expired, and a copy with it would fail the next snapshot's check. A sole replica now writes a stand-in of the same length, which passes that check and fails every read. Three more tests in that class cover this.
+- **A wrong first form.** A stand-in read as damage. But it can be backed up and restored on three replicas, and each leader that read it would have given up its files.
