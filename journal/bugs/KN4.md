@@ -1,11 +1,21 @@
-# KN4. nginx gave a guess's reply to the check of a write
+# KN4. nginx answered a read with the reply to an early call
 
 Found by a developer, on real processes behind nginx.
 
-- **Showed.** A GET left on the guess that a write would be skipped. The write ran, and nginx answered the second GET with the first: 10 wrong pages in 10 restarts. A POST that a 303 turned into a GET did the same.
-- **Cause.** A plain `proxy_cache` ignores `no-cache` and sends no `Age`, so the header of [CA1](CA1.md) does not pass it, and no reply shows it.
-- **Fix.** `CacheHazards` keeps a GET, HEAD or job from passing any barrier but an `end` on a guess. It also bars guesses at a GET whose server is read again behind a later barrier, which is CA1's first case. A worker follows no 303 for a guessed POST.
-- **Not chosen.** A parameter that makes each early URL unique: strict APIs refuse it, and a cache may drop it. Marking only the POSTs that pass a barrier needs a new field, which a pool's worker cannot be sent.
-- **Cost.** Those GETs start only on real values. A POST that always gets a 303 wastes its guesses, which count as refusals and so narrow the window for guesses at its server.
-- **Still open.** Such a cache can answer with another workflow's reply, or with the read's own early one after `fresh_for`. That looks just like a fresh, equal answer, so only sending no GET early would end it. Behind nginx 1.22, CA1's wrong guess no longer pages and its aged read still does; with the manual's bypass neither does.
-- **Test.** `CachedGuessesTest`, `CallerTest.aGuessIsNotRedirectedToAGetThatACacheMightKeep`.
+- **Showed.** A GET left on the guess that a write would be skipped. The write ran, and nginx answered the second GET with the first: 10 wrong pages in 10 restarts. The same followed from a read that was made again for `fresh_for`, from another workflow's wrong guess, and from a POST that a 303 turned into a GET.
+- **Cause.** A plain `proxy_cache` ignores `no-cache`, so the header of [CA1](CA1.md) does not pass it.
+- **Fix.** `Ordering.mayStartEarly` is false for a GET or HEAD, unless its tool declares `uncached`. That covers guesses, `parallel` mode and preparations. A worker follows no 303 for any early POST, which then waits for its turn and counts as no failure of its server. The order says that a read is early with `wantsAge`, which reads did not use: a new field could not go to a pool's worker.
+- **Cost.** Such a tool gains nothing until it is declared, and `forkline explain` says so. That includes the examples for Loki and Kubernetes. POST is the default, and what the demo, the benchmarks and the Prometheus example use.
+- **Case.** Behind nginx 1.22, CA1's aged read paged before the fix, as a GET and through a 303, and does neither now. Nor does it with `uncached` and the manual's bypass.
+- **Tests.** `CachedGuessesTest`, `RedirectedReadTest` and `CallerTest.aGuessIsNotRedirectedToAGetThatACacheMightKeep`.
+
+| Other way | Why not |
+| --- | --- |
+| The first fix: bar only the GETs that a later check of a write could repeat | It left the aged read, and other workflows' guesses. |
+| Learn of the cache from `Age`, `Date`, `Cache-Control` or `Expires` | With `proxy_cache_valid`, nginx keeps a reply that has none of them, and a hit has the headers of a miss, with a new `Date`. One path may also be kept where another is not. |
+| Distrust a reply that equals an early one | An unchanged world gives that too, and nothing says how long the cache keeps it. |
+| A parameter that makes each early URL unique | Strict APIs refuse it, and a cache may leave it out of its key. |
+| The tool's own `Cache-Control` as the declaration, with no new field | Those who have a cache are the likeliest to have set it. |
+
+Only the operator knows what stands before a tool, so without the field no GET could start early again.
+A server that remembers the answer to a POST gives the replies of one whose data has not changed. No client can tell the two apart, and such a tool is a `live-read`.

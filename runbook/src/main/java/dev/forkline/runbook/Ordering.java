@@ -20,7 +20,7 @@ public final class Ordering {
       return false;
     }
     Tool tool = tools.apply(step);
-    return tool.effect() == ToolEffect.READ && tool.freshForMillis() > 0;
+    return tool.effect() == ToolEffect.READ && tool.freshForMillis() > 0 && !tool.mayBeCached();
   }
 
   /**

@@ -33,6 +33,7 @@ public final class RequestShape {
           "oauth",
           "aws",
           "fresh_for",
+          "uncached",
           "share_for",
           "timeout",
           "retry_for",
@@ -171,6 +172,9 @@ public final class RequestShape {
   private static void readAsFreshAsBoth(Tool older, Tool current, ObjectNode joined) {
     if (older.freshForMillis() < current.freshForMillis()) {
       takeBack("fresh_for", older, joined);
+    }
+    if (!older.isUncached()) {
+      joined.remove("uncached"); // A cache may keep the older request's path alone.
     }
     if (older.sharesOnlyFresh() != current.sharesOnlyFresh()) {
       joined.remove("share_for"); // Each allows a call that the other forbids.

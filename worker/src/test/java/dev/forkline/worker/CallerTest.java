@@ -282,13 +282,19 @@ class CallerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, Succeeded, 2", "true, NotApplied, 1"})
-  void aGuessIsNotRedirectedToAGetThatACacheMightKeep(boolean guess, String outcome, int requests)
+  @CsvSource({
+    "false, false, false, Succeeded, 2",
+    "true, false, false, NotApplied, 1",
+    "false, true, false, NotApplied, 1",
+    "true, true, true, Succeeded, 2"
+  })
+  void aGuessIsNotRedirectedToAGetThatACacheMightKeep(
+      boolean guess, boolean early, boolean uncached, String outcome, int requests)
       throws Exception {
     server.script =
         request ->
             request.reply(request.line().startsWith("POST") ? 303 : 200, "1", "Location: /a");
-    Json tool = StandInLeader.tool("read", server.url(), "timeout: 10m");
+    Json tool = StandInLeader.tool("read", server.url(), "timeout: 10m\nuncached: " + uncached);
     var call =
         new ToolCall(
             new CallId(0, 1, 1),
@@ -303,7 +309,7 @@ class CallerTest {
 
     caller(Map.of())
         .read(
-            call,
+            early ? call.wantingAge() : call,
             SEND_BY,
             ReplyRoom.unlimited(),
             new CompletableFuture<>(),

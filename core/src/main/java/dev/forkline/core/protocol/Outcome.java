@@ -5,6 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What became of one attempt. Reasons are shown to users, and never hold a secret. */
 public sealed interface Outcome {
+  /** An early read has been sent on to a GET, which a cache may keep. Its tool has not failed. */
+  static Outcome awaitingItsTurn() {
+    return new NotApplied("an early call does not follow a 303", 0, false);
+  }
+
   /** The size of its output, if it has one. */
   default int bytes() {
     return this instanceof Succeeded success ? success.output().size() : 0;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey set for writes
  * @param overdueMillis if a read is open for so long, say so with {@link FromWorker.ReadOverdue}
  * @param refusal if it is set, the worker sends nothing, and the call fails for this reason
- * @param wantsAge if it is set, each report of a write's outcome says how old that is
+ * @param wantsAge if it is set, each report of a write's outcome says how old that is. On a read,
+ *     it says that the call {@linkplain #isEarly is early}, so that its reply may grow too old.
  * @param wantsTimes if it is set, a {@link FromWorker.WriteOpen} says how long the tool has had it
  * @param rules those of its workflow's submission, which hold for the tool's expressions too
  * @param resend if it is set, a 409 means that an earlier attempt is still running
@@ -103,6 +104,11 @@ public record ToolCall(
   /** Where its order and its reply wait for room. */
   public ByteBudget.Line line() {
     return new ByteBudget.Line(workflow.namespace(), step, idempotencyKey != null);
+  }
+
+  /** Whether it is a read that leaves before its step's turn. */
+  public boolean isEarly() {
+    return speculative || (idempotencyKey == null && wantsAge != null);
   }
 
   ToolCall withTool(Json other) {

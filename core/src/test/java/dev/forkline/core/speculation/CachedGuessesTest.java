@@ -3,16 +3,17 @@ package dev.forkline.core.speculation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.state.Mode;
-import dev.forkline.testkit.KnownBug;
 import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Some caches keep a GET's reply whatever it asks, and would give it to the check of a write. */
+/** Some caches keep a GET's reply whatever it asks, and would give it to a later read. */
 class CachedGuessesTest {
+  private static final String GET = "'method':'GET'";
+  private static final String HEAD = "'method':'HEAD'";
   private static final String SKIPPED =
       "steps: [{id: a, tool: users}, {id: fix, tool: scale, if: steps.a.sick}, {id: b, tool: logs, args: {of: db}}]";
   private static final String CHECKED =
@@ -21,51 +22,34 @@ class CachedGuessesTest {
         - {id: a, tool: users}
         - {id: b, tool: logs, args: {of: "${{ steps.a.culprit }}"}}
         - {id: fix, tool: scale}
-        - {id: check, tool: %s, args: {of: db}}
+        - {id: check, tool: logs, args: {of: db}}
       """;
 
-  @ParameterizedTest
-  @ValueSource(strings = {"GET", "HEAD"})
-  void aGetDoesNotPassAWriteOnTheGuessThatItIsSkipped(String method) {
-    assertThat(guesses(SKIPPED, method)).isZero();
-  }
+  private final AtomicBoolean sick = new AtomicBoolean(true);
+  private final Map<String, String> cache = new HashMap<>();
 
   @ParameterizedTest
-  @ValueSource(strings = {"GET", "HEAD"})
-  void norDoesAGuessAskWhatTheCheckOfAWriteMayAsk(String method) {
-    assertThat(guesses(CHECKED.formatted("logs"), method)).isZero();
+  @ValueSource(strings = {GET, HEAD})
+  void aGetDoesNotPassAWriteOnTheGuessThatItIsSkipped(String fields) {
+    assertThat(guesses(SKIPPED, fields)).isZero();
   }
 
   @ParameterizedTest
-  @CsvSource({"POST, logs", "GET, users"})
-  void otherReadsAreStillGuessed(String method, String check) {
-    assertThat(guesses(CHECKED.formatted(check), method)).isOne();
-    assertThat(guesses(SKIPPED, "POST")).isOne();
+  @ValueSource(strings = {GET, HEAD})
+  void norDoesAGuessAskWhatTheCheckOfAWriteMayAsk(String fields) {
+    assertThat(guesses(CHECKED, fields)).isZero();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"GET", "POST"})
-  void aRedirectCouldLeadFromAnyPathOfAServerToAnother(String method) {
-    Drill drill = drill(CHECKED.formatted("health"), "GET");
-    drill.redefine(
-        "{'kind':'tool','name':'health','effect':'live-read','url':'http://a/v2/health/db','method':'%s'}"
-            .formatted(method));
-
-    assertThat(drill.answers("a", "{'culprit':'db'}").train(10).run().guessed()).isEmpty();
+  @ValueSource(strings = {"'method':'POST'", GET + ",'uncached':true"})
+  void otherReadsAreStillGuessed(String fields) {
+    assertThat(guesses(CHECKED, fields)).isOne();
+    assertThat(guesses(SKIPPED, fields)).isOne();
   }
 
-  @Test
-  @KnownBug("KN4")
-  void aReadThatIsMadeAgainDoesNotGetItsOwnEarlyReply() {
-    assertThat(pagesAfterARecovery(Mode.SPECULATIVE)).isZero();
-  }
-
-  @Test
-  void theSerialRunSeesThatRecoveryThroughTheSameCache() {
-    assertThat(pagesAfterARecovery(Mode.SERIAL)).isZero();
-  }
-
-  private static int pagesAfterARecovery(Mode mode) {
+  @ParameterizedTest
+  @EnumSource
+  void aReadThatIsMadeAgainDoesNotGetItsOwnEarlyReply(Mode mode) {
     Drill drill =
         drill(
             """
@@ -75,19 +59,42 @@ class CachedGuessesTest {
               - {id: check, tool: logs, args: {of: db}}
               - {id: page, tool: chat, if: steps.check.sick}
             """,
-            "GET");
-    var sick = new AtomicBoolean(true);
-    var cache = new HashMap<String, String>();
+            GET);
     drill.mode = mode;
     drill
         .takes("slow", () -> 20_000)
         .answers("later", _ -> Boolean.toString(sick.getAndSet(false)))
-        .answers("check", args -> cache.computeIfAbsent(args, _ -> "{'sick':" + sick + "}"));
-    return drill.run().of("page").size();
+        .answers("check", this::throughTheCache);
+
+    assertThat(drill.run().of("page")).isEmpty();
   }
 
-  private static int guesses(String runbook, String method) {
-    return drill(runbook, method)
+  @ParameterizedTest
+  @EnumSource
+  void norDoesOneGetTheReplyToAnotherWorkflowsWrongGuess(Mode mode) {
+    Drill drill =
+        drill(
+            """
+            steps:
+              - {id: a, tool: users}
+              - {id: check, tool: logs, args: {of: "${{ steps.a.culprit }}"}}
+              - {id: page, tool: chat, if: steps.check.sick}
+            """,
+            GET);
+    drill.mode = mode;
+    drill.answers("a", "{'culprit':'db'}").answers("check", "{'sick':false}").train(10);
+    drill.answers("a", "{'culprit':'web'}").answers("check", this::throughTheCache).run();
+    sick.set(false);
+
+    assertThat(drill.answers("a", "{'culprit':'db'}").run().of("page")).isEmpty();
+  }
+
+  private String throughTheCache(String args) {
+    return cache.computeIfAbsent(args, _ -> "{'sick':" + sick + "}");
+  }
+
+  private static int guesses(String runbook, String fields) {
+    return drill(runbook, fields)
         .answers("a", "{'sick':false,'culprit':'db'}")
         .train(10)
         .run()
@@ -95,11 +102,11 @@ class CachedGuessesTest {
         .size();
   }
 
-  private static Drill drill(String runbook, String method) {
+  private static Drill drill(String runbook, String fields) {
     var drill = new Drill(runbook);
     drill.redefine(
-        "{'kind':'tool','name':'logs','effect':'read','fresh_for':'10s','url':'http://a/','method':'%s','path':'/${{ args.of }}'}"
-            .formatted(method));
+        "{'kind':'tool','name':'logs','effect':'read','fresh_for':'10s','url':'http://a/',%s,'path':'/${{ args.of }}'}"
+            .formatted(fields));
     return drill;
   }
 }

@@ -194,7 +194,7 @@ final class HttpCall {
       return failure("the tool redirects more than " + MAX_REDIRECTS + " times");
     }
     if (redirects.mustAwaitItsTurn(request, status)) {
-      return new Outcome.NotApplied("a guess does not follow a 303", 0, false);
+      return Outcome.awaitingItsTurn();
     }
     try {
       send(redirects.follow(request, status, location, home()), Long.MAX_VALUE, INLINE);

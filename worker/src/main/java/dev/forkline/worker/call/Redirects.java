@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Says which request follows a redirect.
  *
  * @param cancelledJob the id of the job that the request cancels, or null if it only reads
- * @param guessed whether the request rests on a guess, and may be made again in its turn
+ * @param shunsCaches whether the request is early, and its tool may be behind a cache
  */
-record Redirects(@Nullable String cancelledJob, boolean guessed) {
+record Redirects(@Nullable String cancelledJob, boolean shunsCaches) {
   static final Set<Integer> STATUSES = Set.of(301, 302, 303, 307, 308);
 
   /**
@@ -35,9 +35,9 @@ record Redirects(@Nullable String cancelledJob, boolean guessed) {
         : there;
   }
 
-  /** The planner keeps guessed GETs out of caches, but cannot know that a POST will become one. */
+  /** The planner keeps early GETs out of caches, but cannot know that a POST will become one. */
   boolean mustAwaitItsTurn(ToolRequest request, int status) {
-    return guessed && status == 303 && request.method().equals("POST");
+    return shunsCaches && status == 303 && request.method().equals("POST");
   }
 
   /** Whether it keeps each parameter, and each segment that holds the id. */

@@ -63,6 +63,9 @@ public final class ReadCall implements Outlook.Call {
   private boolean inTurn;
   private boolean retired;
 
+  /** Whether an early attempt has shown that only one in its turn can give a result. */
+  private boolean awaitsTurn;
+
   ReadCall(WorkflowReads reads, Context context, Step step, Tool tool, Version version) {
     this.reads = reads;
     this.context = context;
@@ -160,7 +163,7 @@ public final class ReadCall implements Outlook.Call {
 
   /** Makes sure that a confirmed attempt is open, queued or due. */
   void require() {
-    if (retired || result != null || attempts.awaited() > 0) {
+    if (retired || result != null || attempts.awaited() > 0 || (awaitsTurn && !inTurn)) {
       return;
     }
     // It keeps no permit that it cannot use now: if no plan wants it again, nothing would free
@@ -293,6 +296,7 @@ public final class ReadCall implements Outlook.Call {
     return result == null
         && ticket == null
         && !retries.hasFailed()
+        && !awaitsTurn
         && !isPaused(false)
         && unsendable == null
         && reads.maySend(version);
@@ -413,6 +417,7 @@ public final class ReadCall implements Outlook.Call {
           when attempts.mayBeForACopy(attempt, conflict, reads.patientUntil(now), now) ->
           retries.awaitCopy(attempt.id, attempts.copyGoneBy(attempt, now), now);
       case Outcome.Rejected(String reason, _) -> end(ReadResult.of(attempt, null, reason));
+      case Outcome.NotApplied _ when outcome.equals(Outcome.awaitingItsTurn()) -> awaitsTurn = true;
       case Outcome.NotApplied(String reason, _, _) -> onFailed(attempt, reason, pause);
       case Outcome.Unknown(String reason, _) -> onFailed(attempt, reason, pause);
       case Outcome.NotSent() -> {

@@ -280,7 +280,8 @@ public final class WorkflowReads {
             null,
             null,
             submission.rules());
-    var order = new ToWorker.Read(call, version, deadline);
+    boolean early = step.index() > prefix.length();
+    var order = new ToWorker.Read(early ? call.wantingAge() : call, version, deadline);
     if (parts.allowances().allow(place, within)) {
       send(attempt, order, tool);
     } else {

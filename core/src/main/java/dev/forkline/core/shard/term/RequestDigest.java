@@ -26,7 +26,8 @@ public final class RequestDigest {
           "replies",
           "retry_for",
           "share_for",
-          "timeout");
+          "timeout",
+          "uncached");
 
   private RequestDigest() {}
 
