@@ -16,10 +16,12 @@ import java.util.stream.Collectors;
  */
 public final class BareExpressions {
   private static final String PATH =
-      "(?<![\\w.])(?<variable>inputs?|steps|workflow|item)(?:\\.\\??|\\[\\??['\"]?)(?<part>\\w++)";
+      "(?<![\\w.])(?<variable>inputs?|args|steps|workflow|item)(?:\\.\\??|\\[\\s*+\\??\\s*+['\"]?)(?<part>\\w++)";
   private static final Pattern ANY_PATH = Pattern.compile(PATH);
   private static final Pattern ONLY_A_PATH = Pattern.compile("[${ ]*+" + PATH + "\\S*+[ }]*+");
   private static final Pattern OTHER_PLACEHOLDER = Pattern.compile("\\$\\{|\\{\\{");
+  private static final Pattern OPERAND =
+      Pattern.compile("\\w\\(\\s*+(input|steps|workflow|item|index)\\s*+[,)]");
   private static final Pattern ITEM = Pattern.compile("^(?:item|index)$|[${](?:item|index)\\b");
 
   private final Set<String> ids;
@@ -55,6 +57,7 @@ public final class BareExpressions {
   private boolean looksComputed(String text, boolean inLoop) {
     return text.equals("input")
         || OTHER_PLACEHOLDER.matcher(text).find()
+        || OPERAND.matcher(text).find()
         || (inLoop && ITEM.matcher(text).find())
         || ANY_PATH.matcher(text).results().anyMatch(path -> couldBeRead(path, inLoop));
   }
@@ -67,7 +70,10 @@ public final class BareExpressions {
       value.members().values().forEach(this::checkItems);
     } else if (!value.node().asText().contains(Placeholders.OPEN)) {
       Matcher path = ONLY_A_PATH.matcher(value.node().asText());
-      if (path.matches() && couldBeRead(path, false) && !isUndeclaredInput(path)) {
+      if (path.matches()
+          && !path.group("variable").equals("args")
+          && couldBeRead(path, false)
+          && !isUndeclaredInput(path)) {
         reject(value, "this item is plain text, though it looks like an expression.");
       }
     }

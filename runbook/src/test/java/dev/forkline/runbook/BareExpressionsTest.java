@@ -16,6 +16,9 @@ class BareExpressionsTest {
         "input.service",
         " input.?service.orValue('none')\n",
         "input['service']",
+        "input[ \"service\" ]",
+        "json.encode(input)",
+        "args.service",
         "inputs.service",
         "input",
         "steps.a.culprit",
@@ -61,7 +64,8 @@ class BareExpressionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"item", "item.name", "page/{item}", "page/$item", "index"})
+  @ValueSource(
+      strings = {"item", "item.name", "page/{item}", "page/$item", "index", "string(item)"})
   void aLoopsKeyThatOnlyLooksComputedIsRefused(String key) {
     String step = keyed(key).replace("id: w,", "id: w, for_each: input.list,");
 
