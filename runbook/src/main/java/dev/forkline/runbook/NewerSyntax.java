@@ -32,6 +32,11 @@ public final class NewerSyntax {
     return (document.has("steps") ? inRunbook(document) : inTool(document)).findFirst();
   }
 
+  /** The name of a field that a node of format 4 could not load either. */
+  public static Optional<String> sinceFourthFormat(Json definition) {
+    return Optional.of("uncached").filter(definition.tree()::has);
+  }
+
   private static Stream<String> inTool(JsonNode tool) {
     return all(
         beyond(TOOL, tool),

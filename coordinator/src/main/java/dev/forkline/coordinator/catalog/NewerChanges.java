@@ -5,6 +5,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.NewerSyntax;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The changes that a cluster of an older format cannot take, since an older node would meet them.
@@ -24,17 +25,21 @@ public final class NewerChanges {
     if (Codec.formatOf(Codec.encode(command)) > format) {
       return Optional.of("This change");
     }
-    if (format >= Formats.FOURTH) {
-      return Optional.empty(); // No syntax is newer than that.
-    }
-    return switch (command.change()) {
-      case Change.PutTool put -> newerPart(put.source());
-      case Change.PutRunbook put -> newerPart(put.source());
-      default -> Optional.empty();
-    };
+    return definitionsIn(command.change())
+        .map(format < Formats.FOURTH ? NewerSyntax::in : NewerSyntax::sinceFourthFormat)
+        .flatMap(Optional::stream)
+        .findFirst()
+        .map("This use of \"%s\""::formatted);
   }
 
-  private static Optional<String> newerPart(Json definition) {
-    return NewerSyntax.in(definition).map("This use of \"%s\""::formatted);
+  private static Stream<Json> definitionsIn(Change change) {
+    return switch (change) {
+      case Change.PutTool put -> Stream.of(put.source());
+      case Change.PutRunbook put -> Stream.of(put.source());
+      case Change.Define all ->
+          Stream.<Change>concat(all.tools().stream(), all.runbooks().stream())
+              .flatMap(NewerChanges::definitionsIn);
+      default -> Stream.of();
+    };
   }
 }

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.e2e.rig.Answer;
 import dev.forkline.e2e.rig.Api;
 import dev.forkline.e2e.rig.Command;
 import dev.forkline.e2e.rig.LocalCluster;
@@ -87,19 +88,15 @@ class MixedReleasesTest {
       api.put(workflow.path(), json("{runbook: 'r', priority: 'high'}")).isCreated();
       workflow.ends("completed");
       assertAComputedKeyIsSent(api);
-      var fresh = json("{effect: 'read', url: 'http://tool', share_for: 'fresh'}");
-      api.once(
-              "/v1/namespaces/default/tools/fresh",
-              request ->
-                  request
-                      .header("Content-Type", "application/json")
-                      .PUT(BodyPublishers.ofString(fresh.toString())))
-          .is(older < Formats.FOURTH ? 503 : 201);
+      putToolOnce(api, "share_for: 'fresh'").is(older < Formats.FOURTH ? 503 : 201);
+      putToolOnce(api, "uncached: true").is(503);
       assertThat(format(api)).isEqualTo(older);
 
       worker.kill();
       worker.launch(Map.of());
       await("the format rises").until(() -> format(api) == Formats.NEWEST);
+      api.put("/tools/get", json("{effect: 'read', url: 'http://tool', uncached: true}"))
+          .isCreated();
       Path backup = directory.resolve("backup.zip");
       cluster.forkline("backup", backup).exits(0);
       assertStaysOut(release, coordinator, worker);
@@ -108,6 +105,14 @@ class MixedReleasesTest {
       assertThat(restore.exit()).isNotZero();
       assertThat(restore.printed()).contains("format " + Formats.NEWEST);
     }
+  }
+
+  private static Answer putToolOnce(Api api, String field) {
+    String tool = json("{effect: 'read', url: 'http://tool', " + field + "}").toString();
+    return api.once(
+        "/v1/namespaces/default/tools/t",
+        request ->
+            request.header("Content-Type", "application/json").PUT(BodyPublishers.ofString(tool)));
   }
 
   /** The coordinator has every shard, so it can prove that release 0.1 has left no key. */
