@@ -97,6 +97,12 @@ class OutputCheckTest {
           steps.l.id in steps.w                                 ; "abc"    ; []
           steps.l.name.startsWith(steps.w)                      ; 2        ; "x"
           steps.l.name.matches(steps.w)                         ; "("      ; "x"
+          steps.l.name.matches(steps.w + steps.l.rest) ; "a**" ; "(a[b"
+          steps.l.name.matches('^' + steps.w + steps.l.rest) ; "a)" ; "(?P<a"
+          regex.extract('a', steps.w + steps.l.rest).hasValue() ; "[z-a]" ; "a\\\\x{4"
+          json.decode(steps.w + steps.l.rest) == 1 ; "{x" ; "[tr"
+          json.decode('[' + steps.w + ',' + steps.l.rest) == [] ; "}" ; "1"
+          json.decodeLines(steps.w + steps.l.rest) == [] ; "1\\n]" ; "1\\n[-1e"
           steps.l.name.substring(steps.w) == 'a'                ; "9"      ; 900
           steps.w[steps.l.key] == 1                             ; "x"      ; {"odd": 2}
           steps.w[steps.l.key] == 1                             ; []       ; [2]
@@ -158,6 +164,12 @@ class OutputCheckTest {
       quoteCharacter = '`',
       textBlock =
           """
+          steps.l.name.matches(steps.l.head + steps.w) ; "a**"
+          json.decode(steps.l.head + steps.w + steps.l.rest) == 1 ; "{x"
+          {'a': steps.l.n + 1}.?a.orValue(steps.w * 2) == 4 ; "x"
+          {'a': 2, 'b': steps.l.n}.?a.or(optional.of(steps.w * 2)).value() == 4 ; "x"
+          steps.l.all.map(i, i + steps.w).map(i, {'id': i}).all(o, o.id == 'a') ; "x"
+          {'a': steps.l.name + steps.w}.a == 'a' ; "x"
           {'a': steps.l.n, 'b': steps.w}.a * 2 == 4                         ; "x"
           {'a': steps.l.n, 'b': steps.w}[steps.l.key] * 2 == 4              ; "x"
           {'a': 2, 'b': steps.w}[steps.l.key] * 2 == 4                      ; "x"

@@ -275,8 +275,24 @@ public final class Foresight {
       case "_&&_" -> logic(operands, names, false);
       case "_||_" -> logic(operands, names, true);
       case "_?_:_" -> choice(operands, names);
+      case "or", "orValue" -> fallback(node, operands, names);
       default -> ofAll(operands, names, all -> apply(node, all));
     };
+  }
+
+  /** The alternative is not evaluated if there is a value. */
+  private Foreseen fallback(CelExpr node, List<CelExpr> operands, Map<String, Foreseen> names) {
+    Foreseen first = visit(operands.getFirst(), names);
+    if (first instanceof Doomed) {
+      return first;
+    }
+    List<Part> held = OpenContainers.partsOf(first, ValueKind.OPTIONAL);
+    if (held.size() == 1 && held.getFirst().isSure()) {
+      Foreseen value = held.getFirst().value();
+      return node.call().function().equals("or") ? first : first.isTried() ? value.tried() : value;
+    }
+    Foreseen other = visit(operands.getLast(), names);
+    return other instanceof Doomed ? other : apply(node, List.of(first, other));
   }
 
   private Foreseen apply(CelExpr node, List<Foreseen> operands) {

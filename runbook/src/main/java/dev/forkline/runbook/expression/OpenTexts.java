@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,10 @@ final class OpenTexts {
           pieces.size() > MAX_PIECES ? List.of(pieces.getFirst(), Part.unknown()) : pieces,
           operands.stream().anyMatch(Foreseen::isTried));
     }
+    Foreseen unreadable = parse(function, operands);
+    if (unreadable != null) {
+      return unreadable;
+    }
     Foreseen text = operands.getFirst();
     if (!(text instanceof Open && text.is(ValueKind.TEXT))) {
       return null;
@@ -68,6 +73,25 @@ final class OpenTexts {
     return text instanceof Known
         ? List.of(Part.of(text))
         : OpenContainers.partsOf(text, ValueKind.TEXT);
+  }
+
+  /** Only a text's head tells, since an unknown piece can put all that follows it in quotes. */
+  private static @Nullable Foreseen parse(String function, List<Foreseen> operands) {
+    return switch (function) {
+      case "json.decode" -> parse(function, operands.getFirst(), TextHeads::mayBeginJson);
+      case "json.decodeLines" -> parse(function, operands.getFirst(), TextHeads::mayBeginJsonLines);
+      case "matches", "regex.extract", "regex.extractAll", "regex.replace" ->
+          parse(function, operands.get(1), TextHeads::mayBeginRegex);
+      default -> null;
+    };
+  }
+
+  private static @Nullable Foreseen parse(String function, Foreseen text, Predicate<String> fits) {
+    return merged(piecesOf(text)).getFirst().value() instanceof Known(String head, boolean isTried)
+            && isTried
+            && !fits.test(head)
+        ? new Doomed("'%s' fails on any text that begins with \"%s\"".formatted(function, head))
+        : null;
   }
 
   private static @Nullable Foreseen convert(String function, Foreseen text) {

@@ -184,7 +184,9 @@ public final class Trails {
     List<Trail> parts = bounded(value.stream().map(it -> it.select(key)).filter(Objects::nonNull));
     // To loop over a value, and select nothing of its items, reads just that value.
     if (!key.equals(EACH)) {
-      parts.stream().filter(it -> !it.path().isEmpty()).forEach(it -> selected.add(it.path()));
+      parts.stream()
+          .filter(it -> !it.path().isEmpty() && !it.path().getLast().equals(EACH))
+          .forEach(it -> selected.add(it.path()));
     }
     return parts;
   }
