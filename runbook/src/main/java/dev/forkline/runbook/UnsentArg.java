@@ -95,8 +95,11 @@ record UnsentArg(
       return starved || !tool.names(path);
     }
     // A request that cannot do without the missing name fails by itself, if it comes to read that.
-    return (alone || WholeObjects.hasOptionalPick(tool, path.subList(0, path.size() - 1)))
-        && !tool.names(path);
+    return (alone || isBesideAnOptionalPick(tool)) && !tool.names(path);
+  }
+
+  boolean isBesideAnOptionalPick(Tool tool) {
+    return WholeObjects.hasOptionalPick(tool, path.subList(0, path.size() - 1));
   }
 
   @Override

@@ -82,6 +82,17 @@ public final class UnusedArgs {
         : firstUnsent(tool, args, MissingNode::getInstance, arg -> arg.mayBeMisnamed(tool));
   }
 
+  /** Why a notice must not be begun, or null. Validation refuses each that can fail so. */
+  public static @Nullable String misspeltIn(Notice notice, Tool tool, Json args, Dialect dialect) {
+    return dialect != Dialect.REVISED
+        ? null
+        : firstUnsent(
+            tool,
+            args,
+            () -> WrittenNames.in(notice.argsTemplate()),
+            arg -> arg.mayBeMisnamed(tool) && arg.isBesideAnOptionalPick(tool));
+  }
+
   /** Whether a request reads a name that is not given, or can do too much harm to risk it. */
   private static boolean mayBeMisnamed(Tool tool, Json args) {
     return tool.deletes()

@@ -14,6 +14,8 @@ import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Notice;
 import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.UnusedArgs;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -129,10 +131,13 @@ final class Notices {
           context, prefix.writeId(name, 0), notice.tool(), requireNonNull(args.error()));
       return;
     }
-    parts
-        .writes()
-        .begin(
-            prefix.order(name, 0, prefix.tool(notice.tool()), args.value(), null), true, cleared);
+    Tool tool = prefix.tool(notice.tool());
+    String misspelt = UnusedArgs.misspeltIn(notice, tool, args.value(), prefix.dialect());
+    if (misspelt != null) {
+      LostNotices.loseUnsent(context, prefix.writeId(name, 0), notice.tool(), misspelt);
+      return;
+    }
+    parts.writes().begin(prefix.order(name, 0, tool, args.value(), null), true, cleared);
   }
 
   /** Whether its runbook would tell anybody of this. */
