@@ -227,6 +227,13 @@ public final class ProgressLog {
     progress = progress.withCarriedDoubts(List.copyOf(all.subList(from, all.size())));
   }
 
+  public boolean remembers(Doubt doubt) {
+    List<Progress.CarriedDoubt> all = progress.carriedDoubts();
+    return all != null
+        && all.stream()
+            .anyMatch(it -> it.write().equals(doubt.write()) && it.attempt() == doubt.attempt());
+  }
+
   public void enter(Phase phase) {
     if (!shows(phase)) {
       List<Phase> news = newsIn(phase);

@@ -519,7 +519,7 @@ public final class Run implements ReadsOwner, TurnHost {
 
   @Override
   public boolean noticeDoubt(String step, Doubt doubt) {
-    if (noticed.stream().noneMatch(told -> Notices.isSame(told, doubt)) && !isCancelled()) {
+    if (!hasNoticed(doubt) && !isCancelled()) {
       if (progress().owedNotice() != null) {
         return false;
       }
@@ -531,6 +531,11 @@ public final class Run implements ReadsOwner, TurnHost {
       notices.send(notices.of(step, doubt));
     }
     return true;
+  }
+
+  private boolean hasNoticed(Doubt doubt) {
+    return noticed.stream().anyMatch(told -> Notices.isSame(told, doubt))
+        || progressLog.remembers(doubt);
   }
 
   @Override
