@@ -3,11 +3,16 @@ package dev.forkline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Status;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Several writes of one workflow are in doubt at once. */
 class GroupDoubtsTest {
-  private final Client team = Rig.shared().namespace();
+  private static final Rig RIG = Rig.shared();
+
+  private final Client team = RIG.namespace();
 
   private JsonNode run(String runbook) {
     team.put("/runbooks/own", runbook).expect(201);
@@ -96,5 +101,28 @@ class GroupDoubtsTest {
                 .path("doubts")
                 .findValuesAsText("n"))
         .containsExactly("1", "3");
+  }
+
+  @Test
+  void aLongPollOutlastsAChangeOfDoubtsThatLeavesTheStatus() {
+    run("steps: [{id: s, tool: flaky, for_each: [1, 2], at_once: 2}]");
+    doubts(2);
+    var next = new AtomicInteger();
+    RIG.leader =
+        request -> {
+          if (!(request instanceof Request.Get get && get.whileStatus() == Status.IN_DOUBT)) {
+            return null;
+          }
+          var reply = RIG.coordinator().ask(get);
+          resolve("'step': 's', 'index': " + next.getAndIncrement()).expect(200);
+          return reply.join();
+        };
+    try {
+      JsonNode state = team.get("/workflows/w?wait=10m&while=in_doubt").expect(200);
+
+      assertThat(state.path("status").asText()).isEqualTo("completed");
+    } finally {
+      RIG.leader = _ -> null;
+    }
   }
 }

@@ -16,6 +16,9 @@ public final class Workflows {
   /** Short, because a connection that died silently looks like a quiet workflow until then. */
   private static final Duration POLL = Duration.ofSeconds(10);
 
+  /** A group's doubts can change while its status does not. */
+  private static final Duration POLL_OF_DOUBTS = Duration.ofSeconds(1);
+
   private static final Set<String> ENDED = Set.of("completed", "failed", "cancelled");
 
   private final Cluster cluster;
@@ -65,7 +68,7 @@ public final class Workflows {
   public JsonNode await(String id) throws InterruptedException {
     JsonNode state;
     do {
-      state = cluster.send(poll(id));
+      state = cluster.send(poll(id, POLL));
     } while (state.path("status").asText().equals("running"));
     return state;
   }
@@ -77,7 +80,7 @@ public final class Workflows {
     JsonNode state = get(id);
     while (watcher.test(state) && !hasEnded(state)) {
       Request change =
-          poll(id)
+          poll(id, state.has("doubts") ? POLL_OF_DOUBTS : POLL)
               .with("after", state.path("steps").size())
               .with("from", state.path("steps").size())
               .with("while", state.path("status").asText());
@@ -145,8 +148,8 @@ public final class Workflows {
     return act(id, "resume", object());
   }
 
-  private Request poll(String id) {
-    return all.under(id).with("wait", POLL.toSeconds() + "s").heldFor(POLL);
+  private Request poll(String id, Duration wait) {
+    return all.under(id).with("wait", wait.toSeconds() + "s").heldFor(wait);
   }
 
   private JsonNode act(String id, String action, JsonNode body) throws InterruptedException {

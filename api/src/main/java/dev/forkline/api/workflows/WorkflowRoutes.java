@@ -9,6 +9,7 @@ import dev.forkline.api.http.PieceSource;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.api.observe.Tracing;
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
@@ -86,15 +87,24 @@ public final class WorkflowRoutes {
                 : 0,
             query.choice("while", Status.RUNNING),
             query.has("after") ? query.integer("after", 0, Integer.MAX_VALUE) : Integer.MAX_VALUE);
-    if (get.waitMillis() == 0) {
-      return ask(apiRequest, get);
-    }
+    return get.waitMillis() == 0 ? ask(apiRequest, get) : poll(apiRequest, get);
+  }
+
+  private static CompletableFuture<ApiAnswer> poll(ApiRequest apiRequest, Request.Get get) {
+    long until = ClusterClock.monotonicMillis() + get.waitMillis();
     return apiRequest
         .park(() -> apiRequest.coordinator().ask(get))
         .thenCompose(
             reply -> {
               apiRequest.readmit(); // Even a refusal tells something of the workflow.
-              return show(apiRequest, reply);
+              long left = until - ClusterClock.monotonicMillis();
+              // A leader also answers when a group's doubts change, as event streams need.
+              return left > 0
+                      && reply instanceof Reply.Found found
+                      && get.whileStatus() == Status.IN_DOUBT
+                      && !get.isMetBy(found.progress())
+                  ? poll(apiRequest, get.waiting(left))
+                  : show(apiRequest, reply);
             });
   }
 

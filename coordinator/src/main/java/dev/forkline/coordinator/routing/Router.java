@@ -159,6 +159,6 @@ public final class Router {
   /** A new leader waits only for what is left of the client's wait. */
   private static Request restOf(Request.Get get, long until) {
     long left = Math.max(0, until - ClusterClock.monotonicMillis());
-    return new Request.Get(get.key(), get.fromStep(), left, get.whileStatus(), get.afterSteps());
+    return get.waiting(left);
   }
 }

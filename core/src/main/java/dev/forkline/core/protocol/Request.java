@@ -6,6 +6,7 @@ import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
@@ -111,6 +112,16 @@ public sealed interface Request {
    */
   record Get(WorkflowKey key, int fromStep, long waitMillis, Status whileStatus, int afterSteps)
       implements Request {
+    public boolean isMetBy(Progress progress) {
+      return progress.status().isEnded()
+          || progress.status() != whileStatus
+          || progress.committed() > afterSteps;
+    }
+
+    public Get waiting(long millis) {
+      return new Get(key, fromStep, millis, whileStatus, afterSteps);
+    }
+
     /** Reads the whole workflow now. */
     public static Get now(WorkflowKey key) {
       return new Get(key, 0, 0, Status.RUNNING, Integer.MAX_VALUE);

@@ -120,10 +120,7 @@ public final class Watchers implements ProgressListener {
   }
 
   private static boolean isMet(Watcher watcher, Progress progress) {
-    Request.Get get = watcher.get();
-    return progress.status().isEnded()
-        || progress.status() != get.whileStatus()
-        || progress.committed() > get.afterSteps()
+    return watcher.get().isMetBy(progress)
         || (watcher.groupDoubts() != null && !watcher.groupDoubts().equals(groupDoubts(progress)));
   }
 
