@@ -224,6 +224,12 @@ public final class PoolRoster {
     }
 
     @Override
+    public long clockAtLeastMillis(WorkerId worker) {
+      Route route = routes.get(worker);
+      return route == null ? 0 : route.gateway.clockAtLeastMillis() + route.member.clockOffset();
+    }
+
+    @Override
     public boolean isCutOff() {
       if (deaf || !trust.isCurrent() || suspended.contains(pool) || trust.isRestoredWithout(pool)) {
         return true;

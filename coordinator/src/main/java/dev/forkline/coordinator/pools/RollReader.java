@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.pools;
 
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.pools.GatewayMail.Member;
@@ -29,6 +30,7 @@ final class RollReader {
     private boolean fetching;
     private int silentPulses;
     private volatile long sentAt;
+    private volatile long clockOffset;
 
     private Source(String coordinator, long life) {
       this.coordinator = coordinator;
@@ -38,6 +40,10 @@ final class RollReader {
     /** The last reading of its monotonic clock that has reached this node. */
     long clockMillis() {
       return sentAt;
+    }
+
+    long clockAtLeastMillis() {
+      return ClusterClock.monotonicMillis() + clockOffset;
     }
   }
 
@@ -85,6 +91,7 @@ final class RollReader {
     Source source = sources.computeIfAbsent(from, _ -> new Source(from, roll.life()));
     source.silentPulses = 0;
     source.sentAt = roll.sentAt();
+    source.clockOffset = roll.sentAt() - ClusterClock.monotonicMillis();
     if (roll.hasChanges() && roll.number() == source.number + 1) {
       apply(source, roll, roll.gone(), roll.shed());
     } else if (roll.number() > source.number && !source.fetching) {

@@ -22,6 +22,9 @@ final class WorkerLink {
   /** The calls that it last reported open for all coordinators, plus those given to it since. */
   final AtomicInteger load = new AtomicInteger();
 
+  /** What its clock is at least ahead of this node's monotonic one. */
+  volatile long clockOffset;
+
   volatile Uplink.Heartbeat heartbeat = new Uplink.Heartbeat(0, false, 0, null);
   volatile long heartbeatAt;
   volatile boolean up;

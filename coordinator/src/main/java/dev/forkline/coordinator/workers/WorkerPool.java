@@ -167,6 +167,14 @@ public final class WorkerPool implements Workers, Link.Handler {
   }
 
   @Override
+  public long clockAtLeastMillis(WorkerId worker) {
+    WorkerLink link = byId.get(worker);
+    return link != null && link.up
+        ? ClusterClock.monotonicMillis() + link.clockOffset
+        : departed.clockMillis(worker);
+  }
+
+  @Override
   public List<SealKey> sealKeys() {
     return usesKeys ? sealKeys : List.of();
   }
@@ -362,6 +370,7 @@ public final class WorkerPool implements Workers, Link.Handler {
       worker.lateMillis = Math.max(0, gapMillis - Uplink.HEARTBEAT_MILLIS);
     }
     worker.heartbeatAt = ClusterClock.monotonicMillis();
+    worker.clockOffset = heartbeat.clockMillis() - ClusterClock.monotonicMillis();
     worker.heartbeat = heartbeat;
     worker.orders.reportDelays();
     worker.callsPerBeat.renew(heartbeat.strain(), worker.lateMillis, usualLateMillis);

@@ -23,6 +23,11 @@ public interface WorkerGroup {
   /** The last reading of the worker's own monotonic clock that reached this node. */
   long clockMillis(WorkerId worker);
 
+  /** That reading, plus the time since it arrived. */
+  default long clockAtLeastMillis(WorkerId worker) {
+    return clockMillis(worker);
+  }
+
   /** Whether the fault for their silence may be the cluster's own, so that it says nothing. */
   default boolean isCutOff() {
     return false;

@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -102,5 +103,22 @@ class MovedToolTest {
     assertThat(story.writes).hasSize(2);
     assertThat(story.writes.getLast().call().tool())
         .isEqualTo(story.writes.getFirst().call().tool());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatItsOldSiteHasNotAppliedIsNotSentThereAgain(boolean onAPersonsWord) {
+    var story = new Story("steps: [{id: act, tool: page}]");
+    story.submit("a");
+    story.stage.redefine("page", "pool", "dc2");
+    story.endWrite(
+        onAPersonsWord ? GroupStory.UNKNOWN : new Outcome.NotApplied("refused", 0, false));
+    if (onAPersonsWord) {
+      story.resolve("a", "act", 1, null, false);
+    }
+    story.pass(2000);
+
+    assertThat(story.writes).hasSize(1);
+    assertThat(story.get("a").steps().getLast().error()).contains("another pool");
   }
 }

@@ -194,4 +194,14 @@ class StopAndHoldTest {
     assertThat(story.writes).filteredOn(it -> it.write().equals(sent.write())).hasSize(2);
     assertThat(story.get("a").steps().getFirst().result()).isEqualTo(StepRecord.Result.COMPLETED);
   }
+
+  @Test
+  void aWorkerThatGetsAWriteLateMayNotSendItPastItsWorkflowsDeadline() {
+    var story = new Story("deadline: 3s\nsteps: [{id: nap, wait: 2s}, {id: act, tool: page}]");
+    long deadline = story.now() + 3000;
+    story.submit("a");
+    story.pass(2100);
+
+    assertThat(story.writes.getLast().deadline()).isEqualTo(deadline);
+  }
 }

@@ -36,6 +36,7 @@ import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.UnusedArgs;
 import dev.forkline.runbook.expression.Dialect;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 /** Carries out what {@link WriteMachine} allows for one write, and logs each of its moves. */
 public final class WriteDriver {
   private static final long SILENT_SENDER_MILLIS = 24 * 3_600_000L;
+
+  private static final String MOVED =
+      "it was not applied, and its tool has since moved to another pool, so it was not sent again";
 
   /** Long enough for a link to be dialled again. */
   private static final long BOUND_WORKER_MILLIS = 10_000;
@@ -74,7 +78,7 @@ public final class WriteDriver {
   /** The definition with which that step's workflow began. */
   private @Nullable Tool pinnedTool;
 
-  private boolean hasDeadline;
+  private long workflowDeadline = Alarms.NEVER;
 
   /** The digest of a notice's runbook, once it has been looked up. */
   private @Nullable String runbookOfNotice;
@@ -177,7 +181,7 @@ public final class WriteDriver {
   /** Its step's turn has taken it up. Before that nobody knows whether the step still wants it. */
   public void attach(
       Step waiting, Tool pinned, long deadline, Supplier<Tool> definition, Runnable listener) {
-    hasDeadline = deadline != Alarms.NEVER;
+    workflowDeadline = deadline;
     step = waiting;
     pinnedTool = pinned;
     currentTool = definition;
@@ -432,6 +436,10 @@ public final class WriteDriver {
       change(machine -> machine.onNoWorker(stranded));
       return;
     }
+    if (machine().mayFail() && !machine().hasNeverLeft() && hasLeftItsPool()) {
+      change(machine -> machine.refuse(MOVED));
+      return;
+    }
     WorkerId bound = boundWorker();
     if (bound != null && !workers().takesCalls(bound)) {
       awaitBoundWorker();
@@ -564,6 +572,11 @@ public final class WriteDriver {
         context.node.catalog(), namespace(), order().runbook(), runbookOfNotice, tool());
   }
 
+  private boolean hasLeftItsPool() {
+    Tool current = context.node.catalog().tool(namespace(), tool().name());
+    return current != null && !Objects.equals(current.pool(), tool().pool());
+  }
+
   private boolean isRedefined() {
     return !currentTool.get().source().equals(tool().source());
   }
@@ -581,7 +594,8 @@ public final class WriteDriver {
     long now = context.now();
     long within = machine().sendWithinMillis(lateAttempts, now);
     // The reading is an old one, so the deadline can only fall earlier than intended.
-    long deadline = workers().clockMillis(worker) + within;
+    long reading = workers().clockMillis(worker);
+    long deadline = Math.min(reading + within, workflowDeadlineAt(worker));
     boolean resend = machine().isResend();
     Long forgottenAt = machine().forgottenAt();
     var attempt =
@@ -609,11 +623,17 @@ public final class WriteDriver {
     ToolCall timed = (order().sharedKey() != null ? plain.wantingAge() : plain).wantingTimes();
     ToolCall marked = resend ? timed.asResend() : timed;
     // The deadline only bounds its first byte, and a connection can stall.
-    ToolCall call =
-        forgottenAt == null ? marked : marked.cuttingAt(deadline - within + forgottenAt - now);
+    ToolCall call = forgottenAt == null ? marked : marked.cuttingAt(reading + forgottenAt - now);
     context.pendingFacts.then(
         namespace(),
         () -> blamed(() -> dispatch(worker, new ToWorker.Release(call, id, deadline))));
+  }
+
+  /** On the worker's clock. */
+  private long workflowDeadlineAt(WorkerId worker) {
+    return workflowDeadline == Alarms.NEVER
+        ? Alarms.NEVER
+        : workers().clockAtLeastMillis(worker) + workflowDeadline - context.now();
   }
 
   /**
@@ -786,7 +806,7 @@ public final class WriteDriver {
    */
   private long patientUntil() {
     long now = context.now();
-    if (hasDeadline || mayHoldUpADeadline()) {
+    if (workflowDeadline != Alarms.NEVER || mayHoldUpADeadline()) {
       return now;
     }
     long safe = machine().lastSafeAt();

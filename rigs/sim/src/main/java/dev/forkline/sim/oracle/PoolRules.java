@@ -8,9 +8,13 @@ import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
-/** A step fails for want of a worker only if its own pool had none, and its time is over. */
+/**
+ * A step fails for want of a worker only if its own pool had none, and its time is over; and for
+ * its tool's move only if there was one.
+ */
 record PoolRules(World world, History history) {
   /** The step may have been committed since, if a resume has inherited one of its items. */
   boolean explains(Course course, int step, ScriptStep.Use use, String error) {
@@ -19,6 +23,9 @@ record PoolRules(World world, History history) {
         Stream.concat(Stream.of(pinned), history.redefinitions.stream().map(it -> it.tool()))
             .filter(tool -> tool.name().equals(use.tool()))
             .toList();
+    if (error.contains("has since moved to another pool")) {
+      return definitions.stream().anyMatch(tool -> !Objects.equals(tool.pool(), pinned.pool()));
+    }
     long allowed =
         definitions.stream()
             .mapToLong(Tool::retryForMillis)
