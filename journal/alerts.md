@@ -65,7 +65,7 @@ The 503 asks the sender. It gives a stale delivery up after 10 s, and sends a li
 
 A new span's `start` is unique, so it keys the choice and the note of a workflow, and late word of the last span cannot count for this one. The id keeps the delivered start time, with `.2` if that is taken.
 
-A real pair later needed two more waits, [ON1](bugs/ON1.md) and [ON3](bugs/ON3.md). The model below had missed both.
+A real pair later needed two kinds of firing to be stored and deferred, [ON1](bugs/ON1.md) and [ON3](bugs/ON3.md). The model below had missed both.
 
 ### In a model
 

@@ -9,6 +9,8 @@ route:
   # the firing under the new start time that it gets when Prometheus restarts. A delivery does not
   # say how old it is, so it proves that only if its rule has this annotation:
   #   forkline_seen_at: '{{ with query "time()" }}{{ . | first | value | printf "%.3f" }}{{ end }}'
+  # A silence stops the repeats. This one covers that, with the rule's own name in place of NAME:
+  #   forkline_active_at: '{{ $q := "alertname=`NAME`" }}{{ range $k, $v := $labels }}{{ if ne $k "__name__" }}{{ $q = printf "%s,%s=%q" $q $k $v }}{{ end }}{{ end }}{{ with printf "max(ALERTS_FOR_STATE{%s})" $q | query }}{{ . | first | value | printf "%.0f" }}{{ end }}'
   repeat_interval: 30s
   routes:
     # Forkline cannot be the one to report its own trouble.

@@ -4,8 +4,8 @@ Found by the tester of clients and alerts, on a real pair with no fault.
 
 - **Showed.** One server saw a relapse, which paged. The other still repeated the last firing's end, which took the relapse out of Alertmanager. Its own start, a minute later, was merged with nothing and paged again.
 - **Cause.** `FiringRule` ignored the old end and kept no trace of it. Our model had missed this: its servers saw an outage at the same moment, and sent each end once.
-- **Fix.** The open span notes when such an end came. If the firing has not been heard since, a start up to two minutes after its own gets 503 for 75 s at most. By then the first server has spoken again, and shows the overlap. The note is in the spare `Firing.revivedAt`, so the format is unchanged.
-- **Tests.** `FiringsTest.aPeerThatRepeatsItsOldEndBeforeItSeesTheRelapseDoesNotPageAgain`, and `FiringRuleTest.aPairThatScrapesAtItsOwnTimesAndRepeatsItsEndsPagesExactlyOnce`.
+- **Fix.** The open span notes when such an end came. A start up to two minutes after its own still opens a new firing, but `LaggardRule` puts its workflow off for 75 s. The delivery is stored with it, in format 5, and the shard's leader has it started when that time is up. Only a notice that spans both starts lifts that debt.
+- **Tests.** `FiringsTest.aPeerThatRepeatsItsOldEndBeforeItSeesTheRelapseDoesNotPageAgain` and `aRelapseThatMayBeThePeersStartPagesThoughItIsNeverDeliveredAgain`, `ReroutedFiringTest.aRelapseThatIsPutOffStartsWithNoFurtherDelivery`, and `FiringRuleTest.aPairThatScrapesAtItsOwnTimesAndRepeatsItsEndsPagesExactlyOnce`.
 
 ## Counts
 
@@ -16,21 +16,26 @@ These include the fix of [ON3](ON3.md). Each row is 4,000 outages in `Monitoring
 | 60 s, 60 s | 90 s | No | Yes | 167 / 0 | 0 / 0 |
 | 15 s, 15 s | 90 s | No | Yes | 43 / 0 | 0 / 0 |
 | 15 s, 60 s | 90 s | No | Yes | 747 / 0 | 0 / 0 |
-| 60 s, 60 s | 20 s | No | Yes | 152 / 1 | 52 / 50 |
-| 60 s, 60 s | 90 s | No | No | 167 / 85 | 0 / 0 |
-| 60 s, 60 s | 90 s | Yes | Yes | 458 / 328 | 115 / 115 |
-| 60 s, 60 s | 240 s | Yes | Yes | 546 / 391 | 98 / 100 |
-| 15 s, 15 s | 90 s | Yes | Yes | 344 / 289 | 94 / 94 |
-| 15 s, 60 s | 90 s | Yes | Yes | 1,060 / 521 | 112 / 114 |
+| 60 s, 60 s | 20 s | No | Yes | 152 / 4 | 52 / 53 |
+| 15 s, 60 s | 20 s | No | Yes | 727 / 11 | 63 / 58 |
+| 60 s, 60 s | 90 s | No | No | 167 / 80 | 0 / 0 |
+| 60 s, 60 s | 90 s | Yes | Yes | 458 / 327 | 115 / 116 |
+| 15 s, 15 s | 90 s | Yes | Yes | 344 / 291 | 94 / 94 |
+| 15 s, 15 s | 90 s | Yes | No | 1,032 / 1,037 | 94 / 94 |
+| 15 s, 60 s | 90 s | Yes | Yes | 1,060 / 532 | 112 / 115 |
+| 15 s, 60 s | 20 s | Yes | Yes | 942 / 477 | 204 / 204 |
 
-A real pair of Prometheus 2.42 servers, with the default intervals, fed the old rule and the new at once, each through its own Alertmanager 0.25. Each of 120 alerts fired four times for three minutes.
-The old rule sent 510 pages for those 480 firings. The new one sent 480, four for each alert. That was one run.
+We read the nine traces of the fourth and last rows in which an outage had no page, and had one before or was delivered for a minute. In each, one server fired without a break through the recovery, and that firing had paged under 100 s before.
+Seven are the very deliveries of this bug, so no rule can page for them and not for it. In the other two the firing had only one start time.
 
 ## Cost
 
-A true relapse in this pattern pages up to 75 s later, and not at all if it ends sooner.
-Up to 3 outages in 4,000 that had a later start time lost their page. In each trace that we read, the service broke again within two minutes of a page, and one server fired through the recovery. Those are the very deliveries of this bug, so no rule can page for one and not for the other.
+A true relapse in this pattern pages up to 75 s later. Without `forkline_seen_at`, the first server's next delivery could be a late copy, so it lifts no debt and the page repeats.
 
 ## What failed
 
-The first try waited however late the new start was. It saved a few more repeats under faults, but lost more pages, and repeated two more than the old rule in an existing test.
+| Try | Result |
+| --- | --- |
+| Wait however late the new start is | It saved a few more repeats under faults, but lost more pages. |
+| Answer 503 for 75 s, and store nothing | On a real pair of Prometheus 2.42 servers it sent 480 pages for 480 firings, where the old rule sent 510. But a relapse that ended within the wait never paged, though it was delivered for the promised minute. |
+| Store it, and answer 503 throughout | Alertmanager tells of no end of what it could not deliver. So a short outage gave no proof, and 7 of 4,000 paged twice. |

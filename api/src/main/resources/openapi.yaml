@@ -1837,7 +1837,7 @@ components:
             required: [fingerprint, result]
             properties:
               fingerprint: {type: string}
-              result: {enum: [started, repeat, resolved, no_route]}
+              result: {enum: [started, repeat, deferred, resolved, no_route]}
               workflow: {$ref: "#/components/schemas/WorkflowId"}
     HoldRequest:
       type: object

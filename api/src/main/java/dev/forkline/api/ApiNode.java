@@ -1,5 +1,6 @@
 package dev.forkline.api;
 
+import dev.forkline.api.alerts.DeferredAlerts;
 import dev.forkline.api.alerts.PendingWatches;
 import dev.forkline.api.alerts.Webhook;
 import dev.forkline.api.http.ApiLimits;
@@ -30,6 +31,7 @@ public final class ApiNode implements AutoCloseable {
   private final List<Route> routes;
   private final Server server;
   private final PendingWatches watches;
+  private final DeferredAlerts deferredAlerts;
 
   /** Starts the coordinator, which tells {@code observer} what it commits. */
   interface Starter {
@@ -62,10 +64,13 @@ public final class ApiNode implements AutoCloseable {
     var exposed = new CommitCounts(CommitCounts.NAMES_IN_METRICS, ClusterClock::monotonicMillis);
     var repeated = new RepeatedSteps();
     var metrics = new Metrics(exposed);
+    deferredAlerts = new DeferredAlerts(tracing);
     coordinator =
         starter.start(
             config,
-            new Observers(List.of(tallies, exposed, repeated, metrics, tracing, new Advice())));
+            new Observers(
+                List.of(
+                    tallies, exposed, repeated, metrics, tracing, deferredAlerts, new Advice())));
     metrics.watch(coordinator);
     routes =
         new Routes(
@@ -86,6 +91,7 @@ public final class ApiNode implements AutoCloseable {
       coordinator.close();
       throw e;
     }
+    deferredAlerts.startOn(coordinator);
     watches = new PendingWatches(coordinator);
     LoggerFactory.getLogger(ApiNode.class)
         .info(
@@ -109,6 +115,7 @@ public final class ApiNode implements AutoCloseable {
   @Override
   public void close() {
     watches.close();
+    deferredAlerts.close();
     coordinator.handOff();
     server.close();
     coordinator.close();

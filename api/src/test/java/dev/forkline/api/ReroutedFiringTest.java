@@ -134,6 +134,7 @@ class ReroutedFiringTest {
                   null,
                   null,
                   null,
+                  null,
                   null));
         };
 
@@ -280,5 +281,19 @@ class ReroutedFiringTest {
     routeTo("usual", PAGES);
 
     team.post("/alertmanager", DELIVERY).expect(503);
+  }
+
+  @Test
+  void aRelapseThatIsPutOffStartsWithNoFurtherDelivery() {
+    deliverTo("usual", PAGES);
+    resultOf(DELIVERY.replace("'firing'", "'resolved'").replace("T09:", "T08:"));
+    assertThat(resultOf(DELIVERY.replace("09:00:00", "09:01:00"))).isEqualTo("deferred");
+    assertThat(runbooksRun()).hasSize(1);
+
+    team.post("/alertmanager", RELAPSE).expect(503); // A third firing ends the wait.
+
+    Rig.until(() -> team.get("/workflows/usual.a1.1704099660000").status() == 200);
+    Rig.until(() -> team.post("/alertmanager", RELAPSE).status() == 200);
+    assertThat(runbooksRun()).hasSize(3);
   }
 }

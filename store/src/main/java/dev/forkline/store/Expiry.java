@@ -212,6 +212,7 @@ final class Expiry {
       movedFiringsFrom = Keys.firing(firing.alert()).end();
       if (!own.owns(firing.alert())) {
         change.delete(Keys.firing(firing.alert()));
+        change.delete(Keys.deferred(firing.alert()));
         movedAny = true;
       }
     }

@@ -7,6 +7,7 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.SharedKey;
@@ -128,12 +129,7 @@ final class FactWriter {
       case Fact.PostscriptsKept(var key, var nonce, var all) ->
           addPostscripts(new Fact.PostscriptsAdded(key, nonce, all), true);
       case Fact.KeyChanged(var key) -> store(key);
-      case Fact.FiringChanged(var firing) -> {
-        change.put(Keys.firing(firing.alert()), firing);
-        change.put(
-            Keys.firingExpiry(firing.expiresAt(), firing.alert()),
-            new Expiry.FiringDue(firing.expiresAt(), firing.alert()));
-      }
+      case Fact.FiringChanged(var firing) -> store(firing);
       case Fact.KeyFreed(var id) -> {
         change.delete(Keys.openKey(id));
         change.delete(Keys.appliedKey(id));
@@ -238,6 +234,19 @@ final class FactWriter {
     postscripts.put(key, all);
     change.put(
         Keys.postscripts(key, its.startedAt()), new Fact.PostscriptsAdded(key, more.nonce(), all));
+  }
+
+  private void store(Firing firing) throws RocksDBException {
+    WorkflowKey alert = firing.alert();
+    change.put(Keys.firing(alert), firing);
+    change.put(
+        Keys.firingExpiry(firing.expiresAt(), alert),
+        new Expiry.FiringDue(firing.expiresAt(), alert));
+    if (firing.holdsDelivery()) {
+      change.put(Keys.deferred(alert), alert);
+    } else {
+      change.delete(Keys.deferred(alert));
+    }
   }
 
   private void store(SharedKey key) throws RocksDBException {

@@ -16,6 +16,7 @@ import dev.forkline.core.state.WriteId;
  *          w write                              Write
  *          v write                              Fact.WriteMoved, if it has moved since
  *          k key                                SharedKey without a receipt
+ *          d alert                              WorkflowKey, while its Firing holds a delivery
  *          u digest                             Programs.Use
  *          z digest namespace                   ProgramUsers.User
  *          m                                    Marks
@@ -54,6 +55,7 @@ final class Keys {
   static final Key OLDER_RESUMES_ENDED = new Key(Family.OPEN, 'c');
   static final Key REMIT = new Key(Family.OPEN, 'g');
   static final Key ALL_FIRINGS = new Key(Family.INDEX, 'f');
+  static final Key ALL_DEFERRED = new Key(Family.OPEN, 'd');
   static final Key ALL_REFILLS = new Key(Family.OPEN, 'r');
   static final Key ALL_USES = new Key(Family.OPEN, 'u');
   static final Key ALL_USERS = new Key(Family.OPEN, 'z');
@@ -143,6 +145,10 @@ final class Keys {
 
   static Key firing(WorkflowKey alert) {
     return ALL_FIRINGS.and(alert);
+  }
+
+  static Key deferred(WorkflowKey alert) {
+    return ALL_DEFERRED.and(alert);
   }
 
   static Key firingExpiry(long expiresAt, WorkflowKey alert) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param endsAt when it resolved, if its notice says so
  * @param seenAt when its rule was last found to hold, if the rule says so in {@link #SEEN_AT}
+ * @param activeAt since when its rule has held, if the rule says so in {@link #ACTIVE_AT}
  */
 record Alert(
     boolean firing,
@@ -20,7 +21,8 @@ record Alert(
     Map<String, String> labels,
     Map<String, String> annotations,
     String generatorUrl,
-    @Nullable Long seenAt) {
+    @Nullable Long seenAt,
+    @Nullable Long activeAt) {
 
   private static final Pattern FINGERPRINT = Pattern.compile("[A-Za-z0-9]{1,64}");
 
@@ -29,12 +31,15 @@ record Alert(
    */
   private static final String SEEN_AT = "forkline_seen_at";
 
+  private static final String ACTIVE_AT = "forkline_active_at";
+
   private static final Pattern SECONDS =
       Pattern.compile("[0-9]{1,12}(\\.[0-9]{1,20})?([eE]\\+?0?9)?");
 
   Alert {
     annotations = new TreeMap<>(annotations);
     annotations.remove(SEEN_AT);
+    annotations.remove(ACTIVE_AT);
   }
 
   private enum State {
@@ -44,7 +49,6 @@ record Alert(
 
   static Alert read(RequestFields alert) {
     Map<String, String> annotations = alert.texts("annotations");
-    String seenAt = annotations.getOrDefault(SEEN_AT, "").strip();
     boolean firing = alert.choice("status", State.class) == State.FIRING;
     String fingerprint = alert.text("fingerprint", FINGERPRINT);
     long startsAt = alert.epochMillis("startsAt");
@@ -56,9 +60,15 @@ record Alert(
         alert.texts("labels"),
         annotations,
         alert.has("generatorURL") ? alert.text("generatorURL") : "",
-        SECONDS.matcher(seenAt).matches()
-            ? Long.valueOf((long) (Double.parseDouble(seenAt) * 1000))
-            : null);
+        timeIn(annotations, SEEN_AT),
+        timeIn(annotations, ACTIVE_AT));
+  }
+
+  private static @Nullable Long timeIn(Map<String, String> annotations, String name) {
+    String seconds = annotations.getOrDefault(name, "").strip();
+    return SECONDS.matcher(seconds).matches()
+        ? Long.valueOf((long) (Double.parseDouble(seconds) * 1000))
+        : null;
   }
 
   /** Go writes a time that is not set as the year 1. */
@@ -69,7 +79,7 @@ record Alert(
 
   /** One that has not fired. It has only its labels and annotations. */
   static Alert pending(Map<String, String> labels, Map<String, String> annotations) {
-    return new Alert(false, "", 0, null, labels, annotations, "", null);
+    return new Alert(false, "", 0, null, labels, annotations, "", null, null);
   }
 
   String workflowId(String runbook) {

@@ -41,9 +41,15 @@ final class AlertMemory {
   }
 
   /** A delivery that may be a late copy or a relapse ends here, with a 503. */
-  Known fires() {
-    Firing firing =
-        requireNonNull(tell(new Request.AlertFires(key, alert.startsAt(), alert.seenAt())));
+  Firing fires(Firing.@Nullable Delivery toKeep) {
+    Long activeAt =
+        alert.activeAt() != null && coordinator.format() >= Formats.FIFTH ? alert.activeAt() : null;
+    return requireNonNull(
+        tell(new Request.AlertFires(key, alert.startsAt(), alert.seenAt(), activeAt, toKeep)));
+  }
+
+  /** Looks up what has become of the firing's workflows. */
+  Known recall(Firing firing) {
     Restore restore = coordinator.catalog().restore();
     boolean beforeRestore =
         restore != null

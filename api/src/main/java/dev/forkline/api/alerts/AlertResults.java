@@ -23,6 +23,7 @@ final class AlertResults {
   enum Result {
     STARTED,
     REPEAT,
+    DEFERRED,
     RESOLVED,
     NO_ROUTE
   }

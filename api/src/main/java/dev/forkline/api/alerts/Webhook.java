@@ -2,29 +2,14 @@ package dev.forkline.api.alerts;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.alerts.AlertResults.Outcome;
-import dev.forkline.api.alerts.AlertResults.Result;
-import dev.forkline.api.alerts.AlertResults.Taken;
 import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.api.observe.Tracing;
-import dev.forkline.coordinator.catalog.AlertRoute;
-import dev.forkline.core.protocol.Reply;
-import dev.forkline.core.protocol.Request;
-import dev.forkline.core.state.Firing;
-import dev.forkline.core.state.Priority;
-import dev.forkline.core.state.Program;
-import dev.forkline.core.state.Status;
-import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.runbook.InvalidInputException;
-import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Runbook;
-import dev.forkline.runbook.expression.Dialect;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,7 +71,7 @@ public final class Webhook {
       return new AlertResults.Unfit(malformed.detail());
     }
     try {
-      return take(apiRequest, alert);
+      return intake(apiRequest).take(alert, text);
     } catch (IllegalArgumentException unfit) {
       return new AlertResults.Unfit("Alert " + alert.fingerprint() + ": " + unfit.getMessage());
     } catch (ProblemException | CompletionException failure) {
@@ -98,117 +83,14 @@ public final class Webhook {
     }
   }
 
-  private Outcome take(ApiRequest apiRequest, Alert alert) {
-
-    var memory =
-        new AlertMemory(apiRequest.coordinator(), catalogAlerts, apiRequest.namespace(), alert);
-    if (!alert.firing()) {
-      memory.resolved(); // Even with no route now, or its relapse could pass for a repeat.
-      return new Taken(alert.fingerprint(), Result.RESOLVED, null);
-    }
-    AlertRoute route = route(apiRequest, alert);
-    if (route == null) {
-      return new Taken(alert.fingerprint(), Result.NO_ROUTE, null);
-    }
-    AlertMemory.Known known = memory.fires();
-    Firing firing = known.firing();
-    Firing.Response response = known.response();
-    if (response != null && settles(response, route)) {
-      return repeat(alert, firing, response.workflow());
-    }
-    if (response == null && firing.answeredEarlier(alert.startsAt())) {
-      return new Taken(alert.fingerprint(), Result.REPEAT, null);
-    }
-    // An alert that cannot start must not choose an id, which the next route's workflow would get.
-    Json input = input(apiRequest, route, alert);
-    String id = memory.choose(known, route.runbook());
-    var key = new WorkflowKey(apiRequest.namespace(), id);
-    if (start(apiRequest, key, route, alert, input, known.possibleRepeat())) {
-      memory.answered(firing, new Firing.Response(route.runbook(), id, Status.RUNNING));
-      return new Taken(alert.fingerprint(), Result.STARTED, id);
-    }
-    // Another delivery came first, perhaps with another runbook.
-    AlertWorkflowState fate = memory.fate(id);
-    if (fate != null) {
-      memory.answered(firing, fate.asResponse(id));
-    }
-    return repeat(alert, firing, id);
-  }
-
-  /**
-   * The shard let it through as owed a workflow. That workflow's page says nothing of a relapse.
-   */
-  private static Outcome repeat(Alert alert, Firing firing, String workflow) {
-    return firing.hasEnded() && firing.response() == null
-        ? new AlertResults.Postponed("The alert has resolved. If it still fires, send it again.")
-        : new Taken(alert.fingerprint(), Result.REPEAT, workflow);
-  }
-
-  /** Only another runbook follows a workflow, and only one that has failed. */
-  private static boolean settles(Firing.Response response, AlertRoute route) {
-    return response.runbook().equals(route.runbook()) || response.status() != Status.FAILED;
-  }
-
-  /** By a catalog that is behind, "no route" would be taken for delivered, and lose the page. */
-  private static @Nullable AlertRoute route(ApiRequest apiRequest, Alert alert) {
-    return apiRequest.definitions().alertRoutes().stream()
-        .filter(each -> each.matches(alert.labels()))
-        .findFirst()
-        .orElse(null);
-  }
-
-  private static Json input(ApiRequest apiRequest, AlertRoute route, Alert alert) {
-    var catalog = apiRequest.coordinator().catalog();
-    Program program = catalog.program(apiRequest.namespace(), route.runbook());
-    if (program == null) {
-      throw new ProblemException(503, "The alert routes have just changed. Ask again.");
-    }
-    Runbook runbook = Runbook.of(program.runbook());
-    Json input = new RouteInput(route, runbook).of(alert);
-    try {
-      runbook.admit(input, Dialect.REVISED);
-    } catch (InvalidInputException unfit) {
-      throw unfit(route, String.valueOf(unfit.getMessage()));
-    }
-    return input;
-  }
-
-  private static IllegalArgumentException unfit(AlertRoute route, String reason) {
-    return new IllegalArgumentException("runbook " + route.runbook() + ": " + reason);
-  }
-
-  /** Returns whether the workflow is new. */
-  private boolean start(
-      ApiRequest apiRequest,
-      WorkflowKey key,
-      AlertRoute route,
-      Alert alert,
-      Json input,
-      boolean possibleRepeat) {
-    var submit =
-        new Request.Submit(
-                key,
-                route.runbook(),
-                input,
-                route.mode(),
-                false,
-                apiRequest.token().name(),
-                tracing.begin(key, apiRequest.header("traceparent")))
-            .withPriority(Priority.of(route.priority()));
-    if (possibleRepeat) {
-      submit = submit.asPossibleRepeat();
-    }
-    submit =
-        submit.withHandover(
-            AlertPreparations.claim(apiRequest.coordinator(), route, alert, submit));
-    return switch (apiRequest.coordinator().ask(submit).join()) {
-      case Reply.Found found -> found.created();
-      // The same firing with other annotations is a different request under the same id.
-      case Reply.Refused(var cause, _) when cause == Reply.Cause.CONFLICT -> false;
-      case Reply.Refused(var cause, var message) when cause == Reply.Cause.INVALID ->
-          throw unfit(route, message);
-      case Reply.Refused(_, var message) -> throw new ProblemException(503, message);
-      default -> false;
-    };
+  private AlertIntake intake(ApiRequest apiRequest) {
+    return new AlertIntake(
+        apiRequest.coordinator(),
+        catalogAlerts,
+        tracing,
+        apiRequest.namespace(),
+        () -> apiRequest.definitions().alertRoutes(),
+        apiRequest.token().name(),
+        apiRequest.header("traceparent"));
   }
 }

@@ -2,6 +2,7 @@ package dev.forkline.api.observe;
 
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.core.shard.Effect;
+import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WriteId;
 import java.util.List;
@@ -18,5 +19,10 @@ public record Observers(List<Observer> all) implements Observer {
   @Override
   public void noticeLost(WriteId notice) {
     all.forEach(observer -> observer.noticeLost(notice));
+  }
+
+  @Override
+  public void firingDue(Firing firing) {
+    all.forEach(observer -> observer.firingDue(firing));
   }
 }

@@ -156,6 +156,7 @@ final class Trial {
       case Effect.Send send -> work(send.message());
       case Effect.Tell tell -> events.add(new Event.Told(tell.message()));
       case Effect.Observe _, Effect.Advise _ -> {}
+      case Effect.FiringDue _ -> {}
       case Effect.NoticeLost lost -> throw new Cast.Stuck("a notice was lost: " + lost.reason());
     }
   }

@@ -352,6 +352,7 @@ final class LeaderShell {
         }
         observe(o -> o.observe(workflow, what));
       }
+      case Effect.FiringDue(var firing) -> observe(observer -> observer.firingDue(firing));
       case Effect.NoticeLost(var notice, var reason) -> {
         LOG.warn(
             "The {} notice of {} may not have reached anyone, so look at that workflow: {}",

@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.shard;
 
 import dev.forkline.core.shard.Effect;
+import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WriteId;
 
@@ -13,4 +14,7 @@ public interface Observer {
 
   /** A notice of a failure or a doubt may not have reached anyone. It is logged in any case. */
   default void noticeLost(WriteId notice) {}
+
+  /** A firing's deferred workflow is to start. It is said again until that has been noted. */
+  default void firingDue(Firing firing) {}
 }

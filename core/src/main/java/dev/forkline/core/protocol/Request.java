@@ -251,16 +251,29 @@ public sealed interface Request {
    * @param maxAgeMillis for how long the notice may have been on its way. Only a leader of release
    *     0.2 reads it, and must infer nothing from it.
    * @param seenAt when the sender last saw it fire, on the sender's clock
+   * @param activeAt since when its rule has held, on that clock. A restart does not change this.
+   * @param delivery given once the shard has said that it defers the firing's workflow
    */
   @Since(Formats.SECOND)
   record AlertFires(
       WorkflowKey key,
       long startsAt,
       long maxAgeMillis,
-      @Since(Formats.THIRD) @Nullable Long seenAt)
+      @Since(Formats.THIRD) @Nullable Long seenAt,
+      @Since(Formats.FIFTH) @Nullable Long activeAt,
+      @Since(Formats.FIFTH) Firing.@Nullable Delivery delivery)
       implements Request {
     public AlertFires(WorkflowKey key, long startsAt, @Nullable Long seenAt) {
-      this(key, startsAt, Long.MAX_VALUE / 2, seenAt);
+      this(key, startsAt, seenAt, null, null);
+    }
+
+    public AlertFires(
+        WorkflowKey key,
+        long startsAt,
+        @Nullable Long seenAt,
+        @Nullable Long activeAt,
+        Firing.@Nullable Delivery delivery) {
+      this(key, startsAt, Long.MAX_VALUE / 2, seenAt, activeAt, delivery);
     }
   }
 

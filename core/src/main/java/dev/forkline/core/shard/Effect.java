@@ -4,6 +4,7 @@ import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
@@ -34,6 +35,9 @@ public sealed interface Effect {
 
   /** For the log: a notice of a failure or a doubt may not have reached anyone. */
   record NoticeLost(WriteId notice, String reason) implements Effect {}
+
+  /** Start the workflow of a firing that holds its delivery. It is repeated until that is noted. */
+  record FiringDue(Firing firing) implements Effect {}
 
   /** What an operator may want to count. */
   sealed interface Observation {

@@ -2,6 +2,7 @@ package dev.forkline.core.state;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.runbook.Json;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +25,11 @@ import org.jspecify.annotations.Nullable;
  * @param otherStarts further start times that senders have given it
  * @param earlierStarts those of the alert's firings before this one, which had their workflows
  * @param chosen the id of its next workflow, from before that starts until it is the response
- * @param revivedAt when an earlier firing's resolved notice last came, on the cluster's clock.
- *     Release 0.2 kept another time of that clock here, which is as harmless once it is minutes
- *     old.
+ * @param revivedAt when a notice contradicted it, on the cluster's clock: while it is open, the
+ *     last end of an earlier firing; once it has ended, the first delivery that fires on. Release
+ *     0.2 kept another time of that clock here, which is as harmless once it is minutes old.
  * @param endsAt what its resolved notice said, unless that came before the fourth format
+ * @param deferral null unless its first workflow is put off
  */
 @Since(Formats.SECOND)
 public record Firing(
@@ -43,7 +45,8 @@ public record Firing(
     @Since(Formats.THIRD) @Nullable String chosen,
     @Since(Formats.THIRD) @Nullable Long revivedAt,
     @Since(Formats.THIRD) @Nullable List<Choice> earlierChoices,
-    @Since(Formats.FOURTH) @Nullable Long endsAt) {
+    @Since(Formats.FOURTH) @Nullable Long endsAt,
+    @Since(Formats.FIFTH) @Nullable Deferral deferral) {
 
   /** Stands for {@code lastedUntil} once a resolved notice has come. */
   public static final long RESOLVED = Long.MIN_VALUE;
@@ -74,6 +77,7 @@ public record Firing(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -84,6 +88,51 @@ public record Firing(
   /** The id of the workflow of the firing that began at {@code startsAt}. */
   @Since(Formats.THIRD)
   public record Choice(long startsAt, String workflow) {}
+
+  /**
+   * A firing may be only a lagging server's view of the one before. It gets its workflow unless a
+   * notice shows that in time.
+   *
+   * @param earlier the workflow of the one before
+   * @param earlierUntil where the span of that one ends
+   * @param laggardEndsBy when a server that has yet to see that one end will have seen it. Null if
+   *     that one is open.
+   * @param dueAt on the cluster's clock
+   * @param delivery what starts the workflow if nothing more is delivered; null until it is given
+   */
+  @Since(Formats.FIFTH)
+  public record Deferral(
+      Response earlier,
+      long earlierUntil,
+      @Nullable Long laggardEndsBy,
+      long dueAt,
+      @Nullable Delivery delivery) {
+    public Deferral dueBy(long time) {
+      return new Deferral(earlier, earlierUntil, laggardEndsBy, Math.min(dueAt, time), delivery);
+    }
+
+    public Deferral keeping(@Nullable Delivery given) {
+      return delivery != null
+          ? this
+          : new Deferral(earlier, earlierUntil, laggardEndsBy, dueAt, given);
+    }
+  }
+
+  /** An alert as the webhook got it, and the name of the token that sent it. */
+  @Since(Formats.FIFTH)
+  public record Delivery(Json alert, String by) {}
+
+  /** Its deferral, unless that was over when it was last heard of. */
+  public @Nullable Deferral awaited() {
+    return deferral != null && chosen == null && !hasEnded() && lastHeardAt < deferral.dueAt()
+        ? deferral
+        : null;
+  }
+
+  /** Whether a workflow is to start from a delivery that it holds. */
+  public boolean holdsDelivery() {
+    return deferral != null && deferral.delivery() != null;
+  }
 
   public boolean hasEnded() {
     return lastedUntil == RESOLVED;
@@ -121,7 +170,20 @@ public record Firing(
     return with(latestStartsAt, RESOLVED, heardAt, end, response, chosen);
   }
 
-  public Firing withEarlierEndHeardAt(long heardAt) {
+  /** As the third format can hold it, where the end passes for one of the firing's start times. */
+  public Firing inThirdFormat() {
+    return endsAt == null ? this : with(endsAt, RESOLVED, lastHeardAt, null, response, chosen);
+  }
+
+  public Firing contradictedAt(long heardAt) {
+    return with(heardAt, deferral);
+  }
+
+  public Firing deferred(@Nullable Deferral wait) {
+    return with(revivedAt, wait);
+  }
+
+  private Firing with(@Nullable Long contradictedAt, @Nullable Deferral wait) {
     return new Firing(
         alert,
         startsAt,
@@ -133,14 +195,10 @@ public record Firing(
         otherStarts,
         earlierStarts,
         chosen,
-        heardAt,
+        contradictedAt,
         earlierChoices,
-        endsAt);
-  }
-
-  /** As the third format can hold it, where the end passes for one of the firing's start times. */
-  public Firing inThirdFormat() {
-    return endsAt == null ? this : with(endsAt, RESOLVED, lastHeardAt, null, response, chosen);
+        endsAt,
+        wait);
   }
 
   private Firing with(
@@ -163,6 +221,7 @@ public record Firing(
         next,
         revivedAt,
         earlierChoices,
-        end);
+        end,
+        last == null ? deferral : null);
   }
 }

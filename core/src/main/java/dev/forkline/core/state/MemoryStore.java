@@ -219,6 +219,14 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public List<WorkflowKey> deferredAlerts() {
+    return page(
+        firings.values().stream().filter(Firing::holdsDelivery).map(Firing::alert),
+        null,
+        Integer.MAX_VALUE);
+  }
+
+  @Override
   public void eachAppliedKey(Consumer<SharedKey> reader) {
     keys.values().stream().filter(key -> key.receipt() != null).forEach(reader);
   }

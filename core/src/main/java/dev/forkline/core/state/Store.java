@@ -69,6 +69,9 @@ public interface Store {
   /** The latest firing of the alert whose fingerprint is this key's id. */
   @Nullable Firing firing(WorkflowKey alert);
 
+  /** The alerts whose firings hold a delivery, in a repeatable order. */
+  List<WorkflowKey> deferredAlerts();
+
   /** Those of the last {@link Fact.Allowed}. */
   List<Allowance> allowances();
 

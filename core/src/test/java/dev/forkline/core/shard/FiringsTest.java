@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FiringsTest {
   private static final WorkflowKey ALERT = Story.key("c6eadffa33fcdf37");
   private static final Firing.Response PAGED = new Firing.Response("r", "r.c6.1", Status.RUNNING);
+  private static final Firing.Delivery DELIVERY = new Firing.Delivery(Story.json("{}"), "test");
   private static final long MINUTE = 60_000;
 
   /** The story's clock starts here. */
@@ -29,6 +30,7 @@ class FiringsTest {
   private enum Answer {
     PAGE,
     REPEAT,
+    DEFERRED,
     ASK_AGAIN
   }
 
@@ -278,6 +280,7 @@ class FiringsTest {
             null,
             null,
             null,
+            null,
             null);
     story.store().apply(new Batch(List.of(new Fact.FiringChanged(firing))));
   }
@@ -294,12 +297,20 @@ class FiringsTest {
   }
 
   private Answer fires(long startsAt, @Nullable Long seenAt) {
-    if (!(story.ask(new Request.AlertFires(ALERT, startsAt, seenAt)) instanceof Reply.Heard told)) {
+    return fires(startsAt, seenAt, null);
+  }
+
+  private Answer fires(long startsAt, @Nullable Long seenAt, @Nullable Long activeAt) {
+    var notice = new Request.AlertFires(ALERT, startsAt, seenAt, activeAt, DELIVERY);
+    if (!(story.ask(notice) instanceof Reply.Heard told)) {
       return Answer.ASK_AGAIN;
     }
     Firing firing = requireNonNull(told.firing());
     if (firing.response() != null) {
       return Answer.REPEAT;
+    }
+    if (firing.awaited() != null) {
+      return Answer.DEFERRED;
     }
     story.ask(new Request.AlertAnswered(ALERT, firing.startsAt(), PAGED));
     return Answer.PAGE;
@@ -330,22 +341,58 @@ class FiringsTest {
     story.failOver();
     story.pass(MINUTE);
     long peers = START + 70_000;
-    assertThat(fires(peers, peers)).isEqualTo(Answer.ASK_AGAIN);
+    assertThat(fires(peers, peers)).isEqualTo(Answer.DEFERRED);
 
     story.pass(50_000);
     assertThat(fires(START, START + 2 * MINUTE)).isEqualTo(Answer.REPEAT);
     assertThat(fires(peers, peers)).isEqualTo(Answer.REPEAT);
+    story.pass(5 * MINUTE);
+    assertThat(story.dueFirings).isEmpty();
   }
 
-  @Test
-  void aPeerThatEvaluatesAScrapeFromBeforeTheEndHasTimeForItsNextEvaluation() {
-    long lag = 59_000;
-    long end = seenForFiveMinutesAndResolved();
-    story.pass(lag + MINUTE + 10_000);
-    assertThat(fires(START, end + lag)).isEqualTo(Answer.ASK_AGAIN);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPeerThatEvaluatesAScrapeFromBeforeTheEndDoesNotPageAgain(boolean annotated) {
+    long sighting = firesOnAndIsDeferred(annotated);
+    story.pass(42_000);
+    resolves(START, sighting + MINUTE);
+    story.pass(5 * MINUTE);
 
-    story.pass(5_000);
-    assertThat(fires(START, end + lag)).as("it has not resolved").isEqualTo(Answer.PAGE);
+    assertThat(story.dueFirings).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatFiresOnPagesOnceItHasBeenDeliveredForAMinute(boolean annotated) {
+    long sighting = firesOnAndIsDeferred(annotated);
+    story.pass(40_000);
+
+    assertThat(fires(START, annotated ? sighting : null)).isEqualTo(Answer.PAGE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void orIfItsEndIsLateOrNeverComes(boolean ends) {
+    long sighting = firesOnAndIsDeferred(true);
+    story.pass(44_000);
+    if (ends) {
+      resolves(START, sighting + 64_000);
+    }
+    story.pass(2_000);
+
+    assertThat(story.dueFirings).hasSize(1);
+  }
+
+  /** Returns its sighting, 20 s ago. */
+  private long firesOnAndIsDeferred(boolean annotated) {
+    long sighting = seenForFiveMinutesAndResolved() + 40_000;
+    Long seenAt = annotated ? sighting : null;
+    story.pass(40_000);
+    assertThat(fires(START, seenAt)).isEqualTo(Answer.ASK_AGAIN);
+    story.failOver();
+    story.pass(20_000);
+    assertThat(fires(START, seenAt)).isEqualTo(Answer.DEFERRED);
+    return sighting;
   }
 
   @Test
@@ -364,29 +411,56 @@ class FiringsTest {
   }
 
   @Test
-  void aLaterStartThatMayBeThePeersPagesOnceTheFirstServerHasHadTimeToSpeak() {
-    fires(START, START);
-    resolves(START - 10 * MINUTE, START - 5 * MINUTE);
-    long relapse = START + 30_000;
-    story.pass(30_000 + 74_000);
-    assertThat(fires(relapse, relapse)).isEqualTo(Answer.ASK_AGAIN);
+  void aRelapseThatMayBeThePeersStartPagesThoughItIsNeverDeliveredAgain() {
+    assertThat(relapseAfterAnOldEnd()).isEqualTo(Answer.DEFERRED);
+    story.failOver();
+    story.pass(74_000);
+    assertThat(story.dueFirings).isEmpty();
 
-    story.pass(1_000);
-    assertThat(fires(relapse, relapse)).isEqualTo(Answer.PAGE);
+    story.pass(6_000);
+    assertThat(story.dueFirings).as("until its workflow is noted").hasSize(2);
+    story.ask(new Request.AlertAnswered(ALERT, story.dueFirings.getFirst().startsAt(), PAGED));
+    story.pass(MINUTE);
+    assertThat(story.dueFirings).hasSize(2);
+    assertThat(story.store().deferredAlerts()).isEmpty();
   }
 
   @Test
-  @KnownBug("ON6")
+  void itPagesAtOnceWhileTheFormatCannotStoreIt() {
+    story.stage.format = Formats.FOURTH;
+
+    assertThat(relapseAfterAnOldEnd()).isEqualTo(Answer.PAGE);
+  }
+
+  private Answer relapseAfterAnOldEnd() {
+    fires(START, START);
+    resolves(START - 10 * MINUTE, START - 5 * MINUTE);
+    story.pass(30_000);
+    return fires(START + 30_000, START + 30_000);
+  }
+
+  @Test
   void aFiringThatWasSilencedWhileTheMonitoringRestartedDoesNotPageAgain() {
     fires(START, START);
     story.pass(10 * MINUTE);
 
-    assertThat(fires(START + 5 * MINUTE, START + 10 * MINUTE)).isEqualTo(Answer.REPEAT);
+    assertThat(fires(START + 5 * MINUTE, START + 10 * MINUTE, START)).isEqualTo(Answer.REPEAT);
+  }
+
+  @Test
+  void aRelapseUnderThatSilenceDoesAndSoDoesOneWhoseRuleHasReadAnEarlierFiringsTime() {
+    fires(START, START);
+    story.pass(10 * MINUTE);
+
+    assertThat(fires(START + 5 * MINUTE, START + 6 * MINUTE, START + MINUTE))
+        .isEqualTo(Answer.PAGE);
+    assertThat(fires(START + 9 * MINUTE, START + 9 * MINUTE, START + MINUTE))
+        .isEqualTo(Answer.PAGE);
   }
 
   @Test
   @KnownBug("KN43")
-  void norDoesOneWithoutTheAnnotationThatWasDeliveredThroughTheRestarts() {
+  void aFiringWithoutTheAnnotationsThatWasDeliveredThroughTheRestartsDoesNotPageAgain() {
     fires(START - 10 * MINUTE, null);
     story.pass(MINUTE);
     fires(START - 10 * MINUTE, null);

@@ -18,6 +18,7 @@ import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
@@ -83,6 +84,7 @@ final class Story {
   final List<ToWorker> otherOrders = new ArrayList<>();
   final List<Effect.Advise> advice = new ArrayList<>();
   final List<Effect> forOperators = new ArrayList<>();
+  final List<Firing> dueFirings = new ArrayList<>();
   final List<Batch> batches = new ArrayList<>();
   final Map<Long, Reply> answers = new HashMap<>();
   final Stage stage;
@@ -423,6 +425,7 @@ final class Story {
         case Effect.Send(var worker, var message) -> take(worker, wire(message, ToWorker.class));
         case Effect.Advise each -> advice.add(each);
         case Effect.Tell(_, var message) -> keyMail.add(wire(message, KeyMessage.class));
+        case Effect.FiringDue(var firing) -> dueFirings.add(firing);
         case Effect.Observe _, Effect.NoticeLost _ -> forOperators.add(effect);
       }
     }

@@ -1,11 +1,13 @@
 package dev.forkline.e2e.integration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.Json;
 import dev.forkline.testkit.FreePorts;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -37,6 +39,44 @@ class ShippedPrometheusTest {
 
       machine.until("the alert is active since its old time", () -> activeSince().equals(since));
     }
+  }
+
+  @Test
+  void theShippedAnnotationOutlastsARestartOfARuleWithNoFor(@TempDir Path directory)
+      throws Exception {
+    String shipped = Files.readString(Machine.ROOT.resolve("deploy/prometheus/alertmanager.yml"));
+    String annotation =
+        shipped.substring(shipped.indexOf("forkline_active_at")).lines().findFirst().orElseThrow();
+    try (var machine = new Machine(directory)) {
+      machine.write(
+          "rules.yml",
+          "groups: [{name: all, rules: [{alert: Down, expr: vector(1), annotations: {%s}}]}]"
+              .formatted(annotation.replace("NAME", "Down")));
+      machine.write(
+          "prometheus.yml", "{global: {evaluation_interval: 1s}, rule_files: [rules.yml]}");
+      Machine.Server first = start(machine);
+      machine.until("the rule has read its own state", () -> !annotated().isEmpty());
+      String since = annotated();
+      first.stop();
+      // Until it has stored some state anew, any rule reads that from before the restart.
+      long stoppedAt = Instant.now().getEpochSecond() + 1;
+      String anew =
+          URLEncoder.encode("timestamp(ALERTS_FOR_STATE offset 3s) > " + stoppedAt, UTF_8);
+
+      start(machine);
+      machine.until(
+          "it has stored its state anew",
+          () -> Stub.get(url + "/api/v1/query?query=" + anew).contains("Down"));
+
+      assertThat(annotated()).isEqualTo(since);
+    }
+  }
+
+  private String annotated() throws IOException, InterruptedException {
+    String alerts = Stub.get(url + "/api/v1/alerts");
+    return alerts.contains("Down")
+        ? Json.parse(alerts).tree().findPath("forkline_active_at").asText()
+        : "";
   }
 
   private Machine.Server start(Machine machine) throws IOException {

@@ -14,22 +14,10 @@ import org.jspecify.annotations.Nullable;
  * span, since a delivery does not say how late it is. A delivery that may be a late copy or a
  * relapse is turned away for a minute. The sender then shows which it is, since it gives a copy up
  * and goes on sending what still fires.
- *
- * <p>Alertmanager passes on whichever server of a pair spoke last, and one may lag the other. A
- * delivery that may be the laggard's is turned away until the next word is due.
  */
 final class FiringRule {
   /** The shipped alertmanager.yml gives a delivery up after ten seconds. */
   static final long DOUBT_MILLIS = 60_000;
-
-  /** By default Prometheus scrapes, evaluates and repeats an alert this often. */
-  private static final long INTERVAL_MILLIS = 60_000;
-
-  /** Alertmanager passes a change on within this time, though it is retrying a delivery. */
-  private static final long RELAY_MILLIS = 15_000;
-
-  /** A server that has more to say does so within an interval, and Alertmanager passes that on. */
-  private static final long NEXT_WORD_MILLIS = INTERVAL_MILLIS + RELAY_MILLIS;
 
   /** A time that is further past the cluster's comes from a wrong clock. */
   private static final long MAX_AHEAD_MILLIS = 60_000;
@@ -41,13 +29,11 @@ final class FiringRule {
 
   /** The firing that answers for the delivery, or null if the sender must ask again. */
   static @Nullable Firing onFiring(@Nullable Firing known, Request.AlertFires notice, long now) {
-    long startsAt = notice.startsAt();
+    long startsAt = startOf(notice, known, now);
     Long seenAt = seenAt(notice, now);
     long firedAt = Math.max(startsAt, requireNonNullElse(seenAt, startsAt));
     if (known == null || startsAt > reach(known, startsAt, now)) {
-      return known != null && mayBeALateStart(known, startsAt, firedAt, now)
-          ? null
-          : new Firing(notice.key(), startsAt, startsAt, firedAt, now, now, null);
+      return new Firing(notice.key(), startsAt, startsAt, firedAt, now, now, null);
     }
     boolean justHeard = now - known.lastHeardAt() < DOUBT_MILLIS;
     // It may be an earlier firing, which must not run in this one's place with its own input.
@@ -59,9 +45,7 @@ final class FiringRule {
           : known.lastingUntil(Math.max(known.until(), firedAt), now);
     }
     long end = reach(known, startsAt, now);
-    if (justHeard
-        || (seenAt != null
-            && (seenAt <= lastSeenBy(known, end) || mayBeALateEnd(known, seenAt - end, now)))) {
+    if (justHeard || (seenAt != null && seenAt <= lastSeenBy(known, end))) {
       // Even a late copy shows that a firing which has had no workflow is owed one.
       return known.response() == null && !mayDisplace ? known : null;
     }
@@ -70,34 +54,25 @@ final class FiringRule {
   }
 
   /**
-   * A server that has yet to see this firing repeats the end of the last, which takes this one out
-   * of Alertmanager. Its own start is then merged with nothing, until the first server speaks
-   * again.
+   * A rule that has held since a time within an open span has only been given a new start time. At
+   * an alert's first evaluation, what it says of that may be left over from an earlier firing.
    */
-  private static boolean mayBeALateStart(Firing known, long startsAt, long firedAt, long now) {
-    Long displacedAt = known.revivedAt();
-    return displacedAt != null
-        && !known.hasEnded()
-        && startsAt - known.startsAt() <= 2 * INTERVAL_MILLIS // A scrape and an evaluation
-        && firedAt - startsAt < INTERVAL_MILLIS
-        && known.lastHeardAt() < displacedAt + RELAY_MILLIS
-        && now - known.lastHeardAt() < INTERVAL_MILLIS + NEXT_WORD_MILLIS
-        && now - known.firstHeardAt() < startsAt - known.startsAt() + NEXT_WORD_MILLIS;
-  }
-
-  /**
-   * A server may have evaluated a scrape from before the end. It then resolves at its next turn.
-   */
-  private static boolean mayBeALateEnd(Firing ended, long seenPastEnd, long now) {
-    return seenPastEnd < INTERVAL_MILLIS
-        && now - ended.lastHeardAt() < seenPastEnd + NEXT_WORD_MILLIS;
+  private static long startOf(Request.AlertFires notice, @Nullable Firing known, long now) {
+    Long activeAt = notice.activeAt();
+    Long seenAt = seenAt(notice, now);
+    if (known == null || known.hasEnded() || activeAt == null || seenAt == null) {
+      return notice.startsAt();
+    }
+    boolean unbroken =
+        seenAt - notice.startsAt() >= ROUNDING_MILLIS && activeAt <= reach(known, activeAt, now);
+    return unbroken ? Math.min(activeAt, notice.startsAt()) : notice.startsAt();
   }
 
   /** The same firing, if the notice has no news of it. */
   static Firing onResolved(Firing known, Request.AlertResolved notice, long now) {
     long end = requireNonNullElse(notice.endsAt(), known.until());
     if (isOfAnEarlierFiring(known, notice, now)) {
-      return known.hasEnded() ? known : known.withEarlierEndHeardAt(now);
+      return known.hasEnded() ? known : known.contradictedAt(now);
     }
     return known.hasEnded() && end <= known.until() ? known : known.endedAt(end, now);
   }
@@ -117,7 +92,7 @@ final class FiringRule {
     return endsAt < (believed ? known.startsAt() : known.firstHeardAt());
   }
 
-  private static @Nullable Long seenAt(Request.AlertFires notice, long now) {
+  static @Nullable Long seenAt(Request.AlertFires notice, long now) {
     Long seenAt = notice.seenAt();
     return seenAt == null || seenAt < notice.startsAt() - ROUNDING_MILLIS || isAhead(seenAt, now)
         ? null

@@ -1,8 +1,12 @@
 package dev.forkline.core.shard.alerts;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.shard.Effect;
+import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Firing;
@@ -17,23 +21,42 @@ public final class Firings {
       new Reply.Refused(
           Reply.Cause.CONFLICT,
           "This may be a late copy of an earlier firing. If the alert still fires, send"
-              + " it again: a new firing gets a workflow within 75 s.");
+              + " it again: a new firing gets a workflow within a minute.");
   private static final Reply REPLACED =
       new Reply.Refused(Reply.Cause.CONFLICT, "The alert has just fired anew. Ask again.");
+
+  /** A deferred workflow that has not started by then is asked for again. */
+  private static final long REMINDER_MILLIS = 5_000;
 
   /** Keeps an alert's subject in the journal apart from a workflow with the same name. */
   private record Subject(WorkflowKey alert) {}
 
   private final Context context;
   private final Map<WorkflowKey, Firing> uncommitted = new HashMap<>();
+  private final Map<WorkflowKey, Alarms.Alarm> reminders = new HashMap<>();
 
   public Firings(Context context) {
     this.context = context;
+    context.store.deferredAlerts().stream()
+        .filter(context.seat::owns)
+        .forEach(alert -> reminder(alert).ringBy(context.now()));
   }
 
   public Reply on(Request.AlertFires notice) {
-    Firing firing = FiringRule.onFiring(latest(notice.key()), notice, context.now());
-    return firing == null ? IN_DOUBT : keep(firing);
+    Firing known = latest(notice.key());
+    if (!context.hasFormat(Formats.FIFTH)) {
+      // A deferral cannot be stored, and a repeated page is better than a lost one.
+      Firing firing = FiringRule.onFiring(known, notice, context.now());
+      return firing == null ? IN_DOUBT : keep(firing);
+    }
+    LaggardRule.Verdict verdict = LaggardRule.onFiring(known, notice, context.now());
+    if (verdict.answers()) {
+      return keep(verdict.firing());
+    }
+    if (!verdict.firing().equals(known)) {
+      keep(verdict.firing());
+    }
+    return IN_DOUBT;
   }
 
   public Reply on(Request.AlertResolved notice) {
@@ -41,7 +64,7 @@ public final class Firings {
     if (known == null) {
       return new Reply.Heard(null);
     }
-    Firing firing = FiringRule.onResolved(known, notice, context.now());
+    Firing firing = LaggardRule.onResolved(known, notice, context.now());
     if (context.hasFormat(Formats.FOURTH)) {
       return keep(firing);
     }
@@ -81,11 +104,35 @@ public final class Firings {
   }
 
   private Reply keep(Firing firing) {
+    // Once an id is chosen the start is under way, and each try at it must not prompt another.
+    if (firing.holdsDelivery()) {
+      long dueAt = requireNonNull(firing.deferral()).dueAt();
+      reminder(firing.alert())
+          .ringBy(firing.chosen() == null ? dueAt : context.now() + REMINDER_MILLIS);
+    }
     uncommitted.put(firing.alert(), firing);
     String namespace = firing.alert().namespace();
     context.pendingFacts.record(
         namespace, new Subject(firing.alert()), new Fact.FiringChanged(firing), 0);
     context.pendingFacts.eventually(namespace, () -> uncommitted.remove(firing.alert(), firing));
     return new Reply.Heard(firing);
+  }
+
+  private Alarms.Alarm reminder(WorkflowKey alert) {
+    return reminders.computeIfAbsent(alert, _ -> context.alarms.make(() -> remind(alert)));
+  }
+
+  private void remind(WorkflowKey alert) {
+    Firing firing = latest(alert);
+    if (firing == null || !firing.holdsDelivery()) {
+      reminders.remove(alert);
+      return;
+    }
+    long dueAt = requireNonNull(firing.deferral()).dueAt();
+    if (context.now() >= dueAt) {
+      context.pendingFacts.then(
+          alert.namespace(), () -> context.emit(new Effect.FiringDue(firing)));
+    }
+    reminder(alert).ringBy(context.now() < dueAt ? dueAt : context.now() + REMINDER_MILLIS);
   }
 }

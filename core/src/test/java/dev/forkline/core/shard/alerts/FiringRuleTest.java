@@ -12,6 +12,7 @@ import dev.forkline.core.shard.alerts.MonitoringModel.Pace;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Json;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,13 +32,20 @@ class FiringRuleTest {
   private enum Answer {
     PAGE,
     REPEAT,
-    ASK_AGAIN
+    ASK_AGAIN,
+    /** A 200, and a page unless later news shows a laggard. */
+    DEFERRED
   }
 
   private interface Rule {
     Answer fires(long startsAt, @Nullable Long seenAt, long now);
 
     void resolved(long startsAt, long endsAt, long now);
+
+    /** Whether a deferred page leaves now. */
+    default boolean pagesAt(long now) {
+      return false;
+    }
   }
 
   /**
@@ -114,6 +122,7 @@ class FiringRuleTest {
       // The outages after the last one that counts give its late deliveries time.
       while (model.outages() <= OUTAGES_PER_SEED + 2) {
         model.tick(notice -> pager.takes(notice, model.now()));
+        pager.tick(model.now());
       }
       total = total.plus(pager.tally());
     }
@@ -128,6 +137,7 @@ class FiringRuleTest {
     private final BitSet covered = new BitSet();
     private final Map<Integer, Long> partedAt = new HashMap<>();
     private long latestSeen;
+    private int deferredOutage;
 
     private long pagedAt;
     private long resolvedAt;
@@ -159,11 +169,23 @@ class FiringRuleTest {
       Answer answer =
           rule.fires(notice.startsAt(), annotated ? Long.valueOf(notice.seenAt()) : null, now);
       if (answer == Answer.PAGE) {
-        pages[notice.outage()]++;
-        pagedAt = now;
-        resolvedSincePage = false;
+        page(notice.outage(), now);
+      } else if (answer == Answer.DEFERRED) {
+        deferredOutage = Math.max(deferredOutage, notice.outage());
       }
       return answer != Answer.ASK_AGAIN;
+    }
+
+    void tick(long now) {
+      if (rule.pagesAt(now)) {
+        page(deferredOutage, now);
+      }
+    }
+
+    private void page(int outage, long now) {
+      pages[outage]++;
+      pagedAt = now;
+      resolvedSincePage = false;
     }
 
     Tally tally() {
@@ -182,24 +204,41 @@ class FiringRuleTest {
 
   private static final class Production implements Rule {
     private static final WorkflowKey ALERT = new WorkflowKey("default", "alert");
+    private static final Firing.Response PAGED =
+        new Firing.Response("r", "r.alert", Status.RUNNING);
     private @Nullable Firing known;
 
     @Override
     public Answer fires(long startsAt, @Nullable Long seenAt, long now) {
-      Firing firing =
-          FiringRule.onFiring(known, new Request.AlertFires(ALERT, startsAt, seenAt), now);
-      if (firing == null) {
+      var notice =
+          new Request.AlertFires(ALERT, startsAt, seenAt, null, new Firing.Delivery(Json.NULL, ""));
+      LaggardRule.Verdict verdict = LaggardRule.onFiring(known, notice, now);
+      Firing firing = verdict.firing();
+      known = firing;
+      Firing.Deferral wait = firing.awaited();
+      if (!verdict.answers()) {
         return Answer.ASK_AGAIN;
+      } else if (wait != null) {
+        return Answer.DEFERRED;
       }
-      known = firing.withWorkflows(new Firing.Response("r", "r.alert", Status.RUNNING), null);
+      known = firing.withWorkflows(PAGED, null);
       return firing.response() == null ? Answer.PAGE : Answer.REPEAT;
+    }
+
+    @Override
+    public boolean pagesAt(long now) {
+      if (known == null || known.deferral() == null || now < known.deferral().dueAt()) {
+        return false;
+      }
+      known = known.withWorkflows(PAGED, null);
+      return true;
     }
 
     @Override
     public void resolved(long startsAt, long endsAt, long now) {
       if (known != null) {
         var notice = new Request.AlertResolved(ALERT, startsAt, endsAt);
-        known = FiringRule.onResolved(known, notice, now);
+        known = LaggardRule.onResolved(known, notice, now);
       }
     }
   }

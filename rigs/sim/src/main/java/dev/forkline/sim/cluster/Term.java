@@ -200,7 +200,9 @@ final class Term {
           cluster.oracle.observed(workflow.key(), step);
       case Effect.Observe(var workflow, Effect.Observation.Entered(var phase)) ->
           cluster.oracle.observed(workflow.key(), phase);
-      case Effect.Observe(_, Effect.Observation.Prepared _), Effect.NoticeLost _ -> {}
+      case Effect.Observe(_, Effect.Observation.Prepared _),
+          Effect.NoticeLost _,
+          Effect.FiringDue _ -> {}
     }
   }
 

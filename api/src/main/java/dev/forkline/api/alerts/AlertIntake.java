@@ -1,0 +1,175 @@
+package dev.forkline.api.alerts;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.api.alerts.AlertResults.Outcome;
+import dev.forkline.api.alerts.AlertResults.Result;
+import dev.forkline.api.alerts.AlertResults.Taken;
+import dev.forkline.api.http.ProblemException;
+import dev.forkline.api.observe.Tracing;
+import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.catalog.AlertRoute;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Firing;
+import dev.forkline.core.state.Priority;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.InvalidInputException;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.expression.Dialect;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Starts the workflows of the alerts that one token has sent to a namespace. It blocks. */
+record AlertIntake(
+    Coordinator coordinator,
+    CatalogAlerts catalogAlerts,
+    Tracing tracing,
+    String namespace,
+    Supplier<List<AlertRoute>> routes,
+    String by,
+    @Nullable String traceParent) {
+  /** A larger alert is not stored, so its workflow is never put off. */
+  private static final int MAX_KEPT_BYTES = 32 << 10;
+
+  /** {@code text} is the alert as it was delivered. */
+  Outcome take(Alert alert, JsonNode text) {
+    var memory = new AlertMemory(coordinator, catalogAlerts, namespace, alert);
+    if (!alert.firing()) {
+      memory.resolved(); // Even with no route now, or its relapse could pass for a repeat.
+      return new Taken(alert.fingerprint(), Result.RESOLVED, null);
+    }
+    AlertRoute route = route(alert);
+    if (route == null) {
+      return new Taken(alert.fingerprint(), Result.NO_ROUTE, null);
+    }
+    Firing firing = memory.fires(null);
+    if (firing.awaited() != null && !firing.holdsDelivery()) {
+      input(route, alert); // Later, nobody could be told that it does not fit.
+      Json kept = Json.of(text);
+      firing = kept.size() > MAX_KEPT_BYTES ? firing : memory.fires(new Firing.Delivery(kept, by));
+    }
+    return firing.awaited() != null && firing.holdsDelivery()
+        ? new Taken(alert.fingerprint(), Result.DEFERRED, null)
+        : respond(memory, firing, route, alert);
+  }
+
+  /** Starts a deferred firing's workflow. One that can no longer have any counts as a repeat. */
+  void takeDeferred(Firing firing, Firing.Deferral wait, Alert alert) {
+    var memory = new AlertMemory(coordinator, catalogAlerts, namespace, alert);
+    AlertRoute route = route(alert);
+    try {
+      if (route == null) {
+        throw new IllegalArgumentException("no route matches it");
+      }
+      respond(memory, firing, route, alert);
+    } catch (IllegalArgumentException unfit) {
+      LoggerFactory.getLogger(AlertIntake.class)
+          .warn(
+              "In namespace {}, deferred alert {} starts nothing: {}",
+              namespace,
+              alert.fingerprint(),
+              unfit.getMessage());
+      memory.answered(firing, wait.earlier());
+    }
+  }
+
+  private Outcome respond(AlertMemory memory, Firing firing, AlertRoute route, Alert alert) {
+    AlertMemory.Known known = memory.recall(firing);
+    Firing.Response response = known.response();
+    if (response != null && settles(response, route)) {
+      return repeat(alert, firing, response.workflow());
+    }
+    if (response == null && firing.answeredEarlier(alert.startsAt())) {
+      return new Taken(alert.fingerprint(), Result.REPEAT, null);
+    }
+    // An alert that cannot start must not choose an id, which the next route's workflow would get.
+    Json input = input(route, alert);
+    String id = memory.choose(known, route.runbook());
+    var key = new WorkflowKey(namespace, id);
+    if (start(key, route, alert, input, known.possibleRepeat())) {
+      memory.answered(firing, new Firing.Response(route.runbook(), id, Status.RUNNING));
+      return new Taken(alert.fingerprint(), Result.STARTED, id);
+    }
+    // Another delivery came first, perhaps with another runbook.
+    AlertWorkflowState fate = memory.fate(id);
+    if (fate != null) {
+      memory.answered(firing, fate.asResponse(id));
+    }
+    return repeat(alert, firing, id);
+  }
+
+  /**
+   * The shard let it through as owed a workflow. That workflow's page says nothing of a relapse.
+   */
+  private static Outcome repeat(Alert alert, Firing firing, String workflow) {
+    return firing.hasEnded() && firing.response() == null
+        ? new AlertResults.Postponed("The alert has resolved. If it still fires, send it again.")
+        : new Taken(alert.fingerprint(), Result.REPEAT, workflow);
+  }
+
+  /** Only another runbook follows a workflow, and only one that has failed. */
+  private static boolean settles(Firing.Response response, AlertRoute route) {
+    return response.runbook().equals(route.runbook()) || response.status() != Status.FAILED;
+  }
+
+  /** By a catalog that is behind, "no route" would be taken for delivered, and lose the page. */
+  private @Nullable AlertRoute route(Alert alert) {
+    return routes.get().stream()
+        .filter(each -> each.matches(alert.labels()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Json input(AlertRoute route, Alert alert) {
+    var catalog = coordinator.catalog();
+    Program program = catalog.program(namespace, route.runbook());
+    if (program == null) {
+      throw new ProblemException(503, "The alert routes have just changed. Ask again.");
+    }
+    Runbook runbook = Runbook.of(program.runbook());
+    Json input = new RouteInput(route, runbook).of(alert);
+    try {
+      runbook.admit(input, Dialect.REVISED);
+    } catch (InvalidInputException unfit) {
+      throw unfit(route, String.valueOf(unfit.getMessage()));
+    }
+    return input;
+  }
+
+  private static IllegalArgumentException unfit(AlertRoute route, String reason) {
+    return new IllegalArgumentException("runbook " + route.runbook() + ": " + reason);
+  }
+
+  /** Returns whether the workflow is new. */
+  private boolean start(
+      WorkflowKey key, AlertRoute route, Alert alert, Json input, boolean possibleRepeat) {
+    var submit =
+        new Request.Submit(
+                key,
+                route.runbook(),
+                input,
+                route.mode(),
+                false,
+                by,
+                tracing.begin(key, traceParent))
+            .withPriority(Priority.of(route.priority()));
+    if (possibleRepeat) {
+      submit = submit.asPossibleRepeat();
+    }
+    submit = submit.withHandover(AlertPreparations.claim(coordinator, route, alert, submit));
+    return switch (coordinator.ask(submit).join()) {
+      case Reply.Found found -> found.created();
+      // The same firing with other annotations is a different request under the same id.
+      case Reply.Refused(var cause, _) when cause == Reply.Cause.CONFLICT -> false;
+      case Reply.Refused(var cause, var message) when cause == Reply.Cause.INVALID ->
+          throw unfit(route, message);
+      case Reply.Refused(_, var message) -> throw new ProblemException(503, message);
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,85 @@
+package dev.forkline.api.alerts;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.api.http.CatalogAccess;
+import dev.forkline.api.http.RequestFields;
+import dev.forkline.api.observe.Tracing;
+import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.catalog.AlertRoute;
+import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.coordinator.process.Threads;
+import dev.forkline.coordinator.shard.Observer;
+import dev.forkline.core.shard.Effect;
+import dev.forkline.core.state.Firing;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Starts the workflows that this node's leaders had put off. They ask again after any failure. */
+public final class DeferredAlerts implements Observer, AutoCloseable {
+  private static final int AT_ONCE = 16;
+
+  private final CatalogAlerts catalogAlerts = new CatalogAlerts();
+  private final ExecutorService threads = Threads.pool("deferred-alerts", AT_ONCE);
+  private final Set<WorkflowKey> inHand = ConcurrentHashMap.newKeySet();
+  private final Tracing tracing;
+  private volatile @Nullable Coordinator coordinator;
+
+  public DeferredAlerts(Tracing tracing) {
+    this.tracing = tracing;
+  }
+
+  public void startOn(Coordinator started) {
+    coordinator = started;
+  }
+
+  @Override
+  public void observe(Submission workflow, Effect.Observation what) {}
+
+  @Override
+  public void firingDue(Firing firing) {
+    Coordinator node = coordinator;
+    if (node != null && inHand.add(firing.alert())) {
+      threads.execute(() -> start(node, firing));
+    }
+  }
+
+  private void start(Coordinator node, Firing firing) {
+    String namespace = firing.alert().namespace();
+    try {
+      Firing.Deferral wait = requireNonNull(firing.deferral());
+      Firing.Delivery delivery = requireNonNull(wait.delivery());
+      new AlertIntake(
+              node,
+              catalogAlerts,
+              tracing,
+              namespace,
+              () -> routes(node, namespace),
+              delivery.by(),
+              null)
+          .takeDeferred(
+              firing, wait, Alert.read(RequestFields.of("alerts[]", delivery.alert().tree())));
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(DeferredAlerts.class)
+          .warn("Deferred alert {} must wait: {}", firing.alert(), e.toString());
+    } finally {
+      inHand.remove(firing.alert());
+    }
+  }
+
+  private static List<AlertRoute> routes(Coordinator node, String namespace) {
+    Namespace definitions = CatalogAccess.current(node).namespaces().get(namespace);
+    return definitions == null ? List.of() : definitions.alertRoutes();
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+}
