@@ -69,8 +69,20 @@ public sealed interface KeyMessage {
       @Since(Formats.THIRD) @Nullable Long restoredAt,
       @Since(Formats.FOURTH) @Nullable Spelling spelling)
       implements KeyMessage {
+    /**
+     * That of a held step, which wants only a receipt of the cluster of a backup. It needs format
+     * 5.
+     */
+    public boolean onlyLooks() {
+      return since == null && restoredAt != null;
+    }
+
     public Claim waitingSince(long time) {
       return with(time, doubted, restoredAt);
+    }
+
+    public Claim looking(long restore) {
+      return with(null, null, restore);
     }
 
     public Claim fromBeforeRestore(@Nullable Long at) {

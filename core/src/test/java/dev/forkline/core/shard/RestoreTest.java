@@ -270,6 +270,25 @@ class RestoreTest {
     assertThat(story.writes).noneMatch(it -> it.write().workflow().id().equals("held"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itTakesThatReceiptWhileItIsHeldSinceTheKeyMayBeForgotten(boolean appliedInTheBackup) {
+    Story story = heldAtAKey();
+    submitUnheld(story);
+    if (appliedInTheBackup) {
+      story.endWrite(DONE);
+    }
+    story.restore(story.batches.size());
+    story.pass(1000);
+    if (!appliedInTheBackup) {
+      story.failOver();
+      assertThat(story.status("held")).isEqualTo(Status.WAITING);
+      story.resolve("other", "act", 1, "{}", false);
+    }
+
+    assertThat(story.get("held").steps()).extracting(StepRecord::sharedFrom).contains("other");
+  }
+
   @Test
   void eachWriteIsAskedAboutUntilAPersonSendsTheRest() {
     Story story = restoredBeforeItsWrites();

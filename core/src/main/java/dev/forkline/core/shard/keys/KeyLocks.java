@@ -70,7 +70,24 @@ public final class KeyLocks {
   }
 
   public void onClaim(KeyMessage.Claim claim) {
-    judge(claim, null);
+    if (claim.onlyLooks()) {
+      look(claim);
+    } else {
+      judge(claim, null);
+    }
+  }
+
+  private void look(KeyMessage.Claim claim) {
+    KeyMessage.Claim ofTheOldCluster = claim.waitingSince(Alarms.NEVER);
+    SharedKey key = kept(claim.key());
+    if (sharesDisplaced(ofTheOldCluster) || key == null) {
+      return;
+    }
+    if (key.receipt() == null) {
+      slot(key.id()).onlookers.add(claim);
+    } else {
+      shares(ofTheOldCluster, key);
+    }
   }
 
   private void judge(KeyMessage.Claim claim, OlderKeys.@Nullable Findings findings) {
@@ -264,6 +281,7 @@ public final class KeyLocks {
   private final class Slot {
     private final KeyId id;
     private final SequencedMap<WriteId, Waiter> waiters = new LinkedHashMap<>();
+    private final Set<KeyMessage.Claim> onlookers = new LinkedHashSet<>();
     private final Echoes echoes;
     private @Nullable SharedKey key;
     private KeyMessage.@Nullable Unsettled news;
@@ -419,6 +437,9 @@ public final class KeyLocks {
       SharedKey applied =
           receipt == null ? null : ownedHere(open.withReceipt(receipt, keptUntil(open, receipt)));
       change(applied != null ? applied : supplantedBy(open));
+      List<KeyMessage.Claim> looking = List.copyOf(onlookers);
+      onlookers.clear();
+      looking.forEach(KeyLocks.this::look);
       List<Waiter> waiting = List.copyOf(waiters.values());
       waiters.clear();
       for (Waiter waiter : waiting) {

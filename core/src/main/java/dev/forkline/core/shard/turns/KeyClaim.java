@@ -38,6 +38,8 @@ public final class KeyClaim {
   /** Whether the key's present leader has been asked. */
   private boolean sent;
 
+  private boolean looked;
+
   private boolean clearing;
 
   /** The word was "applied", so it does not cover a write of this step's own. */
@@ -125,6 +127,16 @@ public final class KeyClaim {
     withdraw();
     since = null;
     place.noteKeyWait(null);
+    look();
+  }
+
+  /** A hold can outlast the receipt of a write that the cluster of a backup has made. */
+  private void look() {
+    Long restoredAt = looked ? null : restoredAt();
+    if (restoredAt != null && context.hasFormat(Formats.FIFTH)) {
+      looked = true;
+      mail.tellKeyShard(claim.key(), claim.looking(restoredAt));
+    }
   }
 
   /** Its write is logged with the key. */
@@ -135,6 +147,7 @@ public final class KeyClaim {
   public void onNewLeader(int shard) {
     if (claim.key().shard(context.seat.shards()) == shard) {
       sent = false;
+      looked = false;
       host.wake();
     }
   }
