@@ -45,12 +45,9 @@ On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each p
 
 ## Leads
 
-- Seen: after a cancel or a deadline, a late 429 now ends a doubt and frees its key, though promise 2 says that a doubted write keeps it.
-- Seen: `resolve` refused 230 of 1,177 real replies in a fuzz, mostly for absent optional fields. Nobody compared 76b0e516.
+Those about writes are [followed up](leads-of-writes.md).
+
 - Read: OP2's guard counts a node's own `coordinators`, so a joiner that names one address has none.
-- Read: a released write's `sendBy` ignores the deadline, so a paused worker can send 4 s past it.
-- Read: `Run.noticed` is not logged for a doubt that was carried past, so a failover can add an `on_doubt`.
-- Read: a long poll with `while=in_doubt` ends when a group's doubts change.
 - Read: the audit notes of bulk requests and of `recover` are not awaited.
 - A fix of HE2 was withdrawn, since it broke `GatewayTest`. KN6, CR5, CR6 and the rest of CR4 have had no attempt.
 - These wait for format 5: WI14, KN18, KN36, KN37, FW6, and the rest of GR2 and CO5.

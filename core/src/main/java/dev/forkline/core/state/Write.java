@@ -94,6 +94,7 @@ public record Write(Order order, State state) {
    * @param original if a secret is part of its bytes, the attempt that a resend must equal
    * @param firstToLeave set if its latest attempt follows others, none of which has left
    * @param digest of that original; null if there is none, or an earlier format has logged it
+   * @param answeredLate set if an attempt was refused after its time-out, until a person has spoken
    */
   public record State(
       Stage stage,
@@ -111,7 +112,8 @@ public record Write(Order order, State state) {
       @Since(Formats.THIRD) @Nullable Long lastSentAt,
       @Since(Formats.THIRD) @Nullable Attempt original,
       @Since(Formats.THIRD) @Nullable Boolean firstToLeave,
-      @Since(Formats.FOURTH) @Nullable OriginalDigest digest) {}
+      @Since(Formats.FOURTH) @Nullable OriginalDigest digest,
+      @Since(Formats.FIFTH) @Nullable Boolean answeredLate) {}
 
   /**
    * An original leaves its worker only on a go-ahead, which waits until its digest is committed.

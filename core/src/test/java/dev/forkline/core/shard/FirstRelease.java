@@ -76,6 +76,7 @@ final class FirstRelease {
             null,
             null,
             null,
+            null,
             null);
     story.log(new Fact.WriteChanged(new Write(sent, then)));
   }

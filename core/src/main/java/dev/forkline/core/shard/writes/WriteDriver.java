@@ -207,13 +207,26 @@ public final class WriteDriver {
     if (state.senders().stream().anyMatch(sender -> sender.call().equals(call))) {
       lateAttempts = outcome instanceof Outcome.NotSent ? lateAttempts + 1 : 0;
     }
+    boolean late =
+        state.doubted()
+            && (tookMillis >= tool().timeoutMillis()
+                || senders.isOverdue(call, limitsOfTool(), alarm));
     senders.onEnded(call, outcome, tookMillis);
     // A shared key's window runs from the reply, which may have waited out an outage at its worker.
     long at = context.now() - (outcome instanceof Outcome.Succeeded ? ageMillis : 0);
     change(
         machine -> {
           machine.excuseDelay(call, tookMillis, context.now());
-          machine.onOutcome(call, outcome, at);
+          if (!(late && outcome instanceof Outcome.NotApplied(String reason, long pause, _))) {
+            machine.onOutcome(call, outcome, at);
+          } else if (context.hasFormat(Formats.FIFTH)) {
+            machine.onLateRefusal(call);
+            machine.onOutcome(call, outcome, at);
+          } else {
+            // Only so can an earlier format keep a stop from freeing its key.
+            machine.onOutcome(
+                call, new Outcome.Unknown("after its time-out: " + reason, pause), at);
+          }
         });
   }
 

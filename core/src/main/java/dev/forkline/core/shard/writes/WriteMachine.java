@@ -72,6 +72,7 @@ final class WriteMachine {
   private Write.@Nullable Attempt original;
   private @Nullable Boolean firstToLeave;
   private Write.@Nullable OriginalDigest digest;
+  private @Nullable Boolean answeredLate;
 
   /** {@code skewMillis} is how far this clock may be from the one that timed the first attempt. */
   WriteMachine(
@@ -96,6 +97,7 @@ final class WriteMachine {
     original = state.original();
     firstToLeave = state.firstToLeave();
     digest = state.digest();
+    answeredLate = state.answeredLate();
   }
 
   static Write.State fresh(boolean detached, @Nullable String clearedFor) {
@@ -113,6 +115,7 @@ final class WriteMachine {
         null,
         0,
         clearedFor,
+        null,
         null,
         null,
         null,
@@ -136,7 +139,8 @@ final class WriteMachine {
         lastSentAt,
         original,
         firstToLeave,
-        digest);
+        digest,
+        answeredLate);
   }
 
   /** As the third format can store it. The next leader then has no proof of a go-ahead. */
@@ -162,7 +166,12 @@ final class WriteMachine {
 
   /** Whether every attempt is known to have done nothing, with none written off by force. */
   private boolean isRefuted() {
-    return !isUnsure() && isCleared() && (resolved == null || !resolved.forced());
+    return mayBeWithdrawn() && isCleared() && (resolved == null || !resolved.forced());
+  }
+
+  /** One that has timed out can only be applied or stay in doubt, whatever its tool said later. */
+  private boolean mayBeWithdrawn() {
+    return !isUnsure() && answeredLate == null;
   }
 
   private boolean isCleared() {
@@ -344,6 +353,12 @@ final class WriteMachine {
     }
   }
 
+  void onLateRefusal(CallId call) {
+    if (senders.stream().anyMatch(sender -> sender.call().equals(call))) {
+      answeredLate = true;
+    }
+  }
+
   void onOutcome(CallId call, Outcome outcome, long now) {
     // Until a person has spoken, any attempt was the old cluster's, maybe with other arguments.
     if (isSettled(stage) || !isCleared()) {
@@ -481,7 +496,7 @@ final class WriteMachine {
 
   private void sendAt(long at, String reason, boolean unsent) {
     if (halted) {
-      stage = isUnsure() ? new Write.Stage.InDoubt(reason) : new Write.Stage.Withdrawn();
+      stage = mayBeWithdrawn() ? new Write.Stage.Withdrawn() : new Write.Stage.InDoubt(reason);
     } else {
       stage =
           at < lastSafeAt()
@@ -602,6 +617,7 @@ final class WriteMachine {
     senders.clear();
     maybeApplied = false;
     doubted = forced;
+    answeredLate = null;
     retryUntil = 0;
     sendAt(now, "resolved as not applied");
   }
