@@ -84,7 +84,7 @@ public final class UnusedArgs {
 
   /** Why a notice must not be begun, or null. Validation refuses each that can fail so. */
   public static @Nullable String misspeltIn(Notice notice, Tool tool, Json args, Dialect dialect) {
-    return dialect != Dialect.REVISED
+    return dialect == Dialect.ORIGINAL
         ? null
         : firstUnsent(
             tool,
