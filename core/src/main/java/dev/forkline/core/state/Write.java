@@ -113,7 +113,45 @@ public record Write(Order order, State state) {
       @Since(Formats.THIRD) @Nullable Attempt original,
       @Since(Formats.THIRD) @Nullable Boolean firstToLeave,
       @Since(Formats.FOURTH) @Nullable OriginalDigest digest,
-      @Since(Formats.FIFTH) @Nullable Boolean answeredLate) {}
+      @Since(Formats.FIFTH) @Nullable Boolean answeredLate) {
+    /** As the fourth format has it. */
+    public State(
+        Stage stage,
+        int attempts,
+        List<Attempt> senders,
+        boolean maybeApplied,
+        boolean doubted,
+        boolean halted,
+        boolean detached,
+        long firstAt,
+        long retryUntil,
+        @Nullable Resolution resolved,
+        int revision,
+        @Nullable String clearedFor,
+        @Nullable Long lastSentAt,
+        @Nullable Attempt original,
+        @Nullable Boolean firstToLeave,
+        @Nullable OriginalDigest digest) {
+      this(
+          stage,
+          attempts,
+          senders,
+          maybeApplied,
+          doubted,
+          halted,
+          detached,
+          firstAt,
+          retryUntil,
+          resolved,
+          revision,
+          clearedFor,
+          lastSentAt,
+          original,
+          firstToLeave,
+          digest,
+          null);
+    }
+  }
 
   /**
    * An original leaves its worker only on a go-ahead, which waits until its digest is committed.

@@ -76,7 +76,6 @@ final class FirstRelease {
             null,
             null,
             null,
-            null,
             null);
     story.log(new Fact.WriteChanged(new Write(sent, then)));
   }
