@@ -11,6 +11,7 @@ import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
@@ -85,6 +86,25 @@ class FounderTest {
                         .map(log -> log.status().members().size())
                         .toList());
     assertThat(copiesAtTheAnswer.join()).containsOnly(2);
+  }
+
+  @Test
+  void aJoinerWaitsForAsManyCopiesAsTheFounderDoes() throws IOException {
+    cluster.seed("c1", "c0");
+    Coordinator.found(config, new Founding("test", alone, 1, 5));
+    for (String id : List.of("c0", "c2", "c3")) {
+      cluster.start(id);
+    }
+    RunningCoordinator joiner = cluster.start("c1");
+
+    TestCluster.await(
+        "c1 to join",
+        () -> {
+          Topology known = joiner.parts.metadata.topology();
+          return known != null && known.staying().contains("c1") ? null : "not yet";
+        });
+
+    assertThat(joiner.parts.metadata.requireTopology().commitsSafely(3, 1)).isFalse();
   }
 
   @Test

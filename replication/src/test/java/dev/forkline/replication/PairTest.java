@@ -35,6 +35,26 @@ class PairTest extends ClusterStory {
   }
 
   @Test
+  void notIfTheOtherHasDoneSoFirst() throws Exception {
+    cluster.witnesses = new String[] {"a", "b", "c"};
+    cluster.found("a", "b");
+    var cut = cluster.wires.isolate("a");
+    cluster.unheard.add("a");
+    cluster.await(
+        "b to go on",
+        () ->
+            Cluster.succeeds(cluster.ledger("b").log.goOnAlone())
+                && cluster.status("b").members().size() == 1);
+    awaitLeaderless();
+    cluster.start("c");
+    cluster.changeMembers("b", "c");
+    cluster.wires.isolate("b");
+    cluster.wires.remove(cut);
+
+    assertThatThrownBy(this::goesOnAlone).hasMessageContaining("silent");
+  }
+
+  @Test
   void notAfterARestart() throws Exception {
     cluster.found("a", "b");
     cluster.kill("a", "b");

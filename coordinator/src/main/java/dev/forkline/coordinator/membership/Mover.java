@@ -56,6 +56,7 @@ public final class Mover implements AutoCloseable {
   private final LeadRequests leadRequests;
   private final HealthMonitor health;
   private final StrayReplicas strays;
+  private final LostPartners partners;
   private final BooleanSupplier mayLead;
   private final ScheduledExecutorService thread = Threads.pool("mover", 1);
   private final Map<Integer, CompletableFuture<?>> steps = new HashMap<>();
@@ -83,6 +84,7 @@ public final class Mover implements AutoCloseable {
     this.host = host;
     this.mesh = mesh;
     this.metadata = metadata;
+    partners = new LostPartners(mesh, metadata);
     strays =
         new StrayReplicas(
             mesh.self(),
@@ -123,10 +125,10 @@ public final class Mover implements AutoCloseable {
         GroupStatus status = log.status();
         if (status.role() == GroupStatus.Role.LEADER) {
           advance(log, status, topology, current);
-        } else if (current
-            && !steps.containsKey(log.group())
-            && hasLostItsOnlyPeer(status, topology)) {
-          step(log.group(), log.goOnAlone());
+        } else if (current && !steps.containsKey(log.group())) {
+          partners
+              .of(status, topology)
+              .ifPresent(lost -> step(log.group(), partners.goOnWithout(lost, log)));
         }
         if (current) {
           strays.check(status, topology, ClusterClock.monotonicMillis());
@@ -149,15 +151,6 @@ public final class Mover implements AutoCloseable {
     if ((free || sick) && !shed(log, status, topology) && free && current) {
       lead(log, status, topology);
     }
-  }
-
-  /** Every group that spreads passes through two replicas, which need each other. */
-  private boolean hasLostItsOnlyPeer(GroupStatus status, Topology topology) {
-    boolean mayBeAdmitting = status.members().size() == 3 && status.leader() == null;
-    return (status.members().size() == 2 || mayBeAdmitting)
-        && status.members().stream()
-            .map(Member::id)
-            .anyMatch(id -> topology.removed().contains(id) && !mesh.live().contains(id));
   }
 
   private Shedding shedding(int group) {
@@ -225,6 +218,9 @@ public final class Mover implements AutoCloseable {
   private void lead(Log log, GroupStatus status, Topology topology) {
     int group = log.group();
     Assignment wanted = topology.group(group);
+    if (status.members().size() == 1 && !wanted.isHeldBy(mesh.self())) {
+      return; // The group has gone on without it, and must not be sent its log.
+    }
     if (!wanted.moving()
         && group != Topology.METADATA
         && canInherit(wanted.leader(), status, FIT_MILLIS)) {

@@ -49,8 +49,9 @@ final class StrayReplicas {
   /** One thread calls this and {@link #forget}. */
   void check(GroupStatus replica, Topology topology, long now) {
     int group = replica.group();
-    // A replica that is ready has a leader, which counts on it.
-    if (replica.ready() || !Departures.hasLeft(topology.group(group), self)) {
+    // A replica that is ready has a leader, which counts on it, unless that is itself alone.
+    if ((replica.ready() && replica.members().size() != 1)
+        || !Departures.hasLeft(topology.group(group), self)) {
       since.remove(group);
     } else if (now - since.computeIfAbsent(group, _ -> now) > STRAY_MILLIS && dropping.add(group)) {
       since.remove(group);

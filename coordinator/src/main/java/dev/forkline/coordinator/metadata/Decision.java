@@ -40,6 +40,12 @@ record Decision(@Nullable Update update, Verdict verdict) {
       case Proposal.Readmit(var id, var command) ->
           reshape(now, topology.readmitting(id)).unlessAnswered(command, now);
       case Proposal.Arrive(int group, long move) -> reshape(now, topology.arrived(group, move));
+      case Proposal.Survive(int group, var survivor, var lost) ->
+          topology.group(group).mayGoOnWith(survivor)
+              ? reshape(now, topology.writingOff(group, lost))
+              : new Decision(
+                  null,
+                  new Verdict.Refused(Verdict.Cause.CONFLICT, "The group has gone on without it."));
       case Proposal.Grow(int shards, var command) ->
           grow(shards, now, seeds.mesh().live(), clock).unlessAnswered(command, now);
       case Proposal.AdvanceGrowth(var before, var after) ->
@@ -63,6 +69,9 @@ record Decision(@Nullable Update update, Verdict verdict) {
    */
   static Decision tend(Metadata now, List<Contact> live, List<String> dead, Seeds seeds) {
     Topology next = now.topology();
+    if (now.format() >= Formats.FIFTH) {
+      next = next.ledBy(seeds.mesh().self(), seeds.addresses().size());
+    }
     for (Contact contact : live) {
       boolean welcome =
           !next.removed().contains(contact.id())

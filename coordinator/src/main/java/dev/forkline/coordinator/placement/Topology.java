@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups each shard under its number, then any that a growth has added and not yet put to
  *     use, and {@link #METADATA}
  * @param growth the latest, whether or not it has ended
+ * @param founder set if the cluster has spread from one coordinator
  */
 public record Topology(
     String clusterId,
@@ -36,7 +37,12 @@ public record Topology(
     Map<String, Contact> coordinators,
     List<String> removed,
     Map<Integer, Assignment> groups,
-    @Since(Formats.FOURTH) @Nullable Growth growth) {
+    @Since(Formats.FOURTH) @Nullable Growth growth,
+    @Since(Formats.FIFTH) @Nullable Founder founder) {
+
+  /** {@code named} is how many coordinators its config names. */
+  @Since(Formats.FIFTH)
+  public record Founder(String id, int named) {}
 
   /** The number of the metadata group. */
   public static final int METADATA = 1_000_000;
@@ -55,7 +61,7 @@ public record Topology(
   public static Topology found(String clusterId, int shards, int replicas, List<Contact> founders) {
     var coordinators = founders.stream().collect(Collectors.toMap(Contact::id, contact -> contact));
     return Placement.initial(
-        new Topology(clusterId, shards, replicas, coordinators, List.of(), Map.of(), null));
+        new Topology(clusterId, shards, replicas, coordinators, List.of(), Map.of(), null, null));
   }
 
   /** A group's name, to start a sentence with. */
@@ -130,7 +136,8 @@ public record Topology(
 
   /** The count changes with a growth that is done, and in no other way. */
   public Topology with(Growth next) {
-    return new Topology(clusterId, next.shards(), replicas, coordinators, removed, groups, next);
+    return new Topology(
+        clusterId, next.shards(), replicas, coordinators, removed, groups, next, founder);
   }
 
   public Contact coordinator(String id) {
@@ -179,7 +186,25 @@ public record Topology(
    *     a laptop, waits for nobody. A joiner's may name only the founder.
    */
   public int copiesNeeded(int named) {
-    return Math.min(replicas, Math.max(named, Math.min(2, staying().size())));
+    int byTheCluster =
+        Math.max(founder == null ? 1 : founder.named(), Math.min(2, staying().size()));
+    return Math.min(replicas, Math.max(named, byTheCluster));
+  }
+
+  /** Takes note of the config of the metadata group's leader, if that is the founder. */
+  public Topology ledBy(String leader, int named) {
+    boolean isFounder = founder == null ? isToSpread() : founder.id().equals(leader);
+    return isFounder
+        ? new Topology(
+            clusterId,
+            shards,
+            replicas,
+            coordinators,
+            removed,
+            groups,
+            growth,
+            new Founder(leader, named))
+        : this;
   }
 
   /** Whether a commit by so many replicas is on as many disks as one by {@link #copiesNeeded}. */
@@ -200,7 +225,7 @@ public record Topology(
   public Topology with(Contact contact) {
     var next = new TreeMap<>(coordinators);
     next.put(contact.id(), contact);
-    return new Topology(clusterId, shards, replicas, next, removed, groups, growth);
+    return new Topology(clusterId, shards, replicas, next, removed, groups, growth, founder);
   }
 
   /** Why a coordinator cannot be removed, in words for an operator; null if it can. */
@@ -233,11 +258,15 @@ public record Topology(
     return group(group).moves() == move ? assign(group, group(group).arrived()) : this;
   }
 
+  public Topology writingOff(int group, String lost) {
+    return assign(group, group(group).writingOff(lost));
+  }
+
   /** As it will be once every open move has ended. */
   public Topology settled() {
     var next = new TreeMap<>(groups);
     next.replaceAll((_, group) -> group.arrived());
-    return new Topology(clusterId, shards, replicas, coordinators, removed, next, growth);
+    return new Topology(clusterId, shards, replicas, coordinators, removed, next, growth, founder);
   }
 
   /** Drops the removed coordinators that hold nothing any more. */
@@ -246,23 +275,23 @@ public record Topology(
     removed.stream()
         .filter(id -> groups.values().stream().noneMatch(group -> group.isHeldBy(id)))
         .forEach(next::remove);
-    return new Topology(clusterId, shards, replicas, next, removed, groups, growth);
+    return new Topology(clusterId, shards, replicas, next, removed, groups, growth, founder);
   }
 
   Topology assign(int group, Assignment assignment) {
     var next = new TreeMap<>(groups);
     next.put(group, assignment);
-    return new Topology(clusterId, shards, replicas, coordinators, removed, next, growth);
+    return new Topology(clusterId, shards, replicas, coordinators, removed, next, growth, founder);
   }
 
   private Topology withRemoved(List<String> next) {
-    return new Topology(clusterId, shards, replicas, coordinators, next, groups, growth);
+    return new Topology(clusterId, shards, replicas, coordinators, next, groups, growth, founder);
   }
 
   /** The metadata's lineage is a digest of this text, which must stay that of earlier releases. */
   @Override
   public String toString() {
-    return "Topology[clusterId=%s, shards=%s, replicas=%s, coordinators=%s, removed=%s, groups=%s%s]"
+    return "Topology[clusterId=%s, shards=%s, replicas=%s, coordinators=%s, removed=%s, groups=%s%s%s]"
         .formatted(
             clusterId,
             shards,
@@ -270,6 +299,7 @@ public record Topology(
             coordinators,
             removed,
             groups,
-            growth == null ? "" : ", " + growth);
+            growth == null ? "" : ", " + growth,
+            founder == null ? "" : ", " + founder);
   }
 }

@@ -121,7 +121,7 @@ final class NotingHost implements Host {
 
     @Override
     public CompletableFuture<Boolean> goOnAlone() {
-      return CompletableFuture.completedFuture(false);
+      return begin("go on alone");
     }
 
     @Override

@@ -71,6 +71,27 @@ class StrayReplicasTest {
   }
 
   @Test
+  void oneThatOnlyLeadsItselfIsDeleted() {
+    answers.addAll(List.of(completedFuture(COPY.members(0)), completedFuture(COPY.members(0))));
+    var alone =
+        new GroupStatus(
+            0,
+            GroupStatus.Role.LEADER,
+            "b",
+            1,
+            1,
+            List.of(new Member("b", "b:2")),
+            true,
+            null,
+            Map.of());
+
+    strays.check(alone, COPY, 0);
+    strays.check(alone, COPY, StrayReplicas.STRAY_MILLIS + 1);
+
+    assertThat(host.notes).containsExactly("stop 0", "delete 0");
+  }
+
+  @Test
   void oneThatItsLeaderCountsOnIsLeftAlone() {
     answers.addAll(List.of(completedFuture(COPY.members(0)), completedFuture(COPY.members(0))));
 

@@ -80,10 +80,17 @@ record WriteOff(TrustFilter replica, GroupCalls peers, Witnesses witnesses) {
     Optional<String> partner = poll.lostPartner().filter(id -> !witnesses.hears(id));
     if (partner.isEmpty()
         || !poll.answers().stream().allMatch(it -> own.last().reaches(it.last()))
+        || hasGoneOnElsewhere(own)
         || !replica.goOnWithout(partner.get())) {
       throw tooFew(poll.silent());
     }
     return true;
+  }
+
+  /** No leader is elected without this replica's vote, unless its partner has written it off. */
+  private boolean hasGoneOnElsewhere(Standing own) throws InterruptedException {
+    return witnesses.afterALoss(peers.group()) instanceof Witnesses.Ask(var nodes)
+        && replica.ask(nodes).stream().anyMatch(it -> it.last().term() > own.last().term());
   }
 
   private static IOException tooFew(List<String> silent) {
