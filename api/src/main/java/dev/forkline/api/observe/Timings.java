@@ -1,5 +1,7 @@
 package dev.forkline.api.observe;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.core.state.StepRecord;
 
 /** Splits a committed step's time into its parts. */
@@ -11,19 +13,30 @@ public final class Timings {
     return Math.max(0, timing.sentAt() - timing.dueAt());
   }
 
-  /** The time for which the step had a call open. A read's items overlap, and a write's do not. */
+  /** The time for which the step had a call open. Calls that overlap count once. */
   public static long openMillis(StepRecord.Timing timing) {
-    return Math.min(timing.toolMillis(), Math.max(0, timing.repliedAt() - timing.sentAt()));
+    long twice = timing.sums() == null ? 0 : overlapMillis(timing);
+    return Math.min(timing.toolMillis() - twice, Math.max(0, timing.repliedAt() - timing.sentAt()));
   }
 
   /** From its turn to its end, the time with no call open: queues, pauses, holds and people. */
   public static long idleMillis(StepRecord.Timing timing) {
     return Math.max(
-        0, timing.confirmedAt() - timing.dueAt() - (openMillis(timing) - savedMillis(timing)));
+        0, timing.confirmedAt() - timing.dueAt() - (openMillis(timing) - earlyMillis(timing)));
   }
 
-  /** The tool's time before the step's turn, which a serial run would have had to wait out. */
+  /**
+   * The tool's time before the step's turn or beside other writes, which a serial run waits out.
+   */
   public static long savedMillis(StepRecord.Timing timing) {
+    return earlyMillis(timing) + overlapMillis(timing);
+  }
+
+  private static long overlapMillis(StepRecord.Timing timing) {
+    return requireNonNullElse(timing.overlapMillis(), 0L);
+  }
+
+  private static long earlyMillis(StepRecord.Timing timing) {
     return Math.max(0, Math.min(timing.repliedAt(), timing.dueAt()) - timing.sentAt());
   }
 }

@@ -69,7 +69,14 @@ record Timeline(
       // A resumed workflow's inherited steps took none of its time.
       if (submission.resumedFrom() == null || !wasOverBy(step.timing(), start)) {
         Json args = step.args() == null ? null : load.apply(step.args());
-        rows.add(row(step.withValues(args, null), submission, saved, committedAt(found, i)));
+        long serialBefore = rows.isEmpty() ? 0 : rows.getLast().serialEndAtMs();
+        rows.add(
+            row(
+                step.withValues(args, null),
+                submission,
+                saved,
+                serialBefore,
+                committedAt(found, i)));
         saved += Timings.savedMillis(step.timing());
       }
     }
@@ -109,9 +116,17 @@ record Timeline(
     return step < times.size() ? times.get(step) : found.remarks().endCommittedAt();
   }
 
-  private static Row row(StepRecord step, Submission workflow, long savedBefore, long committedAt) {
+  private static Row row(
+      StepRecord step, Submission workflow, long savedBefore, long serialBefore, long committedAt) {
     long start = workflow.startedAt();
     StepRecord.Timing timing = step.timing();
+    long serialStart = timing.dueAt() - start + savedBefore;
+    long serialEnd = timing.confirmedAt() - start + savedBefore + Timings.savedMillis(timing);
+    if (timing.overlapMillis() != null && timing.sums() == null) {
+      // The members of a group have one turn, and are confirmed together.
+      serialStart = Math.max(serialStart, serialBefore);
+      serialEnd = serialStart + timing.toolMillis();
+    }
     return new Row(
         step.id(),
         step.result(),
@@ -123,8 +138,8 @@ record Timeline(
         Timings.openMillis(timing),
         Timings.idleMillis(timing),
         committedAt == 0 ? null : committedAt - timing.confirmedAt(),
-        timing.dueAt() - start + savedBefore,
-        timing.confirmedAt() - start + savedBefore + Timings.savedMillis(timing),
+        serialStart,
+        serialEnd,
         items(step.args()),
         timing.attempts(),
         timing.isShared(),

@@ -60,17 +60,9 @@ public record StepRecord(
   }
 
   /** A settled member, as the step that is confirmed once its whole group is settled. */
-  public StepRecord asStep(long confirmedAt) {
+  public StepRecord asStep(Timing confirmed) {
     return new StepRecord(
-        id,
-        result,
-        args,
-        output,
-        error,
-        sharedFrom,
-        resolved,
-        carriedOn,
-        timing.confirmed(confirmedAt));
+        id, result, args, output, error, sharedFrom, resolved, carriedOn, confirmed);
   }
 
   /** The size of its JSON values. */
@@ -97,6 +89,8 @@ public record StepRecord(
    * @param sums for a poll or a {@code for_each}
    * @param shared set if a reply was given to another workflow's call. Its sentAt is then when this
    *     workflow began to wait for that call, which is none of its attempts
+   * @param overlapMillis for writes side by side, the tool time that lay beside earlier members'
+   *     calls
    */
   public record Timing(
       long turnAt,
@@ -107,20 +101,36 @@ public record StepRecord(
       boolean guessed,
       @Since(Formats.SECOND) @Nullable Long readyAt,
       @Since(Formats.SECOND) @Nullable Sums sums,
-      @Since(Formats.SECOND) @Nullable Boolean shared) {
+      @Since(Formats.SECOND) @Nullable Boolean shared,
+      @Since(Formats.FIFTH) @Nullable Long overlapMillis) {
 
     public Timing(
         long turnAt, long sentAt, long repliedAt, long confirmedAt, int attempts, boolean guessed) {
-      this(turnAt, sentAt, repliedAt, confirmedAt, attempts, guessed, null, null, null);
+      this(turnAt, sentAt, repliedAt, confirmedAt, attempts, guessed, null, null, null, null);
     }
 
     public Timing asShared() {
       return new Timing(
-          turnAt, sentAt, repliedAt, confirmedAt, attempts, guessed, readyAt, sums, true);
+          turnAt,
+          sentAt,
+          repliedAt,
+          confirmedAt,
+          attempts,
+          guessed,
+          readyAt,
+          sums,
+          true,
+          overlapMillis);
     }
 
-    private Timing confirmed(long at) {
-      return new Timing(turnAt, sentAt, repliedAt, at, attempts, guessed, readyAt, sums, shared);
+    public Timing confirmed(long at) {
+      return new Timing(
+          turnAt, sentAt, repliedAt, at, attempts, guessed, readyAt, sums, shared, overlapMillis);
+    }
+
+    public Timing overlapping(long millis) {
+      return new Timing(
+          turnAt, sentAt, repliedAt, confirmedAt, attempts, guessed, readyAt, sums, shared, millis);
     }
 
     public boolean isShared() {

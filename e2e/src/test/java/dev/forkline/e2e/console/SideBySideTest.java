@@ -24,7 +24,6 @@ class SideBySideTest extends Stage {
   private static final Duration CALL = Duration.ofMillis(300);
 
   @Test
-  @KnownBug(value = "CO1", race = true) // A slow first send counts as waiting too.
   void aHoldBetweenTwoBatchesIsNotToolTime() throws Exception {
     var arrived = new CountDownLatch(8);
     var held = new CompletableFuture<Boolean>();
@@ -93,7 +92,6 @@ class SideBySideTest extends Stage {
   }
 
   @Test
-  @KnownBug("CO3")
   void oneStepAtATimeTheWritesOfAGroupTakeTheSumOfTheirTimes() throws Exception {
     for (String name : List.of("a", "b", "c")) {
       tool(name, "write", SideBySideTest::slowly);

@@ -3,6 +3,7 @@ package dev.forkline.core.shard.turns;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.GroupMember;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Demand;
@@ -204,7 +205,11 @@ final class GroupRecords {
     if (isUnsent(place) && call != null) {
       record = record.withValues(call.args(), null);
     }
-    return record.asStep(parts.context().now());
+    var spans = new CallSpans(host.prefix().submission().startedAt());
+    IntStream.range(0, place).forEach(earlier -> spans.add(at(earlier).timing()));
+    StepRecord.Timing timing = record.timing().confirmed(parts.context().now());
+    return record.asStep(
+        parts.context().hasFormat(Formats.FIFTH) ? timing.overlapping(spans.add(timing)) : timing);
   }
 
   private StepRecord loaded(int place) {

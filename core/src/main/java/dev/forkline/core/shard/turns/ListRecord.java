@@ -2,6 +2,7 @@ package dev.forkline.core.shard.turns;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.StepRecord;
@@ -162,14 +163,17 @@ record ListRecord(
   private StepRecord.Timing timing(List<StepRecord> items) {
     long now = entry.context().now();
     int attempts = items.stream().mapToInt(item -> item.timing().attempts()).sum();
-    long toolMillis = items.stream().mapToLong(item -> item.timing().toolMillis()).sum();
+    var spans = new CallSpans(prefix.submission().startedAt());
+    long overlap = items.stream().mapToLong(item -> spans.add(item.timing())).sum();
     long firstAt = items.stream().mapToLong(item -> item.timing().sentAt()).min().orElse(now);
     // Items that a resumed workflow inherits were sent before its start.
-    return entry.timing(
-        Math.max(entry.readyAt(), firstAt),
-        now,
-        attempts,
-        false,
-        new StepRecord.Sums(toolMillis, 0));
+    StepRecord.Timing timing =
+        entry.timing(
+            Math.max(entry.readyAt(), firstAt),
+            now,
+            attempts,
+            false,
+            new StepRecord.Sums(spans.toolMillis(), 0));
+    return entry.context().hasFormat(Formats.FIFTH) ? timing.overlapping(overlap) : timing;
   }
 }

@@ -82,6 +82,7 @@ record StepRecorder(Context context, Step step, long turnAt, long readyAt) {
         guessed,
         readyAt < turnAt ? Long.valueOf(readyAt) : null,
         sums,
+        null,
         null);
   }
 
