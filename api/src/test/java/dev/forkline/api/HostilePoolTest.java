@@ -17,6 +17,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -98,6 +99,21 @@ class HostilePoolTest {
     assertCloses(link -> link.send(new Parcel(line, Integer.MAX_VALUE, () -> beat, () -> {})));
     assertCloses(link -> link.send(new Parcel(line, 40_000, () -> large, () -> {})));
     assertCloses(link -> IntStream.range(0, 500_000).forEach(_ -> link.send(beat)));
+  }
+
+  @Test
+  void andForLongListsOfReadsThatNobodyOrdered() {
+    var unasked = new FromWorker.OpenRead(new CallId(0, 1, 1), "a", Json.NULL, 1);
+    byte[] list =
+        Codec.encode(
+            new Uplink.Report(
+                new FromWorker.Holding(
+                    0, 1, List.of(), Collections.nCopies(200_000, unasked), List.of())),
+            Formats.FOURTH);
+
+    assertCloses(
+        link ->
+            link.send(new Parcel(new ByteBudget.Line("", ""), list.length, () -> list, () -> {})));
   }
 
   /** Most of the mutants that decode are about its own open calls, so they reach the leader. */

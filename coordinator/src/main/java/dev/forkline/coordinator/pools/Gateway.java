@@ -26,6 +26,7 @@ import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Peer;
+import dev.forkline.transport.PoolSocket;
 import dev.forkline.transport.config.NodeConfig;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +47,7 @@ final class Gateway implements Link.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long LARGE_REPORT_MILLIS = 30_000;
+  private static final int MAX_LISTED = 100_000;
   private static final Pattern INCARNATION = Pattern.compile("\\p{Graph}{1,200}");
 
   private final Peers peers;
@@ -208,7 +210,15 @@ final class Gateway implements Link.Handler {
       return null;
     }
     try {
-      Uplink message = requireNonNull(Codec.decode(bytes, Uplink.class));
+      Uplink message =
+          requireNonNull(
+              bytes.length > PoolSocket.MAX_PLAIN_BYTES
+                  ? Codec.decodeWithin(MAX_LISTED, bytes, Uplink.class)
+                  : Codec.decode(bytes, Uplink.class));
+      if (message instanceof Uplink.Report(var report) && !worker.account.hearListed(report)) {
+        close(worker, "lists far more reads than it was given");
+        return null;
+      }
       return message instanceof Uplink.Report(var report)
           ? new Uplink.Report(ReportBounds.apply(report))
           : message;

@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.pools;
 
+import dev.forkline.core.protocol.FromWorker;
 import java.util.function.LongSupplier;
 
 /**
@@ -56,6 +57,18 @@ final class PoolAccount {
   synchronized boolean hear(int bytes) {
     refill();
     messages = Math.max(-1, messages - 1 - (double) bytes / MESSAGE_BYTES);
+    return messages >= 0;
+  }
+
+  /** The same for the reads that a report lists, each of which its leader must look up or prove. */
+  synchronized boolean hearListed(FromWorker report) {
+    double cost =
+        switch (report) {
+          case FromWorker.Holding holding -> (holding.reads().size() + holding.open().size()) / 2.0;
+          case FromWorker.ReadsDelayed delayed -> delayed.calls().size() / 64.0;
+          default -> 0;
+        };
+    messages = Math.max(-1, messages - cost);
     return messages >= 0;
   }
 

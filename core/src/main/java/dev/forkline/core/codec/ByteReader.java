@@ -15,6 +15,8 @@ public final class ByteReader {
   private int at;
   private int depth;
 
+  private int itemsLeft = Integer.MAX_VALUE;
+
   ByteReader(Slice input) {
     bytes = input.array();
     start = input.offset();
@@ -68,6 +70,18 @@ public final class ByteReader {
     long count = readUnsigned();
     require(count >= 0 && count <= end - at, "a length runs past its end");
     return (int) count;
+  }
+
+  void allowItems(int most) {
+    itemsLeft = most;
+  }
+
+  /** Of a collection or map, whose items take far more room than their bytes. */
+  int readItemCount() {
+    int count = readCount();
+    require(count <= itemsLeft, "it has too many items");
+    itemsLeft -= count;
+    return count;
   }
 
   String readText() {

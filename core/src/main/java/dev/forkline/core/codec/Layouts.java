@@ -139,7 +139,7 @@ final class Layouts {
           }
         },
         in -> {
-          int count = in.readCount();
+          int count = in.readItemCount();
           Collection<@Nullable Object> all = empty.apply(Math.min(count, MAX_RESERVED_ITEMS));
           for (int i = 0; i < count; i++) {
             all.add(item.read(in));
@@ -162,7 +162,7 @@ final class Layouts {
         },
         in -> {
           var all = new LinkedHashMap<@Nullable Object, @Nullable Object>();
-          for (int left = in.readCount(); left > 0; left--) {
+          for (int left = in.readItemCount(); left > 0; left--) {
             all.put(key.read(in), value.read(in));
           }
           return all;
