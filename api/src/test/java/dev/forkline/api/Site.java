@@ -44,7 +44,15 @@ final class Site implements AutoCloseable {
   }
 
   Process startApart(Path config, List<String> options) throws IOException {
-    var words = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java"));
+    Process worker = launch(config, options);
+    awaitLink();
+    return worker;
+  }
+
+  Process launch(Path config, List<String> options, String... variables) throws IOException {
+    var words = new ArrayList<>(List.of("env"));
+    words.addAll(List.of(variables));
+    words.add(System.getProperty("java.home") + "/bin/java");
     words.addAll(WorkerMain.JVM_FLAGS);
     words.addAll(options);
     words.addAll(List.of("-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path")));
@@ -56,7 +64,6 @@ final class Site implements AutoCloseable {
             .start();
     endings.add(worker::destroyForcibly);
     Files.writeString(directory.resolve("worker"), worker.pid() + "\n");
-    awaitLink();
     return worker;
   }
 
@@ -68,7 +75,7 @@ final class Site implements AutoCloseable {
             .formatted(port, token, fields));
   }
 
-  private Path configure(String script, String command) throws IOException {
+  Path configure(String script, String command) throws IOException {
     Path program = Files.writeString(directory.resolve("it"), "#!/bin/bash\n" + script + "\n");
     assertThat(program.toFile().setExecutable(true)).isTrue();
     return configure(RIG.port, "commands: {c: {" + command + "}}");
@@ -113,7 +120,7 @@ final class Site implements AutoCloseable {
     Rig.until(() -> team.get("/pools/site").text().contains("w0"));
   }
 
-  private String textOf(String file) {
+  String textOf(String file) {
     try {
       Path path = directory.resolve(file);
       return Files.exists(path) ? Files.readString(path) : "";

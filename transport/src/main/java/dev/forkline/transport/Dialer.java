@@ -3,6 +3,8 @@ package dev.forkline.transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ public final class Dialer implements AutoCloseable {
   private final Bootstrap bootstrap;
   private final EventLoop loop;
   private final Address address;
+  private final AddressTurns turns = new AddressTurns();
   private long pauseMillis = FIRST_PAUSE_MILLIS;
   private String lastTrouble = "";
   private volatile @Nullable Channel channel;
@@ -40,10 +43,23 @@ public final class Dialer implements AutoCloseable {
   }
 
   void connect() {
+    var name = InetSocketAddress.createUnresolved(address.host(), address.port());
+    var found = bootstrap.config().resolver().getResolver(loop).resolveAll(name);
+    found.addListener(
+        _ -> {
+          if (found.isSuccess()) {
+            dial(turns.next(found.getNow()));
+          } else {
+            redial(String.valueOf(found.cause().getMessage()));
+          }
+        });
+  }
+
+  private void dial(SocketAddress to) {
     if (closed) {
       return;
     }
-    var connecting = bootstrap.connect(address.host(), address.port());
+    var connecting = bootstrap.connect(to);
     Channel next = connecting.channel();
     channel = next;
     connecting.addListener(

@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Destination;
 import dev.forkline.transport.Address;
+import dev.forkline.transport.AddressTurns;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.Peer;
@@ -25,12 +26,14 @@ import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +73,8 @@ public final class GatewayDialer {
   private int failures;
   private final Map<URI, String> lastTroubles = new HashMap<>();
   private final Map<URI, AddressTurns> turns = new HashMap<>();
+  private final Map<URI, AddressTurns> tunnelTurns = new HashMap<>();
+  private final Map<URI, List<SocketAddress>> tunnelEnds = new HashMap<>();
   private @Nullable Link link;
   private int unansweredBeats;
   private long beatDueAt;
@@ -142,7 +147,6 @@ public final class GatewayDialer {
   }
 
   private void connectThrough(URI api, Proxies.Proxy proxy) {
-    Destination to = Destination.of(api);
     lookUp(
         api,
         "its proxy ",
@@ -150,11 +154,36 @@ public final class GatewayDialer {
         found -> {
           var headers = new DefaultHttpHeaders();
           proxy.authorize(headers);
-          connect(
-              api,
-              InetSocketAddress.createUnresolved(to.host(), to.port()),
-              new HttpProxyHandler(found, headers));
+          connect(api, endOfTunnel(api), new HttpProxyHandler(found, headers));
         });
+  }
+
+  /**
+   * A proxy takes a name's first address that accepts, as a hung coordinator's does. So after a
+   * failure, each address gets its turn too. Many sites cannot look them up, so nothing waits for
+   * that.
+   */
+  private SocketAddress endOfTunnel(URI api) {
+    Destination to = Destination.of(api);
+    var name = InetSocketAddress.createUnresolved(to.host(), to.port());
+    var found = bootstrap.config().resolver().getResolver(loop).resolveAll(name);
+    found.addListener(
+        _ -> {
+          if (found.isSuccess()) {
+            var ends = new ArrayList<SocketAddress>();
+            for (SocketAddress each : found.getNow()) {
+              String number = NetUtil.toAddressString(((InetSocketAddress) each).getAddress());
+              ends.add(InetSocketAddress.createUnresolved(number, to.port()));
+            }
+            ends.add(name);
+            tunnelEnds.put(api, ends.size() > 2 ? ends : List.of(name));
+          }
+        });
+    return failures <= addresses.size()
+        ? name
+        : tunnelTurns
+            .computeIfAbsent(api, _ -> new AddressTurns())
+            .next(tunnelEnds.getOrDefault(api, List.of(name)));
   }
 
   private void lookUp(URI api, String whose, Address name, Consumer<SocketAddress> dial) {

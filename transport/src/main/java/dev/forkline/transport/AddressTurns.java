@@ -1,4 +1,4 @@
-package dev.forkline.worker.pool;
+package dev.forkline.transport;
 
 import java.net.SocketAddress;
 import java.util.HashSet;
@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Set;
 
 /** Gives each address of a name its turn, in whatever order a resolver lists them each time. */
-final class AddressTurns {
+public final class AddressTurns {
   private final Set<SocketAddress> tried = new HashSet<>();
 
-  SocketAddress next(List<? extends SocketAddress> found) {
+  public SocketAddress next(List<? extends SocketAddress> found) {
     tried.retainAll(found);
     if (tried.containsAll(found)) {
       tried.clear();
