@@ -151,7 +151,7 @@ final class HeldReads {
         jobs.renewed(job, now);
       }
     } else if (kept == null) {
-      if (jobs.hasEnded(job)) {
+      if (jobs.hasEnded(job) && !delayed.containsKey(job)) { // Or it would overtake the result.
         tell(from, new FromWorker.ReadDropped(job, NOT_WANTED, 0));
       }
     } else if (!isLarge(kept)) { // A large one may still be on its way, and is soon forgotten.

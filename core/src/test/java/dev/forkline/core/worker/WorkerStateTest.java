@@ -105,6 +105,22 @@ class WorkerStateTest {
   }
 
   @Test
+  void aJobIsNotCalledDroppedWhileItsResultIsOnItsWay() {
+    var renewal = new ToWorker.Renew(List.of(CALL));
+    from("c0", read(CALL), 0);
+    from("c0", renewal, 1);
+    end(CALL, LARGE, 10);
+    tick(10 + HeldReads.MAX_KEPT_MILLIS);
+
+    assertThat(from("c0", renewal, 200_000)).isEmpty();
+
+    state.on(new WorkerEvent.WaitEnded(CALL), 200_001);
+    assertThat(from("c0", renewal, 200_002))
+        .singleElement()
+        .matches(it -> it instanceof Tell(_, FromWorker.ReadDropped _));
+  }
+
+  @Test
   void aLargeResultFollowsTheListThatANewLeaderGets() {
     from("c0", read(CALL), 0);
     end(CALL, LARGE, 10);
