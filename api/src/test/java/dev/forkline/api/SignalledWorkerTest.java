@@ -168,4 +168,14 @@ class SignalledWorkerTest {
     assertThat(Files.readAllLines(Path.of("../deploy/systemd/forkline-worker@.service")))
         .contains("KillMode=process");
   }
+
+  @Test
+  void aCommandNeedsNoTemporaryDirectory() throws IOException {
+    site.startApart(
+        site.configure("cat", "effect: read, run: [./it]"),
+        List.of("-Djava.io.tmpdir=/proc", "-Dio.netty.native.workdir=" + directory));
+
+    assertThat(site.run("effect: read, retry_for: 0s").at("/steps/0/output/q").asText())
+        .endsWith("; x");
+  }
 }

@@ -145,4 +145,55 @@ class StdioServersTest {
 
     assertThat(site.run(FIRST).get("status").asText()).isEqualTo("completed");
   }
+
+  @Test
+  void everyAttemptAtAWriteHasItsKey() throws IOException {
+    String first =
+        "grep -o 'idempotency-key\":\"[^\"]*' <<<$line >>keys; mkdir once && exit; answer";
+    site.start(server("", first, ":"), COMMAND);
+
+    assertThat(site.run(FIRST + ", deduplicates: 1h").get("status").asText())
+        .isEqualTo("completed");
+
+    List<String> keys = site.textOf("keys").lines().toList();
+    assertThat(keys).hasSize(2).containsOnly(keys.getFirst());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"resultType":"input_required","content":[]} | in_doubt
+          {"content":null,"task":{}}                   | in_doubt
+          {"isError":false}                            | completed
+          """)
+  void onlyAFinalResultCompletesAWrite(String result, String status) throws IOException {
+    site.start(server("", "echo '{\"id\":'$id',\"result\":" + result + "}'", ":"), COMMAND);
+
+    assertThat(site.run(FIRST).get("status").asText()).isEqualTo(status);
+  }
+
+  @Test
+  void aLineOfItsLogIsNoAnswer() throws IOException {
+    site.start(
+        """
+        read -r; echo '{"jsonrpc":"2.0","id":1,"result":{}}'; read -r; read -r
+        echo '{"level":"warn","id":2,"error":"slow disk"}'
+        echo '{"jsonrpc":"2.0","id":2,"result":{"content":[]}}'; read -r""",
+        COMMAND);
+
+    assertThat(site.run(FIRST).get("status").asText()).isEqualTo("completed");
+  }
+
+  @Test
+  void aSlowStartTakesNothingOfAReadingStepsOwnTime() throws IOException {
+    site.start(server("sleep 7", "answer", ":"), COMMAND.replace("write", "read"));
+    site.team.put(
+        "/tools/t", "{pool: site, command: c, effect: read, mcp: {tool: first}, timeout: 10m}");
+    site.team.put("/runbooks/r", "steps: [{id: a, tool: t, timeout: 6s, retry_for: 0s}]");
+    site.team.put("/workflows/w", "{'runbook': 'r', 'mode': 'serial'}").expect(201);
+
+    assertThat(site.team.settled("w").get("status").asText()).isEqualTo("completed");
+  }
 }

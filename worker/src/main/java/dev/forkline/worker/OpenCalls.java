@@ -42,6 +42,7 @@ final class OpenCalls {
   // The workers of one process share its heap.
   static final ByteBudget ORDERS = new ByteBudget(HEAP_BYTES / 20);
   private static final ByteBudget CONNECTIONS = new ByteBudget(HEAP_BYTES / 4);
+  private static final ByteBudget WRITES = new ByteBudget(HEAP_BYTES / 4);
   private static final ByteBudget REPLIES =
       new ByteBudget(Math.min(HEAP_BYTES / 12, MAX_REPLY_BYTES));
 
@@ -79,8 +80,6 @@ final class OpenCalls {
 
   void read(ToolCall call, long deadline, String coordinator) {
     var open = new OpenCall(call, false, coordinator);
-    ByteBudget.Reservation connection = CONNECTIONS.portion(open.room.line());
-    open.heldUntilEnd.add(connection);
     Runnable start =
         () -> {
           if (open.room.isUnwanted()) {
@@ -89,6 +88,12 @@ final class OpenCalls {
             caller.read(call, deadline, open.room, open.stopped, open::askedToWait, open::ended);
           }
         };
+    startWithin(CONNECTIONS, open, start);
+  }
+
+  private void startWithin(ByteBudget budget, OpenCall open, Runnable start) {
+    ByteBudget.Reservation connection = budget.portion(open.room.line());
+    open.heldUntilEnd.add(connection);
     Runnable startLate =
         () -> {
           open.room.endWait();
@@ -113,7 +118,16 @@ final class OpenCalls {
               .completeOnTimeout(false, deadline - clock.getAsLong(), MILLISECONDS);
       open.sending.require(open.goAhead);
     }
-    caller.write(call, deadline, open.room, open.sending, open::ended);
+    startWithin(
+        WRITES,
+        open,
+        () -> {
+          if (clock.getAsLong() > deadline) {
+            open.ended(new Outcome.NotSent());
+          } else {
+            caller.write(call, deadline, open.room, open.sending, open::ended);
+          }
+        });
   }
 
   void goAhead(CallId original) {

@@ -61,7 +61,7 @@ class CallerTest {
     var originals = new Originals(List.of(StandInLeader.TOKEN), _ -> {});
     return new Caller(
         http,
-        new Secrets(null, Map.of()),
+        new Secrets(null, Map.of("FORKLINE_SECRET_DEFAULT__KEY", "a-client-secret")),
         new McpCarrier(),
         originals,
         new OwnersRules(null),
@@ -318,6 +318,33 @@ class CallerTest {
 
     assertThat(ended.get()).asString().startsWith(outcome);
     assertThat(server.seen).hasSize(requests);
+  }
+
+  @Test
+  void theWaitForATokenIsNotTheToolsTime() throws Exception {
+    server.script =
+        request -> {
+          clock.set(3_600_000);
+          request.reply(200, "{\"access_token\":\"a-long-token\"}");
+        };
+    Json tool =
+        StandInLeader.tool(
+            "write",
+            server.url(),
+            "timeout: 10m",
+            "oauth: {token_url: '" + server.url() + "', client_id: a, client_secret: KEY}");
+    var portion = ByteBudget.unlimited().portion(new ByteBudget.Line("", ""));
+    var ended = new CompletableFuture<Outcome>();
+
+    caller(Map.of())
+        .write(
+            call(tool, "k"),
+            Long.MAX_VALUE,
+            new ReplyRoom(portion, clock::get, () -> 0, _ -> {}),
+            new Sending(null),
+            ended::complete);
+
+    assertThat(ended.get()).isInstanceOf(Outcome.Succeeded.class);
   }
 
   @Test

@@ -100,6 +100,30 @@ class CostlyRepliesTest {
         .containsOnly(Rig.success("400001"));
   }
 
+  @Test
+  void requestsFarLargerThanTheirArguments() throws Exception {
+    server.script =
+        request -> {
+          server.seen.clear();
+          Thread.sleep(300);
+          request.reply(200, "{}");
+        };
+    String body = "body: [%s]".formatted("'${{ args.q }}', ".repeat(700) + 1);
+
+    assertThat(read(100, body, "{\"q\":\"%s\"}".formatted("x".repeat(3_000))))
+        .containsOnly(Rig.success("{}"));
+  }
+
+  @Test
+  void aReplyOfMoreValuesThanTheHeapHolds() throws Exception {
+    String body = "[" + ("[".repeat(50) + "]".repeat(50) + ",").repeat(39_000) + "1]";
+    server.script = request -> request.reply(200, body);
+
+    assertThat(read(1, "output: size(body.filter(x, false))"))
+        .asString()
+        .contains("values of the reply");
+  }
+
   /** No reply ends before all have begun. */
   private void answerTogether(int calls, String start, String end) {
     var begun = new CountDownLatch(calls);
@@ -113,11 +137,15 @@ class CostlyRepliesTest {
   }
 
   private List<Outcome> read(int calls, String fields) throws Exception {
+    return read(calls, fields, "{}");
+  }
+
+  private List<Outcome> read(int calls, String fields, String args) throws Exception {
     var flags = new ArrayList<>(WorkerMain.JVM_FLAGS);
     flags.add("-Xmx128m");
     Json tool = StandInLeader.tool("read", server.url(), "timeout: 4m", fields);
     Process worker = leader.startProcess(directory, flags);
-    var outcomes = new FutureTask<>(() -> outcomes(tool, calls));
+    var outcomes = new FutureTask<>(() -> outcomes(tool, calls, args));
     try {
       Thread.startVirtualThread(outcomes);
       Rig.until(() -> outcomes.isDone() || !worker.isAlive());
@@ -129,9 +157,9 @@ class CostlyRepliesTest {
     }
   }
 
-  private List<Outcome> outcomes(Json tool, int calls) throws Exception {
+  private List<Outcome> outcomes(Json tool, int calls, String args) throws Exception {
     for (int i = 0; i < calls; i++) {
-      leader.startRead(tool, "{}");
+      leader.startRead(tool, args);
     }
     var outcomes = new ArrayList<Outcome>();
     while (outcomes.size() < calls) {

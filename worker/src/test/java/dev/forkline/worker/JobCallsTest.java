@@ -229,6 +229,28 @@ class JobCallsTest extends Rig {
         .containsExactly(CANCEL, "DELETE /v2/j%3D1/");
   }
 
+  @Test
+  void norIsOneWhosePathSpellsTheIdDifferently() throws Exception {
+    server.script =
+        request -> {
+          switch (request.line().split(" ", 2)[0]) {
+            case "POST" -> request.reply(201, "{\"id\": \"J1\"}");
+            case "DELETE" -> request.reply(307, "", "Location: /tool");
+            default -> request.reply(403, "");
+          }
+        };
+
+    leader.read(
+        tool(
+            "read",
+            "job: {id: body.id, done: body.done, every: 10ms, poll: {path: '/${{ job_id }}'}, cancel: {method: DELETE, path: '/${{ job_id.lowerAscii() }}'}}"),
+        "{}");
+
+    assertThat(requests())
+        .filteredOn(it -> it.startsWith("DELETE"))
+        .containsOnly("DELETE /tool/j1");
+  }
+
   private List<String> deletesAfterRedirect(int status, String location) throws Exception {
     server.script =
         request -> {

@@ -230,4 +230,50 @@ class PagesTest extends Rig {
         .extracting(seen -> seen.headers().get("Cache-Control"))
         .containsExactly("no-cache, no-store", "no-cache, no-store");
   }
+
+  @ParameterizedTest
+  @CsvSource({"/login, Rejected", "/v2/tool/?page=2, Succeeded"})
+  void anEndCountsOnlyIfItAnswersForThatPage(String location, String outcome) throws Exception {
+    server.script =
+        request -> {
+          switch (server.seen.size()) {
+            case 1 -> request.reply(200, "[1]", "Link: </tool?page=2>; rel=next");
+            case 2 -> request.reply(302, "", "Location: " + location);
+            default -> request.reply(404, "");
+          }
+        };
+
+    assertThat(leader.read(tool("read", "pages: {max: 5, end: 404}"), "{}"))
+        .asString()
+        .startsWith(outcome);
+  }
+
+  @Test
+  void aPageIsSignedAfterItsPause() throws Exception {
+    putSecret("KEY", "a-secret-key");
+    server.script =
+        request -> {
+          switch (server.seen.size()) {
+            case 1 -> request.reply(200, "[1]", "Link: </tool?page=2>; rel=next");
+            case 2 -> request.reply(429, "", "Retry-After: 2");
+            default -> request.reply(200, "[2]");
+          }
+        };
+
+    leader.read(
+        tool(
+            "read",
+            "pages: {max: 5}",
+            "aws: {region: a, service: b, access_key_id: KEY, secret_access_key: KEY}"),
+        "{}");
+
+    List<Long> times =
+        server.seen.stream()
+            .map(
+                it ->
+                    Long.valueOf(
+                        String.valueOf(it.headers().get("X-Amz-Date")).replaceAll("\\D", "")))
+            .toList();
+    assertThat(times.get(2) - times.get(1)).isGreaterThan(1);
+  }
 }

@@ -155,4 +155,11 @@ class TokensTest extends Rig {
 
     assertThat(leader.write(patient, "{}")).isEqualTo(success("{}"));
   }
+
+  @Test
+  void aTokenServersReplyIsBounded() throws Exception {
+    issue("\"scope\":\"" + "x".repeat(1 << 20) + '"');
+
+    assertThat(leader.read(guarded("read"), "{}")).asString().contains("larger than 128 KiB");
+  }
 }

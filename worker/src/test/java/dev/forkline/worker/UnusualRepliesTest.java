@@ -68,6 +68,7 @@ class UnusualRepliesTest extends Rig {
           text/html                         | <h1>Paged</h1>           | replies: text  | Succeeded
           text/html                         | <h1>Paged</h1>           | outcome: '''applied''' | Succeeded
           text/html                         | ok                       |                | Succeeded
+          application/yaml                  | index: <html></html>     |                | Succeeded
           application/xml                   | <?xml ?><header/>        |                | Succeeded
           """)
   void aPageDoesNotShowThatAWriteWasApplied(

@@ -37,7 +37,12 @@ public final class JsonScan {
     }
   }
 
-  /** How many values {@link Usage#read} would build from this well-formed JSON. */
+  /** Whether {@link Usage#read} would build more values than these from this well-formed JSON. */
+  public static boolean readsMoreThan(long values, Usage usage, byte[] text) {
+    return text.length / 2 >= values && valuesRead(usage, text) > values;
+  }
+
+  /** How many it would build. */
   public static long valuesRead(Usage usage, byte[] text) {
     try (JsonParser parser = JsonText.parser(text)) {
       parser.nextToken();

@@ -48,7 +48,10 @@ final class HtmlPages {
     String text = narrowed(body);
     boolean write = tool.effect() == ToolEffect.WRITE;
     boolean otherFormat =
-        type.name().contains("xml") || text.startsWith("<?xml") || text.startsWith("{");
+        type.name().contains("xml")
+            || type.name().contains("yaml")
+            || text.startsWith("<?xml")
+            || text.startsWith("{");
     return SURE.matcher(text).lookingAt()
         || ((write || !otherFormat) && LIKELY.matcher(text).lookingAt())
         || (write

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.math.LongMath;
 import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Endpoint.OnReply;
 import dev.forkline.runbook.Evaluated;
@@ -206,6 +207,11 @@ public record ReplyReader(
     }
   }
 
+  /** One of up to 4 MiB has little text beside its values, so more of them fit. */
+  public static long mostValuesOfSmallBody(long maxValues) {
+    return LongMath.saturatedMultiply(4, maxValues);
+  }
+
   public static String tooLarge(long maxBytes) {
     return "the reply is larger than " + (maxBytes >> 20) + " MiB";
   }
@@ -240,9 +246,10 @@ public record ReplyReader(
           case Payload.Other(var text) -> text;
           case Payload.Unreadable(var why, _) -> throw new ExpressionException(why);
         };
-    if (json.size() > Limits.MAX_OUTPUT_BYTES
-        && JsonScan.valuesRead(usage, json.bytes()) > maxValues) {
-      throw new ExpressionException("it reads more than " + maxValues + " values of the reply");
+    long most =
+        json.size() > Limits.MAX_OUTPUT_BYTES ? maxValues : mostValuesOfSmallBody(maxValues);
+    if (JsonScan.readsMoreThan(most, usage, json.bytes())) {
+      throw new ExpressionException("it reads more than " + most + " values of the reply");
     }
     return usage.read(seen.apply(json).bytes());
   }

@@ -8,6 +8,7 @@ import dev.forkline.worker.auth.Grant.AccessToken;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.Origin;
+import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.RequestEnding;
 import dev.forkline.worker.secret.Keyring;
 import java.io.IOException;
@@ -17,11 +18,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's OAuth tokens. The calls of one client share a token, and one request for the next. */
 public final class AccessTokens {
   private static final int MAX_CLIENTS = 4_096;
+  private static final long MAX_KEPT_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   /** A write that meets a revoked token fails, and is not sent again. So it takes a new one. */
   private static final long MAX_AGE_FOR_WRITE_MILLIS = 60_000;
@@ -33,6 +36,9 @@ public final class AccessTokens {
 
   private final Http http;
   private final Executor thread;
+
+  /** Of all the tokens and refusals since the holders were last cleared. */
+  private final AtomicLong keptBytes = new AtomicLong();
 
   // The secret is part of the key, so that a rotated one takes effect at once.
   private final Map<Grant, Holder> holders = new ConcurrentHashMap<>();
@@ -57,7 +63,8 @@ public final class AccessTokens {
       boolean write,
       long patienceMillis)
       throws IOException {
-    if (holders.size() >= MAX_CLIENTS) {
+    if (holders.size() >= MAX_CLIENTS || keptBytes.get() > MAX_KEPT_BYTES) {
+      keptBytes.set(0);
       holders.clear();
     }
     var grant = new Grant(namespace, client, keyring.require(client.clientSecret()));
@@ -131,15 +138,28 @@ public final class AccessTokens {
         askedForMillis = timeoutMillis;
         long now = http.now();
         askedAt = now;
-        var order = new Order(origin, grant.request(), false, Long.MAX_VALUE, now + timeoutMillis);
+        ReplyRoom room = ReplyRoom.ofNoCall(grant.namespace());
+        var order =
+            new Order(origin, grant.request(), now + timeoutMillis, Grant.MAX_REPLY_BYTES, room);
         var ending = new CompletableFuture<RequestEnding>();
         http.send(order, ending::complete);
-        fetching = ending.thenApplyAsync(ended -> keep(grant.tokenIn(ended, now)), thread);
+        fetching =
+            ending.thenApplyAsync(
+                ended -> {
+                  try (room) {
+                    return keep(grant.tokenIn(ended, now));
+                  } catch (NoTokenException e) {
+                    keptBytes.addAndGet(String.valueOf(e.getMessage()).length());
+                    throw e;
+                  }
+                },
+                thread);
       }
       return fetching;
     }
 
     private synchronized AccessToken keep(AccessToken fetched) {
+      keptBytes.addAndGet(fetched.value().length());
       token = fetched;
       return fetched;
     }

@@ -28,6 +28,8 @@ import java.util.Set;
 
 /** One client's request for a token, and what the answer means. */
 record Grant(String namespace, ToolCredentials.OAuth client, String secret) {
+  static final int MAX_REPLY_BYTES = 128 << 10;
+
   private static final long DEFAULT_LIFE_MILLIS = 300_000;
 
   /** Times are on the worker's clock. */
@@ -63,11 +65,14 @@ record Grant(String namespace, ToolCredentials.OAuth client, String secret) {
     if (!(ending instanceof RequestEnding.Replied reply)) {
       throw new NoTokenException(ending.summary(), false, 0);
     }
+    if (reply.tooLarge() && reply.isSuccess()) {
+      throw new NoTokenException(
+          "its reply is larger than " + (MAX_REPLY_BYTES >> 10) + " KiB", false, 0);
+    }
     try {
       var type = MediaType.of(reply.header("Content-Type"));
       String body =
-          new String(
-              Payload.quotable(type, Codings.decoded(reply, Limits.MAX_OUTPUT_BYTES)), UTF_8);
+          new String(Payload.quotable(type, Codings.decoded(reply, MAX_REPLY_BYTES)), UTF_8);
       if (!reply.isSuccess()) {
         throw new NoTokenException(
             reply.summary() + ": " + body,

@@ -20,6 +20,7 @@ import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.RequestEnding;
+import dev.forkline.worker.http.ValueRoom;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,6 +43,7 @@ final class HttpCall {
 
   private final Http http;
   private final Order first;
+  private final RequestRoom requests;
   private final BarredReads.Pass pass;
   private final Signer signer;
   private final Maker maker;
@@ -52,18 +54,24 @@ final class HttpCall {
   private final Paging paging;
   private final Redirects redirects;
   private int redirectsInARow;
+
+  /** Whether those have led to something else than the page, such as a place to sign in. */
+  private boolean ledAstray;
+
   private boolean timedOut;
 
   HttpCall(
       Http http,
       Order first,
       CallPart part,
+      RequestRoom requests,
       Signer signer,
       Maker maker,
       Executor thread,
       Consumer<Outcome> report) {
     this.http = http;
     this.first = first;
+    this.requests = requests;
     this.paging = new Paging(part.verdicts());
     this.redirects = part.redirects();
     this.pass = part.pass();
@@ -85,11 +93,13 @@ final class HttpCall {
   }
 
   private void send(ToolRequest request, long sendBy, Executor when) {
-    Order order = first.then(signer.sign(request), first.write(), sendBy, first.timeoutAt());
+
     when.execute(
         () -> {
           String barred = pass.whyBarred();
           if (barred == null) {
+            Order order =
+                first.then(signer.sign(request), first.write(), sendBy, first.timeoutAt());
             http.send(order, ending -> ended(request, ending));
           } else {
             report.accept(failure(barred));
@@ -138,8 +148,14 @@ final class HttpCall {
   }
 
   /** Inflating, expressions and pages can make an output much larger than the reply that came. */
-  private void readWhenThereIsRoom(RequestEnding.Replied reply, Executor reader, Runnable read) {
+  private void readWhenThereIsRoom(RequestEnding.Replied reply, Executor reader, Runnable work) {
     ReplyRoom room = first.room();
+    Runnable read =
+        () -> {
+          try (var _ = ValueRoom.take(bytesToParse(reply), room)) {
+            work.run();
+          }
+        };
     boolean mayGrow =
         paging.verdicts().tool().endpoint().output() != null
             || paging.pages() > 0
@@ -158,6 +174,12 @@ final class HttpCall {
         });
   }
 
+  private long bytesToParse(RequestEnding.Replied reply) {
+    long body =
+        Codings.of(reply.headers()).isEmpty() ? reply.body().length : Limits.MAX_OUTPUT_BYTES;
+    return body + paging.verdicts().args().size() + paging.cursorBytes();
+  }
+
   private @Nullable Outcome next(ToolRequest request, ToolReply reply) {
     String location =
         Redirects.STATUSES.contains(reply.status()) ? reply.headers().apply("Location") : null;
@@ -165,7 +187,8 @@ final class HttpCall {
       return redirect(request, reply.status(), location);
     }
     redirectsInARow = 0;
-    Outcome whole = paging.endedBy(reply.status());
+    Outcome whole = ledAstray ? null : paging.endedBy(reply.status());
+    ledAstray = false;
     if (whole != null) {
       return whole;
     }
@@ -197,7 +220,9 @@ final class HttpCall {
       return Outcome.awaitingItsTurn();
     }
     try {
-      send(redirects.follow(request, status, location, home()), Long.MAX_VALUE, INLINE);
+      ToolRequest there = redirects.follow(request, status, location, home());
+      ledAstray |= paging.pages() > 0 && !Redirects.asksForTheSame(there, request);
+      send(there, Long.MAX_VALUE, INLINE);
       return null;
     } catch (IllegalArgumentException e) {
       return failure("HTTP " + status + " is not followed: " + e.getMessage());
@@ -205,18 +230,40 @@ final class HttpCall {
   }
 
   private @Nullable Outcome turnPage(ToolRequest request, Paging.Next next) {
-    first.room().hold(paging.bytes());
+    first.room().hold(paging.heldBytes());
     try {
       switch (next) {
         case Paging.End(var outcome) -> {
           return outcome;
         }
-        case Paging.Again(var args) -> send(maker.requestFor(args), Long.MAX_VALUE, INLINE);
-        case Paging.Follow(var address) ->
-            send(Links.follow(request, address, home()), Long.MAX_VALUE, INLINE);
+        case Paging.Again(var args) -> {
+          return askAgain(args);
+        }
+        case Paging.Follow(var address) -> {
+          first.room().hold(paging.heldBytes() + address.length());
+          send(Links.follow(request, address, home()), Long.MAX_VALUE, INLINE);
+        }
       }
       return null;
-    } catch (IllegalArgumentException | RequestException e) {
+    } catch (IllegalArgumentException e) {
+      return paging.failure(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private @Nullable Outcome askAgain(Json args) {
+    Runnable later =
+        () -> {
+          try (var _ = ValueRoom.take(args.size(), first.room())) {
+            Optional.ofNullable(askAgain(args)).ifPresent(report);
+          }
+        };
+    try {
+      ToolRequest request = maker.requestFor(args);
+      if (requests.admits(request, later)) {
+        send(request, Long.MAX_VALUE, INLINE);
+      }
+      return null;
+    } catch (RequestException | RuntimeException e) {
       return paging.failure(String.valueOf(e.getMessage()));
     }
   }

@@ -185,7 +185,8 @@ final class JobCall implements JobMachine.Shell {
       }
       JobNews heard = newsOf(outcome);
       // Otherwise the room of every poll's reply would be held until the job ends.
-      room.hold(heard instanceof JobNews.Over(Outcome last) ? last.bytes() : 0);
+      room.hold(
+          heard instanceof JobNews.Over(Outcome last) ? last.bytes() : 2L * id.asText().length());
       onLoop(
           () -> {
             if (heard instanceof JobNews.Running && request == JobRequest.SUBMIT) {

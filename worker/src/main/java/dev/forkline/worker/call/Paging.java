@@ -41,6 +41,15 @@ public final class Paging {
     return list.bytes();
   }
 
+  int cursorBytes() {
+    return verdicts.cursor() == null ? 0 : verdicts.cursor().size();
+  }
+
+  /** Between two pages. The cursor is also in the next one's arguments. */
+  long heldBytes() {
+    return bytes() + 2L * cursorBytes();
+  }
+
   /** The whole list if this reply says that the page before was the last, or else null. */
   public @Nullable Outcome endedBy(int status) {
     Endpoint.Pages pages = verdicts.tool().endpoint().pages();

@@ -40,11 +40,21 @@ record Redirects(@Nullable String cancelledJob, boolean shunsCaches) {
     return shunsCaches && status == 303 && request.method().equals("POST");
   }
 
-  /** Whether it keeps each parameter, and each segment that holds the id. */
-  private static boolean isAsNarrow(ToolRequest there, ToolRequest request, String id) {
+  /** Whether it keeps each parameter, and the last segment, by which a request names a thing. */
+  static boolean asksForTheSame(ToolRequest there, ToolRequest request) {
     return parameters(there).containsAll(parameters(request))
+        && (segments(request).isEmpty() || segments(there).contains(segments(request).getLast()));
+  }
+
+  /** Whether it also keeps each segment that may hold the id, which a tool can spell in any way. */
+  private static boolean isAsNarrow(ToolRequest there, ToolRequest request, String id) {
+    boolean shown =
+        segments(request).contains(id)
+            || parameters(request).stream().anyMatch(it -> it.endsWith("=" + id));
+    return asksForTheSame(there, request)
         && segments(there)
-            .containsAll(segments(request).stream().filter(it -> it.contains(id)).toList());
+            .containsAll(
+                segments(request).stream().filter(it -> !shown || it.contains(id)).toList());
   }
 
   private static List<String> segments(ToolRequest request) {

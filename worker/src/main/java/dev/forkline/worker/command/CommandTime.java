@@ -15,6 +15,7 @@ final class CommandTime {
   private final CommandOrder order;
   private final LongSupplier clock;
   private long dueAt;
+  private long startDueAt = Long.MAX_VALUE;
   private long waitedMillis;
 
   CommandTime(CommandOrder order, LongSupplier clock) {
@@ -23,16 +24,16 @@ final class CommandTime {
     begin();
   }
 
-  /**
-   * A server's start is not its tool's time. A write's leader counts from when it leaves, so it
-   * begins afresh. A read's does not, so this is false if it had better be ordered again.
-   */
-  boolean excuseStart() {
-    if (order.verdicts().write()) {
-      begin();
-      return true;
-    }
-    return leftMillis() >= order.verdicts().tool().timeoutMillis() * 9 / 10;
+  /** That has a time-out of its own. To the call and its leader, it is a wait. */
+  void serverStarts() {
+    startDueAt = clock.getAsLong() + leftMillis();
+    order.room().beginWait();
+  }
+
+  void serverHasStarted() {
+    startDueAt = Long.MAX_VALUE;
+    order.room().endWait();
+    begin();
   }
 
   private void begin() {
@@ -62,7 +63,7 @@ final class CommandTime {
   }
 
   long leftMillis() {
-    long cutAt = requireNonNullElse(order.call().cutAt(), Long.MAX_VALUE);
+    long cutAt = Math.min(startDueAt, requireNonNullElse(order.call().cutAt(), Long.MAX_VALUE));
     return Math.min(dueAt + order.room().waitedMillis(), cutAt) - clock.getAsLong();
   }
 }

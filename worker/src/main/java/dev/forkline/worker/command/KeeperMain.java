@@ -3,6 +3,7 @@ package dev.forkline.worker.command;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.forkline.worker.mcp.McpJson;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -43,7 +44,7 @@ final class KeeperMain {
       case Will.AwaitAnswer(String request, long dueAt, ProcessTree onceAnswered) -> {
         OutputStream requests = INPUT.writer();
         var wire = new StdioWire(OUTPUT.reader(), requests);
-        var ending = wire.expect(request, _ -> {});
+        var ending = wire.expect(request, _ -> {}, McpJson::decode);
         wire.listen(() -> {});
         // An answer may have come in time, while this process was starting.
         ending.completeOnTimeout(

@@ -13,6 +13,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The system calls that Java has no method for. */
 final class Linux {
@@ -20,6 +21,7 @@ final class Linux {
   static final int SIGSTOP = 19;
 
   private static final int O_CLOEXEC = 0x80000;
+  private static final int MFD_CLOEXEC = 1;
   private static final long PIDFD_OPEN = 434;
   private static final long PIDFD_GET_INFO = 0xC040FF0BL;
   private static final long PIDFD_INFO_EXIT = 8;
@@ -35,6 +37,11 @@ final class Linux {
   private static final MethodHandle IOCTL =
       function("ioctl", List.of(JAVA_INT, JAVA_LONG, ADDRESS), Linker.Option.firstVariadicArg(2));
 
+  private static final @Nullable MethodHandle MEMFD =
+      Linker.nativeLinker().defaultLookup().find("memfd_create").isEmpty()
+          ? null
+          : function("memfd_create", List.of(ADDRESS, JAVA_INT));
+
   private Linux() {}
 
   /** Links the functions now, which is slow. */
@@ -43,6 +50,13 @@ final class Linux {
   /** Where any process finds what this one has open under that number. */
   static String pathOf(int descriptor) {
     return "/proc/" + ProcessHandle.current().pid() + "/fd/" + descriptor;
+  }
+
+  /** A file that is on no disk, or a negative number. */
+  static int memoryFile() {
+    try (Arena arena = Arena.ofConfined()) {
+      return MEMFD == null ? -1 : call(MEMFD, arena.allocateFrom("arguments"), MFD_CLOEXEC);
+    }
   }
 
   /** A pidfd, or a negative number. */

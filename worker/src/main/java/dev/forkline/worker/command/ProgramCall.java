@@ -2,7 +2,6 @@ package dev.forkline.worker.command;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.primitives.Bytes;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.room.ByteBudget;
@@ -15,12 +14,11 @@ import dev.forkline.transport.config.CommandConfig;
 import dev.forkline.worker.call.CommandOrder;
 import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.http.RequestEnding;
+import dev.forkline.worker.http.ValueRoom;
 import java.io.ByteArrayOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.ClosedChannelException;
-import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -49,28 +47,16 @@ final class ProgramCall {
   }
 
   Outcome make(Map<String, String> environment, Set<KeptPipes> kept) throws InterruptedException {
-    // From a pipe, the program would get too few of them, or none, if this worker died just now.
-    File args = null;
     ProcessSession session;
-    try {
-      try {
-        args = Files.createTempFile("forkline-args", ".json").toFile();
-        Files.write(args.toPath(), Bytes.concat(order.call().args().bytes(), new byte[] {'\n'}));
-      } catch (IOException e) {
-        return new Outcome.NotApplied("its worker cannot write a temporary file: " + e, 0, false);
-      }
+    try (var args = new InputFile(order.call().args())) {
       var pipes = new KeptPipes(kept, false, new Will.AwaitExit(time.dueAtNanos()));
       if (!time.mayBegin()) {
         pipes.close();
         return new Outcome.NotSent();
       }
-      session = new ProcessSession(command, withHeaders(environment), pipes, args);
+      session = new ProcessSession(command, withHeaders(environment), pipes, args.file);
     } catch (IOException e) {
       return Commands.unstarted(verdicts, e);
-    } finally {
-      if (args != null) {
-        args.delete();
-      }
     }
     return follow(session);
   }
@@ -122,16 +108,22 @@ final class ProgramCall {
       unreadable = HELD_OPEN;
     }
     session.pipes.letGo();
-    byte[] bytes = output.toByteArray();
-    Payload body =
-        unreadable != null
-            ? new Payload.Unreadable(unreadable)
-            : Payload.ofCommand(verdicts.tool(), bytes);
-    Outcome outcome = verdicts.of(new ToolReply(200, _ -> null, body, bytes));
+    Outcome outcome = judgeOutput();
     if (!(outcome instanceof Outcome.Succeeded)) {
       session.kill(session.tree);
     }
     return outcome;
+  }
+
+  private Outcome judgeOutput() {
+    try (var _ = ValueRoom.take((long) output.size() + verdicts.args().size(), order.room())) {
+      byte[] bytes = output.toByteArray();
+      Payload body =
+          unreadable != null
+              ? new Payload.Unreadable(unreadable)
+              : Payload.ofCommand(verdicts.tool(), bytes);
+      return verdicts.of(new ToolReply(200, _ -> null, body, bytes));
+    }
   }
 
   /**

@@ -5,12 +5,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.worker.call.CommandOrder;
 import dev.forkline.worker.command.StdioWire.Ending;
+import dev.forkline.worker.mcp.ParsingTurn;
 import io.modelcontextprotocol.spec.McpSchema;
+import io.modelcontextprotocol.spec.McpSchema.JSONRPCMessage;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,14 +53,23 @@ final class StdioServer {
   Ending initialize(CommandOrder order, CommandTime time) throws InterruptedException {
     var client = Map.of("name", "forkline", "version", "1");
     var hello = Map.of("protocolVersion", REVISION, "capabilities", Map.of(), "clientInfo", client);
-    Ending ending = ask(++requests, McpSchema.METHOD_INITIALIZE, hello, order, time, () -> {});
+    Ending ending =
+        ask(
+            ++requests,
+            McpSchema.METHOD_INITIALIZE,
+            hello,
+            order,
+            time,
+            text -> new ParsingTurn(order.room()).decode(text, _ -> false),
+            () -> {});
     whole = whole.started();
     wire.send(Map.of("jsonrpc", "2.0", "method", McpSchema.METHOD_NOTIFICATION_INITIALIZED));
     return ending;
   }
 
   /** Null if it has become too late to send it. */
-  @Nullable Ending call(CommandOrder order, CommandTime time) throws InterruptedException {
+  @Nullable Ending call(CommandOrder order, CommandTime time, ParsingTurn parsing)
+      throws InterruptedException {
     ofLastRequest = hasWritten ? whole.beforeCall() : new ProcessTree.NextCall(whole, whole);
     hasWritten |= order.verdicts().write();
     int id = ++requests;
@@ -68,8 +84,20 @@ final class StdioServer {
     }
     order.sending().leftForProgram();
     String tool = requireNonNull(order.verdicts().tool().mcpTool());
-    var params = Map.of("name", tool, "arguments", order.call().args());
-    return ask(id, McpSchema.METHOD_TOOLS_CALL, params, order, time, tellKeeper);
+    var params = new LinkedHashMap<String, Object>();
+    params.put("name", tool);
+    params.put("arguments", order.call().args());
+    if (order.call().idempotencyKey() != null) {
+      params.put("_meta", Map.of("forkline/idempotency-key", order.call().idempotencyKey()));
+    }
+    return ask(
+        id,
+        McpSchema.METHOD_TOOLS_CALL,
+        params,
+        order,
+        time,
+        text -> parsing.decode(text, it -> StdioWire.answers(it, Integer.toString(id))),
+        tellKeeper);
   }
 
   /** Its call is over, and it waits for another. */
@@ -108,9 +136,22 @@ final class StdioServer {
   }
 
   private Ending ask(
-      int id, String method, Object params, CommandOrder order, CommandTime time, Runnable onMoved)
+      int id,
+      String method,
+      Object params,
+      CommandOrder order,
+      CommandTime time,
+      Function<byte[], List<JSONRPCMessage>> decoder,
+      Runnable onMoved)
       throws InterruptedException {
-    var ending = wire.expect(Integer.toString(id), bytes -> Commands.takeRoom(order, bytes));
+    var taken = new AtomicInteger();
+    IntConsumer takeRoom =
+        bytes -> {
+          if (bytes > taken.get()) {
+            Commands.takeRoom(order, bytes - taken.getAndSet(bytes));
+          }
+        };
+    var ending = wire.expect(Integer.toString(id), takeRoom, decoder);
     if (!ending.isDone()) {
       wire.send(Map.of("jsonrpc", "2.0", "id", id, "method", method, "params", params));
     }

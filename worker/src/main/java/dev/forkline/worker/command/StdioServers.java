@@ -8,6 +8,7 @@ import dev.forkline.worker.call.CommandOrder;
 import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.http.RequestEnding;
 import dev.forkline.worker.mcp.McpResults;
+import dev.forkline.worker.mcp.ParsingTurn;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -59,13 +60,13 @@ final class StdioServers {
     }
     boolean failed = true;
     Outcome outcome = new Outcome.NotSent();
-    try {
+    try (var parsing = new ParsingTurn(order.room())) {
       Outcome refusal = kept != null ? null : shakeHands(server, order, time);
       if (refusal != null) {
         return refusal;
       }
-      if (time.mayBegin() && (kept != null || time.excuseStart())) {
-        outcome = judge(server.call(order, time), server, order.verdicts());
+      if (time.mayBegin()) {
+        outcome = judge(server.call(order, time, parsing), server, order.verdicts());
       }
       failed = outcome instanceof Outcome.Unknown;
     } finally {
@@ -114,7 +115,14 @@ final class StdioServers {
   private static @Nullable Outcome shakeHands(
       StdioServer server, CommandOrder order, CommandTime time) throws InterruptedException {
     Verdicts verdicts = order.verdicts();
-    return switch (server.initialize(order, time)) {
+    StdioWire.Ending ending;
+    time.serverStarts();
+    try {
+      ending = server.initialize(order, time);
+    } finally {
+      time.serverHasStarted();
+    }
+    return switch (ending) {
       case StdioWire.Ending.Answered(var response) when response.error() == null -> null;
       case StdioWire.Ending.Answered(var response) ->
           new Outcome.NotApplied(
@@ -137,8 +145,7 @@ final class StdioServers {
               "MCP: " + verdicts.quote(response.error().message()),
               McpResults.REFUSALS.contains(response.error().code()));
       case StdioWire.Ending.Answered(var response) ->
-          response.result() instanceof Map<?, ?> result
-                  && (result.containsKey("content") || result.containsKey("structuredContent"))
+          response.result() instanceof Map<?, ?> result && McpResults.isFinal(result)
               ? new McpResults(verdicts).of(result)
               : failure(verdicts, "MCP: the result has no content", false);
       case StdioWire.Ending.TooLarge _ ->

@@ -1,20 +1,28 @@
 package dev.forkline.worker.command;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.Limits;
+import dev.forkline.worker.http.ByteBlocks;
 import dev.forkline.worker.mcp.McpJson;
+import dev.forkline.worker.mcp.ServerRequests;
 import io.modelcontextprotocol.spec.McpSchema;
 import io.modelcontextprotocol.spec.McpSchema.JSONRPCMessage;
 import io.modelcontextprotocol.spec.McpSchema.JSONRPCRequest;
 import io.modelcontextprotocol.spec.McpSchema.JSONRPCResponse;
-import java.io.ByteArrayOutputStream;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class StdioWire {
   /** A text is escaped in its line, and often repeated as structured content. */
   private static final int MAX_LINE_BYTES = 2 * Limits.MAX_OUTPUT_BYTES;
+
+  private static final byte[] PROTOCOL = "\"jsonrpc\"".getBytes(US_ASCII);
 
   /** How a request ended. */
   sealed interface Ending {
@@ -39,13 +49,19 @@ final class StdioWire {
     record TimedOut() implements Ending {}
   }
 
-  private record Asked(String id, IntConsumer takeRoom, CompletableFuture<Ending> ending) {}
+  private record Asked(
+      String id,
+      IntConsumer takeRoom,
+      Function<byte[], List<JSONRPCMessage>> decoder,
+      CompletableFuture<Ending> ending) {}
 
   private final InputStream answers;
   private final OutputStream requests;
   private final Executor writer = MoreExecutors.newSequentialExecutor(ProcessSession.PIPES);
+  private final ServerRequests ownRequests = new ServerRequests();
   private volatile @Nullable Asked asked;
   private volatile boolean over;
+  private boolean namesProtocol;
 
   StdioWire(InputStream answers, OutputStream requests) {
     this.answers = answers;
@@ -69,9 +85,10 @@ final class StdioWire {
     return over;
   }
 
-  /** {@code takeRoom} returns once so many more bytes of the answer may be held. */
-  CompletableFuture<Ending> expect(String id, IntConsumer takeRoom) {
-    var open = new Asked(id, takeRoom, new CompletableFuture<>());
+  /** {@code takeRoom} returns once a line of so many bytes may be held. */
+  CompletableFuture<Ending> expect(
+      String id, IntConsumer takeRoom, Function<byte[], List<JSONRPCMessage>> decoder) {
+    var open = new Asked(id, takeRoom, decoder, new CompletableFuture<>());
     asked = open;
     if (over) {
       open.ending.complete(new Ending.Exited());
@@ -99,21 +116,32 @@ final class StdioWire {
 
   private Ending readLines() {
     try (answers) {
-      var line = new ByteArrayOutputStream();
+      var line = new ByteBlocks();
+      boolean unwanted = false;
       var chunk = new byte[ByteBudget.SMALL_BYTES];
       for (int count = answers.read(chunk); count >= 0; count = answers.read(chunk)) {
-        for (int i = 0; i < count; i++) {
+        for (ByteBuf rest = Unpooled.wrappedBuffer(chunk, 0, count); rest.isReadable(); ) {
           Asked open = asked;
-          if (chunk[i] == '\n') {
-            McpJson.decode(line.toByteArray()).forEach(this::take);
-            line = new ByteArrayOutputStream();
-          } else if (line.size() == MAX_LINE_BYTES) {
+          int end = rest.bytesBefore((byte) '\n');
+          ByteBuf part = rest.readSlice(end < 0 ? rest.readableBytes() : end + 1);
+          int size = line.size() + part.readableBytes();
+          if (size > MAX_LINE_BYTES) {
             return new Ending.TooLarge();
-          } else {
-            line.write(chunk[i]);
-            if (open != null && line.size() % ByteBudget.SMALL_BYTES == 0) {
-              open.takeRoom.accept(ByteBudget.SMALL_BYTES);
+          }
+          // Between calls, nobody has room for a long line, and it answers nothing.
+          unwanted |= open == null && size > ByteBudget.SMALL_BYTES;
+          if (!unwanted) {
+            if (open != null && size > ByteBudget.SMALL_BYTES) {
+              open.takeRoom.accept(size);
             }
+            line.add(part);
+          }
+          if (end >= 0) {
+            byte[] text = line.take();
+            if (!unwanted) {
+              takeLine(text, open);
+            }
+            unwanted = false;
           }
         }
       }
@@ -123,9 +151,22 @@ final class StdioWire {
     return new Ending.Exited();
   }
 
+  /**
+   * A line of a log may have an id too. It does not name the protocol, as most servers' answers do.
+   */
+  private void takeLine(byte[] text, @Nullable Asked open) {
+    boolean named = Bytes.indexOf(text, PROTOCOL) >= 0;
+    if (named || !namesProtocol) {
+      List<JSONRPCMessage> messages =
+          open == null ? McpJson.decode(text) : open.decoder.apply(text);
+      namesProtocol |= named && messages.stream().anyMatch(JSONRPCResponse.class::isInstance);
+      messages.forEach(this::take);
+    }
+  }
+
   private void take(JSONRPCMessage message) {
     Asked open = asked;
-    if (message instanceof JSONRPCRequest request) {
+    if (message instanceof JSONRPCRequest request && ownRequests.admit(request)) {
       var unknown =
           Map.of("code", McpSchema.ErrorCodes.METHOD_NOT_FOUND, "message", "Not supported");
       boolean ping = McpSchema.METHOD_PING.equals(request.method());
@@ -137,10 +178,15 @@ final class StdioWire {
               request.id(),
               ping ? "result" : "error",
               ping ? Map.of() : unknown));
+      writer.execute(ownRequests::answered);
     } else if (message instanceof JSONRPCResponse response
         && open != null
-        && open.id.equals(String.valueOf(response.id()))) {
+        && answers(response, open.id)) {
       open.ending.complete(new Ending.Answered(response));
     }
+  }
+
+  static boolean answers(JSONRPCMessage message, String id) {
+    return message instanceof JSONRPCResponse response && id.equals(String.valueOf(response.id()));
   }
 }

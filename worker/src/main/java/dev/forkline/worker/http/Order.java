@@ -22,6 +22,11 @@ public record Order(
     ReplyRoom room,
     Sending sending) {
   /** For a request that is no part of a call. */
+  public Order(Origin origin, ToolRequest request, long timeoutAt, int maxBytes, ReplyRoom room) {
+    this(origin, request, false, Long.MAX_VALUE, timeoutAt, maxBytes, room, new Sending(null));
+  }
+
+  /** For the only request of a process. */
   public Order(Origin origin, ToolRequest request, boolean write, long sendBy, long timeoutAt) {
     this(
         origin,

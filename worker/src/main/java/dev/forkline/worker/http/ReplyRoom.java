@@ -26,7 +26,11 @@ public final class ReplyRoom implements AutoCloseable {
   /** The values that an expression may read of such a reply. Each takes up to 300 bytes. */
   public static final long MOST_VALUES = LARGEST_BYTES / 32;
 
+  private static final ByteBudget OF_NO_CALL =
+      new ByteBudget(Runtime.getRuntime().maxMemory() / 64);
+
   private final ByteBudget.Reservation portion;
+
   private final LongSupplier clock;
   private final LongSupplier stalledMillis;
   private final Consumer<Boolean> onWait;
@@ -52,7 +56,13 @@ public final class ReplyRoom implements AutoCloseable {
     this.onWait = onWait;
   }
 
-  /** For a request that is no part of a call. */
+  /** For a request that is no part of a call. Its time-out waits for no room. */
+  public static ReplyRoom ofNoCall(String namespace) {
+    return new ReplyRoom(
+        OF_NO_CALL.portion(new ByteBudget.Line(namespace, "")), () -> 0, () -> 0, _ -> {});
+  }
+
+  /** For the only request of a process. */
   public static ReplyRoom unlimited() {
     return new ReplyRoom(
         ByteBudget.unlimited().portion(new ByteBudget.Line("", "")), () -> 0, () -> 0, _ -> {});

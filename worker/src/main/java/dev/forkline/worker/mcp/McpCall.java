@@ -2,14 +2,17 @@ package dev.forkline.worker.mcp;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.json.Usage;
 import dev.forkline.runbook.tool.ReplyReader;
 import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
+import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.RequestEnding;
 import dev.forkline.worker.http.RetryAfter;
 import dev.forkline.worker.http.Sending;
+import dev.forkline.worker.http.ValueRoom;
 import io.modelcontextprotocol.client.McpSyncClient;
 import io.modelcontextprotocol.json.TypeRef;
 import io.modelcontextprotocol.spec.McpError;
@@ -37,6 +40,7 @@ final class McpCall {
   private final Consumer<Outcome> report;
   private final Session session;
   private final Sending sending;
+  private final ReplyRoom room;
   private @Nullable Outcome reported;
 
   McpCall(Http http, Order order, Verdicts verdicts, Signer signer, Consumer<Outcome> report) {
@@ -45,6 +49,7 @@ final class McpCall {
     long began = http.now();
     this.elapsedMillis = () -> http.now() - began;
     this.sending = order.sending();
+    this.room = order.room();
     this.session =
         new Session(http, order, signer, () -> report(verdicts.of(new RequestEnding.TimedOut())));
   }
@@ -67,12 +72,14 @@ final class McpCall {
   }
 
   private Outcome call(McpSyncClient client) {
+    if (!ValueRoom.fits(Usage.whole(), verdicts.args().bytes())) {
+      return new Outcome.Rejected(ValueRoom.tooMany("the arguments have"), false);
+    }
     try {
-      Map<String, Object> arguments =
-          McpJson.MAPPER.readValue(verdicts.args().bytes(), new TypeRef<>() {});
+      encodeArguments();
       client.initialize();
-      var request = CallToolRequest.builder(verdicts.tool().mcpTool()).arguments(arguments).build();
-      client.callTool(request);
+      client.callTool(
+          CallToolRequest.builder(verdicts.tool().mcpTool()).arguments(Map.of()).build());
     } catch (IOException | RuntimeException e) {
       if (session.result() == null) {
         return session.called() ? ofFailedCall(e) : ofFailedHandshake(e);
@@ -82,6 +89,15 @@ final class McpCall {
     return result == null
         ? new Outcome.Unknown("MCP: the result has no content", 0)
         : new McpResults(verdicts).of(result);
+  }
+
+  private void encodeArguments() throws IOException {
+    try (var _ = ValueRoom.take(verdicts.args().size(), room)) {
+      Map<String, Object> arguments =
+          McpJson.MAPPER.readValue(verdicts.args().bytes(), new TypeRef<>() {});
+      session.callWith(
+          CallToolRequest.builder(verdicts.tool().mcpTool()).arguments(arguments).build());
+    }
   }
 
   private synchronized void report(Outcome outcome) {

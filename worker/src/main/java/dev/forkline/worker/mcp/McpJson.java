@@ -6,11 +6,15 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.json.JsonScan;
+import dev.forkline.runbook.json.Usage;
+import dev.forkline.worker.http.ValueRoom;
 import io.modelcontextprotocol.json.McpJsonMapper;
 import io.modelcontextprotocol.json.jackson2.JacksonMcpJsonMapper;
 import io.modelcontextprotocol.spec.McpSchema;
@@ -41,6 +45,9 @@ public final class McpJson {
               .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
               .registerModule(new SimpleModule().addSerializer(BigDecimal.class, new Fractions())));
 
+  /** A result's values are still held while an expression has its own copy of them. */
+  private static final long MOST_VALUES = ValueRoom.MOST_VALUES * 2 / 3;
+
   private McpJson() {}
 
   /**
@@ -49,6 +56,9 @@ public final class McpJson {
    */
   public static List<JSONRPCMessage> decode(byte[] bytes) {
     try {
+      if (JsonScan.readsMoreThan(MOST_VALUES, Usage.whole(), bytes)) {
+        return tooManyValues(bytes);
+      }
       String text =
           UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString().replaceFirst("^\uFEFF", "");
       Object value = MAPPER.readValue(text, Object.class);
@@ -65,6 +75,18 @@ public final class McpJson {
     } catch (IOException | RuntimeException notAMessage) {
       return List.of();
     }
+  }
+
+  private static List<JSONRPCMessage> tooManyValues(byte[] message) {
+    Usage ofId = Usage.whole().under("id");
+    JsonNode id = JsonScan.readsMoreThan(2, ofId, message) ? null : ofId.read(message).get("id");
+    if (id == null) {
+      return List.of();
+    }
+    String why =
+        "the answer has more than " + MOST_VALUES + " values, which this worker's heap cannot hold";
+    var error = Map.of("code", ErrorCodes.PARSE_ERROR, "message", why);
+    return List.of(response(Map.of("id", MAPPER.convertValue(id, Object.class), "error", error)));
   }
 
   /** However it is misshapen, an answer with a call's id shows that the server took the call. */

@@ -22,6 +22,19 @@ public record McpResults(Verdicts verdicts) {
           ErrorCodes.METHOD_NOT_FOUND,
           ErrorCodes.INVALID_PARAMS);
 
+  private static final Set<String> RESULT_MEMBERS =
+      Set.of("content", "structuredContent", "isError", "_meta");
+
+  /** Go writes an empty list as null, or not at all. Other members may say that more is to come. */
+  public static boolean isFinal(Map<?, ?> result) {
+    if (result.get("resultType") instanceof String type && !type.equals("complete")) {
+      return false;
+    }
+    return result.get("content") instanceof List
+        || result.get("structuredContent") != null
+        || (result.get("content") == null && RESULT_MEMBERS.containsAll(result.keySet()));
+  }
+
   public Outcome of(Map<?, ?> result) {
     List<?> content = result.get("content") instanceof List<?> blocks ? blocks : List.of();
     Object structured = result.get("structuredContent");

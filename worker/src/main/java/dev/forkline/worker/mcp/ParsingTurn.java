@@ -1,60 +1,46 @@
 package dev.forkline.worker.mcp;
 
 import dev.forkline.worker.http.ReplyRoom;
+import dev.forkline.worker.http.ValueRoom;
 import io.modelcontextprotocol.spec.McpSchema.JSONRPCMessage;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/**
- * One session's turn at parsing. A large message's values take many times its size, so a process
- * holds those of only one at a time. Thread-safe.
- */
-final class ParsingTurn implements AutoCloseable {
-  private static final int LARGE_BYTES = 128 << 10;
-  private static final Semaphore TURN = new Semaphore(1, true);
-
+/** Parses one call's messages as there is room for their values. Thread-safe. */
+public final class ParsingTurn implements AutoCloseable {
   private final ReplyRoom room;
-  private boolean kept;
+  private @Nullable ValueRoom kept;
   private boolean closed;
 
-  ParsingTurn(ReplyRoom room) {
+  public ParsingTurn(ReplyRoom room) {
     this.room = room;
   }
 
-  /** If a message {@code isResult}, the turn lasts until this is closed. */
-  List<JSONRPCMessage> decode(byte[] text, Predicate<JSONRPCMessage> isResult)
-      throws InterruptedException {
-    if (text.length <= LARGE_BYTES) {
-      return McpJson.decode(text);
-    }
-    room.beginWait();
-    try {
-      TURN.acquire();
-    } finally {
-      room.endWait();
-    }
+  /** If a message {@code isResult}, its room is kept until this is closed. */
+  public List<JSONRPCMessage> decode(byte[] text, Predicate<JSONRPCMessage> isResult) {
+    ValueRoom taken = ValueRoom.take(text.length, room);
     List<JSONRPCMessage> messages = List.of();
     try {
       messages = McpJson.decode(text);
       return messages;
     } finally {
-      endTurnUnless(messages.stream().anyMatch(isResult));
+      giveBackUnless(messages.stream().anyMatch(isResult), taken);
     }
   }
 
-  private synchronized void endTurnUnless(boolean wanted) {
-    if (wanted && !closed) {
-      kept = true;
+  private synchronized void giveBackUnless(boolean wanted, ValueRoom taken) {
+    if (wanted && !closed && kept == null) {
+      kept = taken;
     } else {
-      TURN.release();
+      taken.close();
     }
   }
 
   @Override
   public synchronized void close() {
-    if (kept && !closed) {
-      TURN.release();
+    if (kept != null && !closed) {
+      kept.close();
     }
     closed = true;
   }

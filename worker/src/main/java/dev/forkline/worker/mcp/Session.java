@@ -1,13 +1,16 @@
 package dev.forkline.worker.mcp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.forkline.core.worker.WorkerState;
 import dev.forkline.runbook.tool.Links;
 import dev.forkline.runbook.tool.ToolRequest;
 import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
+import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.RequestEnding;
 import io.modelcontextprotocol.client.McpClient;
 import io.modelcontextprotocol.client.McpSyncClient;
@@ -15,6 +18,7 @@ import io.modelcontextprotocol.json.TypeRef;
 import io.modelcontextprotocol.json.schema.JsonSchemaValidator.ValidationResponse;
 import io.modelcontextprotocol.spec.McpClientTransport;
 import io.modelcontextprotocol.spec.McpSchema;
+import io.modelcontextprotocol.spec.McpSchema.CallToolRequest;
 import io.modelcontextprotocol.spec.McpSchema.JSONRPCMessage;
 import io.modelcontextprotocol.spec.McpSchema.JSONRPCRequest;
 import io.modelcontextprotocol.spec.McpSchema.JSONRPCResponse;
@@ -24,11 +28,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reactor.core.publisher.Mono;
@@ -42,26 +44,24 @@ final class Session implements McpClientTransport {
 
   private static final String SESSION_ID = "Mcp-Session-Id";
   private static final long ASIDE_MILLIS = 5_000;
+  private static final int ASIDE_BYTES = 1 << 10;
   private static final long LISTEN_START_MILLIS = 250;
   private static final long MIN_RETRY_MILLIS = 50;
   private static final int MAX_FAILED_RESUMES = 3;
   private static final int MAX_REDIRECTS = 5;
-  private static final int MAX_OPEN_ANSWERS = 16;
-  private static final int MAX_NAME_CHARS = 1_024;
-  private static final Set<String> RESULT_MEMBERS =
-      Set.of("content", "structuredContent", "isError", "_meta");
 
   private final Http http;
   private final Order order;
   private final Signer signer;
   private final ParsingTurn parsing;
-  private final Semaphore answering = new Semaphore(MAX_OPEN_ANSWERS);
+  private final ServerRequests ownRequests = new ServerRequests();
   private final Runnable onWriteTimedOut;
   private final Map<String, String> sessionHeaders = new ConcurrentHashMap<>();
   private volatile Function<Mono<JSONRPCMessage>, Mono<JSONRPCMessage>> client =
       Function.identity();
   private volatile ToolRequest base;
   private int redirects;
+  private volatile @Nullable RawValue parameters;
   private volatile boolean greeted;
   private volatile boolean called;
   private volatile boolean abandoned;
@@ -92,6 +92,13 @@ final class Session implements McpClientTransport {
         // An applied write must not be called a failure because its result misses a schema.
         .jsonSchemaValidator((_, _) -> ValidationResponse.asValid(""))
         .build();
+  }
+
+  /**
+   * Its {@code tools/call} sends these. As values, they would take far more room while it is open.
+   */
+  void callWith(CallToolRequest request) {
+    parameters = new RawValue(new String(McpJson.encode(request), UTF_8));
   }
 
   /** Whether {@code tools/call} was handed to the HTTP client. */
@@ -171,9 +178,9 @@ final class Session implements McpClientTransport {
     try {
       if (message instanceof JSONRPCResponse) {
         // Such as to a ping. Whatever comes of it says nothing about the call.
-        aside(request("POST", McpJson.encode(message), false), answering::release);
+        aside(request("POST", McpJson.encode(message), false), ownRequests::answered);
       } else if (message instanceof JSONRPCRequest request) {
-        JSONRPCResponse answer = ask(withLastingId(request));
+        JSONRPCResponse answer = ask(isCall(request) ? asSent(request) : request);
         client
             .apply(
                 Mono.just(
@@ -192,12 +199,10 @@ final class Session implements McpClientTransport {
   /**
    * Every attempt at a write has the same bytes, so that its server can replay an earlier answer.
    */
-  private JSONRPCRequest withLastingId(JSONRPCRequest request) {
+  private JSONRPCRequest asSent(JSONRPCRequest call) {
     String key = order.request().headers().get("Idempotency-Key");
-    return key != null && isCall(request)
-        ? new JSONRPCRequest(
-            request.jsonrpc(), request.method(), key.replace("\"", ""), request.params())
-        : request;
+    return new JSONRPCRequest(
+        call.jsonrpc(), call.method(), key == null ? call.id() : key.replace("\"", ""), parameters);
   }
 
   private void tell(JSONRPCMessage notification) throws IOException, InterruptedException {
@@ -254,7 +259,7 @@ final class Session implements McpClientTransport {
       if (request.method().equals(McpSchema.METHOD_INITIALIZE)) {
         return begin(answer);
       }
-      if (isCall && answer.result() instanceof Map<?, ?> given && isFinal(given)) {
+      if (isCall && answer.result() instanceof Map<?, ?> given && McpResults.isFinal(given)) {
         result = given;
         // The SDK would copy it, and keep the copy for as long as the session's streams are open.
         return new JSONRPCResponse(
@@ -262,16 +267,6 @@ final class Session implements McpClientTransport {
       }
       return answer;
     }
-  }
-
-  /** Go writes an empty list as null, or not at all. Other members may say that more is to come. */
-  private static boolean isFinal(Map<?, ?> result) {
-    if (result.get("resultType") instanceof String type && !type.equals("complete")) {
-      return false;
-    }
-    return result.get("content") instanceof List
-        || result.get("structuredContent") != null
-        || (result.get("content") == null && RESULT_MEMBERS.containsAll(result.keySet()));
   }
 
   /**
@@ -347,7 +342,7 @@ final class Session implements McpClientTransport {
 
   /** Each answer takes a connection, so a flood gets none. No answer depends on parameters. */
   private void passToClient(JSONRPCRequest asked) {
-    if ((asked.id() + asked.method()).length() <= MAX_NAME_CHARS && answering.tryAcquire()) {
+    if (ownRequests.admit(asked)) {
       client
           .apply(Mono.just(new JSONRPCRequest(asked.jsonrpc(), asked.method(), asked.id(), null)))
           .subscribe();
@@ -417,9 +412,13 @@ final class Session implements McpClientTransport {
 
   /** Sends a request whose reply does not matter. */
   private void aside(ToolRequest request, Runnable ended) {
+    ReplyRoom room = ReplyRoom.ofNoCall(order.room().line().namespace());
     http.send(
-        new Order(order.origin(), request, false, Long.MAX_VALUE, http.now() + ASIDE_MILLIS),
-        _ -> ended.run());
+        new Order(order.origin(), request, http.now() + ASIDE_MILLIS, ASIDE_BYTES, room),
+        _ -> {
+          room.close();
+          ended.run();
+        });
   }
 
   private ToolRequest request(String method, byte[] body, boolean isCall) {
