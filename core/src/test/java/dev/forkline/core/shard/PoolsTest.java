@@ -252,4 +252,18 @@ class PoolsTest {
     end(story, EAST, story.reads.getLast());
     assertThat(story.status(id)).isEqualTo(Status.COMPLETED);
   }
+
+  @Test
+  void anOlderWorkerIsAskedByAnOrderThatItCanNoLongerCarryOut() {
+    Story story = story(READ);
+    story.submit("a");
+    ToWorker.Read order = story.reads.getFirst();
+
+    story.on(new Event.WorkerLost(story.stage.pool(EAST).worker));
+    story.on(new Event.WorkerJoined(story.stage.pool(EAST).worker));
+    story.pass(1_500);
+
+    assertThat(story.reads)
+        .contains(new ToWorker.Read(order.call(), order.version(), Long.MIN_VALUE));
+  }
 }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** A leader's reads that are open at workers, and the way to each for a worker's reports. */
 public final class OpenReadAttempts {
   private static final long FORGET_EVERY_MILLIS = 500;
+  private static final long ANSWER_MILLIS = 1_000;
 
   private record Open(ReadAttempt attempt, AttemptPermit lease) {}
 
@@ -176,6 +177,7 @@ public final class OpenReadAttempts {
     }
     ended.lease().end(outcome, tookMillis);
     ReadAttempt attempt = ended.attempt();
+    attempt.order = null;
     attempt.repliedAt = context.now();
     attempt.pausedAt = context.now();
     attempt.tookMillis = tookMillis;
@@ -223,6 +225,34 @@ public final class OpenReadAttempts {
             .toList();
     if (!unsure.isEmpty() && context.hasFormat(Formats.FOURTH)) {
       context.send(worker, ToWorker.Renew.askingAbout(unsure));
+      context.alarms.make(() -> askByOrders(worker, unsure)).ringBy(context.now() + ANSWER_MILLIS);
+    }
+  }
+
+  /**
+   * An older worker does not know that question. But to an order that has expired, it says that the
+   * read was not sent, unless it has it. That is believed only once the real order has expired too.
+   */
+  private void askByOrders(WorkerId worker, List<CallId> unsure) {
+    var workers = context.node.workers().groupOf(worker);
+    var early = new ArrayList<CallId>();
+    for (CallId id : unsure) {
+      Open read = open.get(id);
+      ToWorker.Read order = read == null ? null : read.attempt().order;
+      if (order == null || !workers.takesCalls(worker)) {
+        continue;
+      }
+      if (order.deadline() != Long.MAX_VALUE && workers.clockMillis(worker) <= order.deadline()) {
+        early.add(id);
+      } else {
+        context.send(worker, new ToWorker.Read(order.call(), order.version(), Long.MIN_VALUE));
+      }
+    }
+    if (!early.isEmpty()) {
+      context
+          .alarms
+          .make(() -> askByOrders(worker, early))
+          .ringBy(context.now() + FORGET_EVERY_MILLIS);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.forkline.core.shard.reads;
 
 import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,10 @@ final class ReadAttempt {
   final long sentAt;
 
   final CallGate.@Nullable Permit permit;
+
+  /** Null until it has left, and if it was adopted. */
+  ToWorker.@Nullable Read order;
+
   long repliedAt;
   long tookMillis;
 
