@@ -2,7 +2,6 @@ package dev.forkline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.runbook.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,12 +34,13 @@ class PoolSecretsTest {
   void aLimitRefusesTheSameArgumentsBesideASecretOfAnyLength() throws IOException {
     site.start(site.configure(Rig.shared().port, "allow: [127.0.0.1]"));
     Files.writeString(directory.resolve("SHORT"), "s".repeat(10));
-    Files.writeString(directory.resolve("LONG"), "s".repeat(30));
-    String q = "q".repeat(Limits.MAX_REQUEST_LINE_CHARS - 20);
+    Files.writeString(directory.resolve("LONG"), "s".repeat(16_000));
+    String q = "q".repeat((1 << 20) - 20_000);
 
     define("headers: {A: '${{ secrets.LONG + args.q }}'}").expect(201);
     site.team.put("/runbooks/r", "steps: [{id: a, tool: t, args: {q: '${{ input.q }}'}}]");
     String besideLong = errorOf("long", q);
+    assertThat(errorOf("middling", "q".repeat(40_000))).doesNotContain("limit");
     define("headers: {A: '${{ secrets.SHORT + args.q }}'}").expect(200);
 
     assertThat(errorOf("short", q)).isEqualTo(besideLong).contains("would pass the limit");
@@ -49,7 +49,7 @@ class PoolSecretsTest {
 
   private Client.Response define(String request) {
     String tool =
-        "effect: read\npool: site\nurl: http://127.0.0.1:%d/v1/nothing\n%s"
+        "effect: read\nretry_for: 0s\npool: site\nurl: http://127.0.0.1:%d/v1/nothing\n%s"
             .formatted(Rig.shared().port, request);
     return site.team.send("PUT", "/tools/t", tool);
   }

@@ -137,7 +137,7 @@ final class Gateway implements Link.Handler {
     PoolId pool = requireNonNull(peer.pool());
     var worker = new PoolLink(link, seats.accountOf(pool), this::report);
     worker.send(new Downlink.Coordinators(0, List.of(), clusterId.get()));
-    // With another pool's keys, it could test guesses at that one's secrets against a stolen log.
+    // For older workers. With another pool's keys, one could test guesses against a stolen log.
     worker.send(new Downlink.DigestKeys(clusterTokens.keysFor("digests of writes in " + pool)));
     byLink.put(link, worker);
     PoolLink replaced = byId.put(worker.id, worker);

@@ -57,7 +57,7 @@ final class Escaping {
       throw new IllegalArgumentException(
           expression + " is " + Expression.kindOf(value) + ", which cannot go in a path");
     }
-    String text = bounded("the path", JsonText.plain(value));
+    String text = bounded("the path", JsonText.plain(value), Limits.MAX_REQUEST_LINE_CHARS);
     if (readsOnly(expression, access -> access.variable() == Variable.SECRETS)) {
       // The secret part of a webhook's address, such as T0/B0/key, as it was handed out.
       if (!Names.PATH_TEXT.matcher(text).matches()) {
@@ -119,8 +119,8 @@ final class Escaping {
     return pairs.toString();
   }
 
-  static String header(String name, JsonNode value) {
-    String text = bounded("the header " + name, JsonText.plain(value));
+  static String header(String name, JsonNode value, int maxChars) {
+    String text = bounded("the header " + name, JsonText.plain(value), maxChars);
     if (!HEADER_VALUE.matcher(text).matches()) {
       throw new IllegalArgumentException(
           "the header "
@@ -130,10 +130,10 @@ final class Escaping {
     return text.strip();
   }
 
-  static String bounded(String what, String text) {
-    if (text.length() > Limits.MAX_REQUEST_LINE_CHARS) {
+  static String bounded(String what, String text, int maxChars) {
+    if (text.length() > maxChars) {
       throw new IllegalArgumentException(
-          what + " would pass the limit of " + Limits.MAX_REQUEST_LINE_CHARS + " characters");
+          what + " would pass the limit of " + maxChars + " characters");
     }
     return text;
   }

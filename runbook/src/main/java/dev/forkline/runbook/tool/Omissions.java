@@ -48,17 +48,17 @@ final class Omissions {
   }
 
   /**
-   * For a DELETE's query, where servers take an empty filter for none. Elsewhere empty text is a
-   * value like any other. By the same two tests, it must be the author's own.
+   * For a DELETE's parameters, where servers take an empty filter for none. Elsewhere empty text is
+   * a value like any other. By the same two tests, it must be the author's own.
    */
-  static void checkBlanks(Template query, JsonNode parameters, Bindings bindings) {
+  static void checkBlanks(String field, Template query, JsonNode parameters, Bindings bindings) {
     parameters.forEachEntry(
         (name, value) -> {
           if (blanksIn(value) > 0
               && !(spellsBlank(query, name, bindings)
                   && blanksIn(value) <= blanksIn(meant(query, name, bindings)))) {
             throw new IllegalArgumentException(
-                place(name, "query")
+                place(name, field)
                     + " is empty, which a DELETE's server may take for no filter. Skip the step"
                     + " then. If that is meant, let the tool say so, as in args.?NAME.orValue('')");
           }

@@ -36,6 +36,9 @@ public final class RequestBuilder {
   private static final String JSON_TYPE = "application/json";
   private static final Set<String> CHANGING = Set.of("PUT", "PATCH", "DELETE");
 
+  /** A pool's secret counts as the largest that it could be, so such requests get more room. */
+  private static final int MAX_CHARS_BESIDE_POOL_SECRETS = 1 << 20;
+
   private RequestBuilder() {}
 
   /**
@@ -90,10 +93,14 @@ public final class RequestBuilder {
       if (dialect != Dialect.ORIGINAL && tool.flaw() != null) {
         throw new IllegalArgumentException(tool.flaw());
       }
-      Map<String, String> headers = headers(endpoint, bindings, keepsFilters);
-      byte[] body = body(endpoint.body(), args, bindings, headers, keepsFilters);
+      int maxChars =
+          tool.pool() == null || endpoint.secrets().isEmpty()
+              ? Limits.MAX_REQUEST_LINE_CHARS
+              : MAX_CHARS_BESIDE_POOL_SECRETS;
+      Map<String, String> headers = headers(endpoint, bindings, keepsFilters, maxChars);
+      byte[] body = body(endpoint, args, bindings, headers, keepsFilters);
       return new ToolRequest(
-          endpoint.method(), target(endpoint, bindings, keepsFilters), headers, body);
+          endpoint.method(), target(endpoint, bindings, keepsFilters, maxChars), headers, body);
     } catch (ExpressionException | IllegalArgumentException e) {
       throw new RequestException(
           "cannot make the request for " + tool + ": " + e.getMessage(), false);
@@ -127,7 +134,8 @@ public final class RequestBuilder {
         };
   }
 
-  private static String target(Endpoint endpoint, Bindings bindings, boolean keepsFilters) {
+  private static String target(
+      Endpoint endpoint, Bindings bindings, boolean keepsFilters, int maxChars) {
     String path = endpoint.url().getRawPath();
     if (endpoint.path() != null) {
       path =
@@ -148,7 +156,9 @@ public final class RequestBuilder {
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining("&"));
     return Escaping.bounded(
-        "the path and query", (path.isEmpty() ? "/" : path) + (query.isEmpty() ? "" : "?" + query));
+        "the path and query",
+        (path.isEmpty() ? "/" : path) + (query.isEmpty() ? "" : "?" + query),
+        maxChars);
   }
 
   private static String parameters(
@@ -158,13 +168,13 @@ public final class RequestBuilder {
       Omissions.checkParameters(field, template, parameters, bindings);
     }
     if (deletes) {
-      Omissions.checkBlanks(template, parameters, bindings);
+      Omissions.checkBlanks(field, template, parameters, bindings);
     }
     return Escaping.parameters(field, parameters, bindings.dialect());
   }
 
   private static Map<String, String> headers(
-      Endpoint endpoint, Bindings bindings, boolean keepsFilters) {
+      Endpoint endpoint, Bindings bindings, boolean keepsFilters, int maxChars) {
     var headers = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     endpoint
         .headers()
@@ -174,16 +184,27 @@ public final class RequestBuilder {
               if (keepsFilters) {
                 Omissions.check("the header " + name, template, bindings);
               }
+              if (endpoint.method().equals("DELETE") && name.regionMatches(true, 0, "If-", 0, 3)) {
+                Omissions.checkBlanks(
+                    "headers",
+                    new Template.Members(Map.of(name, template)),
+                    JsonNodeFactory.instance.objectNode().set(name, value),
+                    bindings);
+              }
               if (!value.isNull() && !value.isMissingNode()) {
-                headers.put(name, Escaping.header(name, value));
+                headers.put(name, Escaping.header(name, value, maxChars));
               }
             });
     return headers;
   }
 
   private static byte[] body(
-      Body body, Json args, Bindings bindings, Map<String, String> headers, boolean keepsFilters) {
-    return switch (body) {
+      Endpoint endpoint,
+      Json args,
+      Bindings bindings,
+      Map<String, String> headers,
+      boolean keepsFilters) {
+    return switch (endpoint.body()) {
       case Body.None() -> new byte[0];
       case Body.Args() -> {
         headers.putIfAbsent(CONTENT_TYPE, JSON_TYPE);
@@ -198,7 +219,8 @@ public final class RequestBuilder {
       }
       case Body.AsForm(var fields) -> {
         headers.putIfAbsent(CONTENT_TYPE, "application/x-www-form-urlencoded");
-        yield parameters("form", fields, bindings, keepsFilters, false).getBytes(UTF_8);
+        yield parameters("form", fields, bindings, keepsFilters, endpoint.method().equals("DELETE"))
+            .getBytes(UTF_8);
       }
     };
   }

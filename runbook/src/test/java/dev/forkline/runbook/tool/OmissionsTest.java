@@ -140,4 +140,14 @@ class OmissionsTest {
     assertThat(RequestBuilder.build(delete, Dialect.REVISED, EMPTIES, "k", _ -> null).target())
         .isEqualTo("/?app=");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"form: {app: '${{ args.text }}'}", "headers: {If-Match: '${{ args.text }}'}"})
+  void aDeleteLosesNoFilterOfItsFormNorAnyCondition(String field) {
+    Tool delete = of("write", "method: DELETE\n" + field);
+
+    assertThatThrownBy(() -> RequestBuilder.build(delete, Dialect.REVISED, EMPTIES, "k", _ -> null))
+        .hasMessageContaining("is empty");
+  }
 }

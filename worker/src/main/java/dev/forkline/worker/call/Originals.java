@@ -36,10 +36,10 @@ public final class Originals {
   /**
    * {@code announce} hears of each attempt before it leaves, on any thread.
    *
-   * @param clusterTokens those that this worker holds, if any, which the third format keys by
+   * @param tokens its pool's, or those of the cluster that it holds, which the third format keys by
    */
-  public Originals(List<String> clusterTokens, Consumer<Uplink.Fingerprint> announce) {
-    keys = clusterTokens.stream().map(token -> "fingerprints " + token).toList();
+  public Originals(List<String> tokens, Consumer<Uplink.Fingerprint> announce) {
+    keys = tokens.stream().map(token -> "fingerprints " + token).toList();
     this.announce = announce;
   }
 
@@ -78,7 +78,7 @@ public final class Originals {
     if (!digest.equals(sent)
         && known.stream().noneMatch(key -> digest(key, call, request).equals(sent))) {
       throw new RequestException(
-          "an earlier attempt's outcome is unknown, and a secret in its request or the cluster's token has changed since, so it was not sent again",
+          "an earlier attempt's outcome is unknown, and a secret in its request or the key of its digest has changed since, so it was not sent again",
           false);
     }
     // The key of the earlier digest may be on its way out.

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Hands one call its secrets, and then takes them out of whatever the tool says back. */
 public final class Keyring {
 
+  private static final int USUAL_SECRET_BYTES = 16 << 10;
+  private static final String STAND_IN = "x".repeat(3 * USUAL_SECRET_BYTES);
+
   /** A skim copies the reply. */
   private static final int MAX_SKIMMED_BYTES = 1 << 20;
 
@@ -55,8 +58,10 @@ public final class Keyring {
   public @Nullable String get(String name) {
     String value = source.apply(name);
     if (value != null && standIns) {
-      // As long as any secret of so many KiB can be, once it is escaped for a URL.
-      return "x".repeat(3 * 1024 * (value.getBytes(UTF_8).length / 1024 + 1));
+      // As long as any secret of its kind can be, once it is escaped for a URL.
+      return value.getBytes(UTF_8).length <= USUAL_SECRET_BYTES
+          ? STAND_IN
+          : "x".repeat(3 * Secrets.MAX_BYTES);
     }
     if (value != null) {
       remember(value);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Secrets {
   private static final String PREFIX = "FORKLINE_SECRET_";
-  private static final int MAX_BYTES = 1 << 20;
+  static final int MAX_BYTES = 1 << 20;
   private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_-]*");
 
   /**
