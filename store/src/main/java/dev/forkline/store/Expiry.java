@@ -262,7 +262,7 @@ final class Expiry {
       if (ended == null) {
         continue; // Its id was used again.
       }
-      if (ended.endedAt()
+      if (tables.endingDates.of(number, ended, now)
           >= (excessBytes > 0
               ? Math.max(endedBefore, ages.before(now, GRACE_MILLIS))
               : endedBefore)) {
@@ -298,7 +298,8 @@ final class Expiry {
       if (ended == null) {
         continue;
       }
-      if (ended.endedAt() >= ages.before(now, SKEW_MILLIS + Retention.ID_WINDOW.toMillis())) {
+      if (tables.endingDates.of(number, ended, now)
+          >= ages.before(now, SKEW_MILLIS + Retention.ID_WINDOW.toMillis())) {
         break;
       }
       dropRest(change, ended, number);
