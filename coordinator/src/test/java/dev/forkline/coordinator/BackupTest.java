@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -71,6 +72,36 @@ class BackupTest {
                   .tools()
                   .keySet())
           .contains("t" + (tools - 1));
+    }
+  }
+
+  @Test
+  void itKeepsNothingOnTheDiskThatItHasSent() throws IOException {
+    try (var cluster = TestCluster.start(directory, 1, 2)) {
+      cluster.ask(submission("open", "ask-first"));
+      Path checkpoints = directory.resolve("c0/checkpoints");
+      var keptAtTheLastByte = new ArrayList<Path>();
+
+      cluster
+          .any()
+          .backup(
+              new OutputStream() {
+                @Override
+                public void write(int octet) throws IOException {
+                  write(new byte[1], 0, 1);
+                }
+
+                @Override
+                public void write(byte[] bytes, int from, int length) throws IOException {
+                  keptAtTheLastByte.clear();
+                  try (var tree = Files.walk(checkpoints)) {
+                    tree.filter(it -> it.toString().endsWith(".blob"))
+                        .forEach(keptAtTheLastByte::add);
+                  }
+                }
+              });
+
+      assertThat(keptAtTheLastByte).isEmpty();
     }
   }
 

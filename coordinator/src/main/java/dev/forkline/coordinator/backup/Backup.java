@@ -144,11 +144,9 @@ public final class Backup {
     zip.setLevel(Deflater.NO_COMPRESSION); // The stores' files are compressed already.
     zip.putNextEntry(new ZipEntry(Manifest.VOLUMES_ENTRY));
     whole.catalog().volumes().writeTo(new BufferedOutputStream(zip), copy.shelf());
-    for (Checkpoints.Taken taken : cut.checkpoints()) {
-      for (var file : taken.files().entrySet()) {
-        zip.putNextEntry(new ZipEntry("shard-" + taken.shard() + "/" + file.getKey()));
-        copy(taken, file.getKey(), file.getValue(), zip);
-      }
+    for (SendingOrder.Entry file : SendingOrder.of(cut.checkpoints())) {
+      zip.putNextEntry(new ZipEntry("shard-" + file.checkpoint().shard() + "/" + file.name()));
+      copy(file.checkpoint(), file.name(), file.size(), zip);
     }
     zip.finish();
   }

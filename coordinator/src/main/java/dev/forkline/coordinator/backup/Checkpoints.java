@@ -75,7 +75,7 @@ public final class Checkpoints implements AutoCloseable {
     this.directory = directory;
     FileTrees.delete(directory);
     var pauses = new BackupPauses(shards);
-    peers.answer(REHEARSE, this::confirmAndTake);
+    peers.answer(REHEARSE, take -> confirmAndTake(take).thenApplyAsync(this::drop, thread));
     peers.answer(
         PAUSE,
         take -> {
@@ -93,6 +93,7 @@ public final class Checkpoints implements AutoCloseable {
           thread.execute(() -> note(interest));
         });
     thread.scheduleWithFixedDelay(this::sweep, 1, 1, TimeUnit.MINUTES);
+    thread.scheduleWithFixedDelay(this::giveWay, 1, 1, TimeUnit.SECONDS);
   }
 
   @Override
@@ -127,7 +128,10 @@ public final class Checkpoints implements AutoCloseable {
   private Piece read(Read read) {
     Held checkpoint = held.get(read.checkpoint());
     if (checkpoint == null || !checkpoint.taken().files().containsKey(read.file())) {
-      throw new UnavailableException("Coordinator " + self + " no longer has its checkpoint.");
+      throw new UnavailableException(
+          "Coordinator "
+              + self
+              + " no longer has its checkpoint. It has restarted, or needed the room.");
     }
     int shard = checkpoint.taken().shard();
     Path file = directory.resolve(read.checkpoint(), read.file());
@@ -137,6 +141,7 @@ public final class Checkpoints implements AutoCloseable {
       if (read.offset() + bytes.length == Files.size(file)) {
         // The backup's own checksums would only vouch for the damage.
         stores.shard(shard).verifyAndReport(file);
+        Files.delete(file);
       }
       return new Piece(bytes);
     } catch (CorruptStoreException e) {
@@ -161,13 +166,30 @@ public final class Checkpoints implements AutoCloseable {
     wantedAt.values().removeIf(at -> ClusterClock.monotonicMillis() - at > ABANDONED_MILLIS);
     for (Held checkpoint : List.copyOf(held.values())) {
       if (!wantedAt.containsKey(checkpoint.backup())) {
-        try {
-          FileTrees.delete(directory.resolve(checkpoint.taken().checkpoint()));
-          held.remove(checkpoint.taken().checkpoint());
-        } catch (IOException e) {
-          LOG.warn("Could not delete a backup's checkpoint, and will try again", e);
-        }
+        drop(checkpoint.taken());
       }
     }
+  }
+
+  private void giveWay() {
+    try {
+      if (!held.isEmpty() && PinnedRoom.isNeeded(directory, directory.toFile().getUsableSpace())) {
+        LOG.warn("A backup is given up. It is read too slowly, and would fill this disk.");
+        wantedAt.clear();
+        sweep();
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Could not count the room that backups take", e);
+    }
+  }
+
+  private Taken drop(Taken taken) {
+    try {
+      FileTrees.delete(directory.resolve(taken.checkpoint()));
+      held.remove(taken.checkpoint());
+    } catch (IOException e) {
+      LOG.warn("Could not delete a backup's checkpoint, and will try again", e);
+    }
+    return taken;
   }
 }
