@@ -3,7 +3,7 @@
 | Lead | Verdict |
 | --- | --- |
 | A late 429 after a stop frees a doubted key. | [Our own regression](bugs/KN35.md), mended. A stop still withdraws a write whose silent worker reports a refusal that came in time: that attempt never timed out, and the manual offers this way out. |
-| A paused worker sends past the deadline. | [Mended](bugs/write-past-its-deadline.md) |
+| A paused worker sends past the deadline. | [Mended](bugs/RC4.md) |
 | A refused write is retried at its tool's old site. | [Mended](bugs/SI4.md) |
 | A failover adds an `on_doubt`. | [Mended](bugs/second-notice-after-a-failover.md) |
 | A long poll ends when a group's doubts change. | [Mended](bugs/long-poll-of-a-group.md) |

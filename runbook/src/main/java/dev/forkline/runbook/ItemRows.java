@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * row for each, so one bad item loses none of the other replies.
  */
 public record ItemRows(List<Item> items) {
+  private static final Pattern FAILURES = Pattern.compile("\\d+ of \\d+ items failed");
+
   /** {@code error} says why it has no call: its arguments cannot be evaluated. */
   public record Item(Json value, @Nullable String error) {}
 
@@ -66,6 +69,11 @@ public record ItemRows(List<Item> items) {
                 items.size(),
                 rows.indexOf(failed.getFirst()),
                 failed.getFirst().error());
+  }
+
+  /** A step has an error too if all its writes took effect, and a reply cannot be used. */
+  public static boolean tellsOfFailures(@Nullable String error) {
+    return error != null && FAILURES.matcher(error).lookingAt();
   }
 
   private List<Row> rows(List<Row> calls) {

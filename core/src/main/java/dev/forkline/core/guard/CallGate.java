@@ -129,6 +129,11 @@ public interface CallGate {
     /** Its call has been handed to a worker. Until then its token takes up room in the bucket. */
     default void dispatched() {}
 
+    /** Whether it is queued, and no rate holds it back. */
+    default boolean lacksOnlyAPlace() {
+      return false;
+    }
+
     /** From when to suppose that a server which guesses have crowded has dropped the call. */
     default long lostAt() {
       return Long.MAX_VALUE;

@@ -67,6 +67,11 @@ final class CallPermit implements CallGate.Permit {
   }
 
   @Override
+  public boolean lacksOnlyAPlace() {
+    return gate.lacksOnlyAPlace(this);
+  }
+
+  @Override
   public boolean wasCrowdedOut() {
     return visit != null && visit.wasCrowdedOut();
   }

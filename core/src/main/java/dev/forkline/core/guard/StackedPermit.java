@@ -44,6 +44,11 @@ final class StackedPermit implements CallGate.Permit {
   }
 
   @Override
+  public boolean lacksOnlyAPlace() {
+    return (server == null ? tool : server).lacksOnlyAPlace();
+  }
+
+  @Override
   public boolean wasCrowdedOut() {
     return server != null && server.wasCrowdedOut();
   }

@@ -161,4 +161,72 @@ class ConflictTest {
 
     assertTheNextReplyCounts();
   }
+
+  @Test
+  void equalItemsThatAreAllRejectedAreNotSentAgain() {
+    var equal = new Story("steps: [{id: look, tool: logs, for_each: [1, 2, 3]}]");
+    equal.submit("a");
+
+    for (int item = 0; item < 3; item++) {
+      equal.end(equal.reads.get(item), new Outcome.Rejected("HTTP 404: " + item, false));
+      equal.pass(500);
+    }
+
+    assertThat(equal.reads).hasSize(3);
+    assertThat(equal.get("a").steps().getFirst().error()).contains("404: 0");
+  }
+
+  @Test
+  void thoseThatMetARunningCopyGoOneAtATime() {
+    var equal = new Story("steps: [{id: look, tool: logs, for_each: [1, 2, 3]}]");
+    equal.submit("a");
+    equal.end(equal.reads.get(0), CONFLICT);
+    equal.end(equal.reads.get(1), CONFLICT);
+
+    for (int sent = 3; sent <= 5; sent++) {
+      equal.pass(20_000);
+      assertThat(equal.reads).hasSize(sent);
+      equal.reply("look", "1");
+    }
+
+    assertThat(equal.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void retriesThatMeetTheirOwnOverdueAttemptBackOffAndEndWithTheirTime() {
+    var hasty = new Story("steps: [{id: look, tool: logs, timeout: 1s}]");
+    hasty.submit("a");
+    hasty.pass(1_000);
+    hasty.report(new FromWorker.ReadOverdue(hasty.reads.getFirst().call().id()));
+
+    for (int tick = 0; tick < 600; tick++) {
+      hasty.pass(10);
+      if (hasty.reads.size() > 1) {
+        hasty.end(hasty.reads.getLast(), CONFLICT);
+      }
+    }
+
+    assertThat(hasty.status("a")).isEqualTo(Status.FAILED);
+    assertThat(hasty.reads).hasSizeLessThan(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"logs", "owners"})
+  void aStepWaitsOutALaterStepsCopyUnderADeadlineAndAnyToolsName(String tool) {
+    var twice =
+        new Story(
+            "deadline: 60s\nsteps: [{id: one, tool: logs}, {id: two, tool: %s}]".formatted(tool));
+    twice.stage.redefine("owners", "url", "http://127.0.0.1/logs");
+    twice.submit("a");
+    twice.guess("a", "two", "{}");
+    for (int second = 0; second < 10; second++) {
+      twice.end(twice.readsOf("one").getLast(), CONFLICT);
+      twice.pass(1_000);
+    }
+
+    twice.reply("two", "2");
+    twice.reply("one", "1");
+
+    assertThat(twice.get("a").steps().getFirst().output()).hasToString("1");
+  }
 }

@@ -16,6 +16,8 @@ final class Permits implements CallGate {
   /** While true, confirmed calls queue. */
   boolean full;
 
+  boolean hasTokens;
+
   /** Of each confirmed call that was asked for. */
   final List<Long> patientUntil = new ArrayList<>();
 
@@ -99,6 +101,11 @@ final class Permits implements CallGate {
     @Override
     public long guessWaitMillis() {
       return guessWaitMillis;
+    }
+
+    @Override
+    public boolean lacksOnlyAPlace() {
+      return hasTokens && !isGranted();
     }
 
     @Override

@@ -250,4 +250,18 @@ class StepLimitsTest {
 
     assertThat(story.reads).hasSize(2);
   }
+
+  @Test
+  void butOneThatHasItsTokenIs() {
+    var story = new Story("steps: [{id: first, tool: scarce, timeout: 1s, on_error: continue}]");
+    story.stage.redefine("scarce", "max_rate", 100);
+    story.submit("a");
+    story.permits.full = true;
+    story.permits.hasTokens = true;
+    story.pass(1000);
+    story.report(new FromWorker.ReadOverdue(story.reads.getFirst().call().id()));
+    story.pass(16_000);
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
 }

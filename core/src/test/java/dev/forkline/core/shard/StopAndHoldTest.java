@@ -204,4 +204,19 @@ class StopAndHoldTest {
 
     assertThat(story.writes.getLast().deadline()).isEqualTo(deadline);
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", at_once: 2"})
+  void aLastItemThatTookEffectPastTheDeadlineCompletesThoughItsReplyIsUnusable(String width) {
+    var story =
+        new Story(
+            "deadline: 1s\nsteps: [{id: act, tool: page, for_each: [1], on_item_error: continue%s}]"
+                .formatted(width));
+    story.submit("a");
+    story.pass(1500);
+
+    story.endWrite(new Outcome.Succeeded(Story.json("null"), "the reply is not JSON"));
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
 }

@@ -55,6 +55,10 @@ public final class GateQueue {
       return permit.isGranted();
     }
 
+    public boolean lacksOnlyAPlace() {
+      return permit.lacksOnlyAPlace();
+    }
+
     public CallGate.Permit use() {
       tickets.remove(number);
       return permit;

@@ -21,6 +21,7 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Evaluated;
+import dev.forkline.runbook.ItemRows;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Scope;
@@ -149,7 +150,7 @@ public final class Prefix {
     bytes += record.bytes();
     boolean succeeded =
         record.result() == StepRecord.Result.COMPLETED
-            && !(step.continuesPerItem() && record.error() != null);
+            && !(step.continuesPerItem() && ItemRows.tellsOfFailures(record.error()));
     WriteGroup group = runbook.groupOf(step);
     if (group == null || group.steps().getFirst().equals(step)) {
       turnDidAny = false;

@@ -44,7 +44,7 @@ public final class OpenReadAttempts {
   /** The open reads and strays whose workers were told to drop them, and may not have heard. */
   private final Map<CallId, WorkerId> unwanted = new LinkedHashMap<>();
 
-  private final RequestCopies copies = new RequestCopies();
+  final RequestCopies copies = new RequestCopies();
   private final JobRenewals renewals;
   private final Alarms.Alarm forgetting;
   private final Set<PoolId> adoptingFrom = new HashSet<>();
@@ -181,8 +181,7 @@ public final class OpenReadAttempts {
     attempt.repliedAt = context.now();
     attempt.pausedAt = context.now();
     attempt.tookMillis = tookMillis;
-    copies.remove(
-        attempt, outcome instanceof Outcome.Rejected || outcome instanceof Outcome.NotSent);
+    copies.remove(attempt, outcome);
     attempt.call.guarded(() -> learn(attempt, outcome));
     return attempt;
   }

@@ -45,10 +45,8 @@ final class ReadAttempt {
   /** Whether another attempt has had the same request open beside it, which a tool may reject. */
   boolean doubled;
 
-  /**
-   * Once it has ended: whether the tool may have been working on one of its {@link RequestCopies}.
-   */
-  boolean metACopy;
+  /** Null unless this leader has seen it open. */
+  RequestCopies.@Nullable Visit visit;
 
   /** Null unless it is a hedge, or has one. */
   @Nullable HedgedPair pair;

@@ -20,9 +20,6 @@ final class ReadAttempts {
   /** Until when the tool may be working on an attempt that this leader cannot follow. */
   private long unseenUntil;
 
-  /** A deadline ends the wait for the copies that this leader follows. */
-  private long patientUntil = Alarms.NEVER;
-
   List<ReadAttempt> all() {
     return all;
   }
@@ -121,18 +118,9 @@ final class ReadAttempts {
     unseenUntil = time;
   }
 
-  /** Whether the tool may have rejected it only because it had the same request open. */
-  boolean mayBeForACopy(ReadAttempt rejected, boolean conflict, long patience, long now) {
-    if (rejected.metACopy) {
-      patientUntil = Math.min(patientUntil, patience);
-      if (now < patientUntil) {
-        return true;
-      }
-    }
-    return conflict
-        ? rejected.doubled || rejected.sentAt < unseenUntil
-        : rejected.doubled
-            && all.stream().takeWhile(it -> !it.equals(rejected)).anyMatch(ReadAttempt::isAtTool);
+  /** Whether its 409 may be for its own hedge, or for an attempt that this leader cannot follow. */
+  boolean mayBeForACopy(ReadAttempt rejected) {
+    return rejected.doubled || rejected.sentAt < unseenUntil;
   }
 
   /** By when that copy is gone, as far as is known. */

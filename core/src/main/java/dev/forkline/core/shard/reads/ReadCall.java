@@ -58,6 +58,7 @@ public final class ReadCall implements Outlook.Call {
 
   private GateQueue.@Nullable Ticket ticket;
   private @Nullable ReadResult result;
+  private @Nullable SuspectRejection suspect;
   private @Nullable JsonNode view;
   private int unsent;
   private boolean inTurn;
@@ -163,7 +164,12 @@ public final class ReadCall implements Outlook.Call {
 
   /** Makes sure that a confirmed attempt is open, queued or due. */
   void require() {
-    if (retired || result != null || attempts.awaited() > 0 || (awaitsTurn && !inTurn)) {
+    judgeSuspect();
+    if (retired
+        || suspect != null
+        || result != null
+        || attempts.awaited() > 0
+        || (awaitsTurn && !inTurn)) {
       return;
     }
     // It keeps no permit that it cannot use now: if no plan wants it again, nothing would free
@@ -271,7 +277,7 @@ public final class ReadCall implements Outlook.Call {
     } else if (inTurn
         && overdue != null
         && attempts.isFresh(overdue)
-        && retries.hasRunOutBehind(overdue, now)) {
+        && retries.hasRunOutBehind(overdue, ticket.lacksOnlyAPlace(), now)) {
       end(ReadResult.of(overdue, null, gaveUp(limits.timeoutReason())));
       reads.wake();
     }
@@ -295,6 +301,7 @@ public final class ReadCall implements Outlook.Call {
   boolean maySpeculate() {
     return result == null
         && ticket == null
+        && suspect == null
         && !retries.hasFailed()
         && !awaitsTurn
         && !isPaused(false)
@@ -413,16 +420,34 @@ public final class ReadCall implements Outlook.Call {
         }
       }
       case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
-      case Outcome.Rejected(_, boolean conflict)
-          when attempts.mayBeForACopy(attempt, conflict, reads.patientUntil(now), now) ->
+      case Outcome.Rejected(String reason, _) when retries.hasAbandonedOneAtTool() ->
+          onFailed(attempt, reason, null);
+      case Outcome.Rejected(_, boolean conflict) when conflict && attempts.mayBeForACopy(attempt) ->
           retries.awaitCopy(attempt.id, attempts.copyGoneBy(attempt, now), now);
-      case Outcome.Rejected(String reason, _) -> end(ReadResult.of(attempt, null, reason));
+      case Outcome.Rejected rejection -> {
+        suspect = new SuspectRejection(reads, attempt, rejection);
+        judgeSuspect();
+      }
       case Outcome.NotApplied _ when outcome.equals(Outcome.awaitingItsTurn()) -> awaitsTurn = true;
       case Outcome.NotApplied(String reason, _, _) -> onFailed(attempt, reason, pause);
       case Outcome.Unknown(String reason, _) -> onFailed(attempt, reason, pause);
       case Outcome.NotSent() -> {
         unsent++;
         retries.waitUntil(now + 1);
+      }
+    }
+  }
+
+  private void judgeSuspect() {
+    if (suspect == null || retired || result != null) {
+      return;
+    }
+    switch (suspect.judge(step, limits, context.now())) {
+      case WAIT -> {}
+      case SEND_AGAIN -> suspect = null;
+      case STANDS -> {
+        end(suspect.result());
+        reads.wake();
       }
     }
   }
@@ -477,6 +502,7 @@ public final class ReadCall implements Outlook.Call {
 
   private void end(ReadResult real) {
     result = real;
+    suspect = null;
     stopSeeking();
   }
 
@@ -542,8 +568,8 @@ public final class ReadCall implements Outlook.Call {
     room.hold(retired ? 0 : attempts.awaited(), retired ? null : output());
   }
 
-  String toolName() {
-    return tool.name();
+  Tool tool() {
+    return tool;
   }
 
   StepRoom room() {

@@ -37,6 +37,9 @@ final class ReadRetries {
 
   private int timeouts;
 
+  /** Whether its queued attempt was last seen to lack only a place. */
+  private boolean hasToken;
+
   /** Until then, the gate takes that attempt only if the tool is answering. */
   private long restedAt;
 
@@ -168,6 +171,7 @@ final class ReadRetries {
 
   void joinedQueue(long now) {
     queuedAt = now;
+    hasToken = false;
   }
 
   void leftQueue(long now) {
@@ -179,6 +183,10 @@ final class ReadRetries {
 
   @Nullable ReadAttempt abandoned() {
     return abandoned;
+  }
+
+  boolean hasAbandonedOneAtTool() {
+    return abandoned != null && reads.isAtTool(abandoned.id);
   }
 
   void abandon(ReadAttempt overdue) {
@@ -196,24 +204,23 @@ final class ReadRetries {
   }
 
   private boolean isBehindItself() {
-    return queuedAt != Alarms.NEVER
-        && abandoned != null
-        && reads.isAtTool(abandoned.id)
-        && !mayAwaitAToken();
+    return queuedAt != Alarms.NEVER && hasAbandonedOneAtTool() && !mayAwaitAToken();
   }
 
   /**
-   * An open attempt holds no token, so under a rate only one that has the sole place is to blame.
+   * An open attempt holds no token, so under a rate it is to blame only if it has the sole place,
+   * or the retry has its token.
    */
   private boolean mayAwaitAToken() {
-    return limits.tool().maxRate() > 0 && limits.tool().maxConcurrency() != 1;
+    return limits.tool().maxRate() > 0 && limits.tool().maxConcurrency() != 1 && !hasToken;
   }
 
   /**
    * Whether its time has run out in the queue, behind the attempt that it replaces. To wait on
    * would undo the step's time-out. If not, it is woken when that may be so.
    */
-  boolean hasRunOutBehind(ReadAttempt overdue, long now) {
+  boolean hasRunOutBehind(ReadAttempt overdue, boolean lacksOnlyAPlace, long now) {
+    hasToken = lacksOnlyAPlace;
     if (!budget.hasStarted()) {
       // That attempt was not the serial run's, whose own would have taken as long.
       budget.startWithAtLeast(limits.timeoutMillis());
@@ -222,6 +229,9 @@ final class ReadRetries {
     long endsAt = budget.endsAt(queuedAt);
     if (now >= endsAt && isBehindItself()) {
       return true;
+    }
+    if (mayAwaitAToken()) {
+      reads.wakeAt(now + LOOK_AGAIN_MILLIS);
     }
     // Its worker may yet tell a new leader that it has the attempt.
     reads.wakeAt(now < endsAt ? endsAt : now + LOOK_AGAIN_MILLIS);

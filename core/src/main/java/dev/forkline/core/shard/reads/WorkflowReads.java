@@ -453,6 +453,10 @@ public final class WorkflowReads {
     }
   }
 
+  @Nullable ReadAttempt openCopyOf(ReadCall call) {
+    return attempts.copies.latestOf(call);
+  }
+
   boolean isAtTool(CallId attempt) {
     return attempts.isOpen(attempt);
   }

@@ -1,6 +1,8 @@
 package dev.forkline.core.shard.term;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.List;
@@ -29,9 +31,23 @@ public final class RequestDigest {
           "timeout",
           "uncached");
 
+  private static final Cache<String, String> NAMELESS =
+      CacheBuilder.newBuilder().maximumSize(4_096).build();
+
   private RequestDigest() {}
 
   public static String of(Tool tool) {
     return Json.inOrder(((ObjectNode) tool.source().tree()).remove(NOT_SENT)).digest();
+  }
+
+  /** The same for tools that make one request under several names. */
+  public static String underAnyName(Tool tool) {
+    String known = NAMELESS.getIfPresent(tool.digest());
+    if (known == null) {
+      known =
+          Json.of(((ObjectNode) tool.source().tree()).remove(NOT_SENT).without("name")).digest();
+      NAMELESS.put(tool.digest(), known);
+    }
+    return known;
   }
 }

@@ -122,6 +122,11 @@ final class CountedGate implements CallGate {
     }
 
     @Override
+    public boolean lacksOnlyAPlace() {
+      return permit.lacksOnlyAPlace();
+    }
+
+    @Override
     public boolean wasCrowdedOut() {
       return permit.wasCrowdedOut();
     }

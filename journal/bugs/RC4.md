@@ -1,6 +1,6 @@
-# A paused worker sent a write past its workflow's deadline
+# RC4: a paused worker sent a write past its workflow's deadline
 
-The tester of the core read this in the code.
+The tester of the core read this in the code, and a tester of the fixes saw a write arrive 2.6 s late.
 
 - **Cause.** An attempt was valid for 4 s or more from its release, however near the deadline was.
 - **Fix.** It is valid only until the deadline, as told on the worker's clock.
