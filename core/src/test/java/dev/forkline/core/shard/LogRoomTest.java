@@ -138,4 +138,21 @@ class LogRoomTest {
         .filteredOn(it -> it.write().workflow().equals(Story.key("w39")))
         .hasSize(1);
   }
+
+  @Test
+  void aNoticeThatWaitsSeesNoMoreStepsThanOneThatDoesNot() {
+    Story story =
+        crowd(
+            """
+        steps: [{id: act, tool: page, for_each: [1], on_doubt: continue, on_item_error: continue}]
+        on_doubt: {tool: chat, args: {rows: "${{ steps.act }}", more: LARGE}}
+        """);
+
+    assertLightWhileTheLogStalls(
+        story, () -> story.writes.forEach(page -> story.end(page, GroupStory.UNKNOWN)));
+
+    assertThat(drain(story)).isEqualTo(WORKFLOWS);
+    assertThat(story.writes).noneMatch(it -> it.call().args().tree().hasNonNull("rows"));
+    assertThatAllAre(story, Status.COMPLETED);
+  }
 }

@@ -176,6 +176,9 @@ final class WriteTurn implements Turn, WriteInTurn {
       if (demand == null) {
         return Verdict.RUNNING;
       }
+      if (verdict == null && host.progress().owedNotice() != null) {
+        return Verdict.RUNNING; // That notice must not see this step's rows.
+      }
       if (verdict == null) {
         return index == items ? whole(demand) : all(demand, StepRecord.Result.FAILED, TOO_LARGE);
       }
