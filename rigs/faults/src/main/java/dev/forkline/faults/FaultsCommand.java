@@ -185,7 +185,7 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     Verdict verdict = Checker.check(record);
     var report =
-        new Report(verdict, !checkOnly && seconds >= LONG_RUN.toSeconds() && only.isEmpty());
+        new Report(verdict, !checkOnly && seconds >= LONG_RUN.toSeconds() && only.isEmpty(), pool);
     Files.writeString(home.resolve("report.txt"), report.text());
     spec.commandLine()
         .getOut()

@@ -80,14 +80,6 @@ record AnswerRules(History history, long retention) {
             .isPresent();
   }
 
-  /** A notice, or a word on a doubt that a step has carried on past, can come after the end. */
-  private static JsonNode withoutPostscripts(Exchange state) {
-    return state.body() instanceof ObjectNode body
-        ? body.deepCopy()
-            .without(List.of("in_doubt", "doubts", "undelivered_notices", "resolved_later"))
-        : state.body();
-  }
-
   private void checkState(Exchange state, JsonNode steps) {
     int size = state.steps().size();
     boolean same =
@@ -121,7 +113,7 @@ record AnswerRules(History history, long retention) {
         if (earlier.showsEnd()) {
           history.check(
               Rule.ENTRIES_NEVER_CHANGE,
-              withoutPostscripts(state).equals(withoutPostscripts(earlier)),
+              PostscriptRules.without(state).equals(PostscriptRules.without(earlier)),
               "had ended as",
               earlier.workflowStatus(),
               "before",

@@ -97,6 +97,7 @@ public final class Checker {
     cohort.preparedIds().forEach(preparations::checkUnsubmitted);
     for (History history : cohort.histories()) {
       new AnswerRules(history, retention).check();
+      new PostscriptRules(history, cohort).check();
       var run = new SerialRun(history, cohort);
       if (history.runbook().equals(Runbook.DECLARE)) {
         new GroupRules(history, cohort).check();

@@ -8,8 +8,9 @@ import java.util.stream.Stream;
  * A verdict in words.
  *
  * @param demandsEveryRule whether a rule that was never exercised fails the run
+ * @param pool whether the run had a pool, without which it has no commands
  */
-public record Report(Verdict verdict, boolean demandsEveryRule) {
+public record Report(Verdict verdict, boolean demandsEveryRule, boolean pool) {
   public boolean passed() {
     return violations() == 0
         && verdict.cases(Rule.REAL_OUTPUT) > 0
@@ -46,7 +47,7 @@ public record Report(Verdict verdict, boolean demandsEveryRule) {
   private List<Rule> unexercised() {
     boolean outside = verdict.tallies().containsKey("faults: " + Checker.OUTSIDE);
     return Stream.of(Rule.values())
-        .filter(rule -> rule != Rule.COMMAND_IS_WHOLE) // Only a pool has commands.
+        .filter(rule -> pool || rule != Rule.COMMAND_IS_WHOLE)
         .filter(rule -> verdict.cases(rule) == 0 && !(outside && rule.needsOwnCluster()))
         .toList();
   }

@@ -100,7 +100,7 @@ record StepRules(History history, Cohort cohort, SerialRun run, List<PoolOutage>
   private boolean lackedItsPool(Turn turn, ToolStep step) {
     boolean optional = step.has(ToolStep.Trait.CARRIES_ON) && !step.tool().writes();
     long retryFor = Clock.micros(optional ? OPTIONAL_RETRY_FOR : RETRY_FOR);
-    long from = history.firstAsked();
+    long from = Math.max(history.firstAsked(), turn.came());
     long to = history.shownAt(turn.index());
     return turn.entry().path("error").asText().contains("has no worker")
         && outages.stream()

@@ -36,20 +36,27 @@ class CheckerTest {
 
   @Test
   void aSoundRecordPasses() {
-    var report = new Report(record.verdict(), false);
+    var report = new Report(record.verdict(), false, false);
     assertThat(report.passed()).as(report.text()).isTrue();
   }
 
   @Test
   void aLongRunFailsIfARuleWasNeverExercised() {
-    var report = new Report(record.verdict(), true);
+    var report = new Report(record.verdict(), true, false);
     assertThat(report.passed()).isFalse();
     assertThat(report.text()).contains("Never exercised", Rule.NODES_RECOVER.name());
   }
 
   @Test
+  void onlyARunWithAPoolMustHaveRunCommands() {
+    String rule = Rule.COMMAND_IS_WHOLE.name();
+    assertThat(new Report(record.verdict(), true, true).text()).contains(rule);
+    assertThat(new Report(record.verdict(), true, false).text()).doesNotContain(rule);
+  }
+
+  @Test
   void aRunThatCommittedNothingFails() {
-    assertThat(new Report(new Verdict(), false).passed()).isFalse();
+    assertThat(new Report(new Verdict(), false, false).passed()).isFalse();
   }
 
   @Test
@@ -100,7 +107,7 @@ class CheckerTest {
     refuseTheLastReads();
     Verdict verdict = record.verdict();
     assertThat(verdict.violations(Rule.STEPS_SURVIVE)).isZero();
-    assertThat(new Report(verdict, false).text()).contains("could not read", "FAILED");
+    assertThat(new Report(verdict, false, false).text()).contains("could not read", "FAILED");
   }
 
   @Test
@@ -135,7 +142,7 @@ class CheckerTest {
   void anExpiredWorkflowMustStillSayHowItEnded() {
     expireHistories();
     record.add(new Retention(1));
-    assertThat(new Report(record.verdict(), false).passed()).isTrue();
+    assertThat(new Report(record.verdict(), false, false).passed()).isTrue();
     record
         .answers(Ask.AUDIT)
         .forEach(answer -> answer.putObject("body").put("workflow_status", "cancelled"));
@@ -166,7 +173,7 @@ class CheckerTest {
     breach(rule).run();
     Verdict verdict = record.verdict();
     assertThat(verdict.violations(rule)).isPositive();
-    var report = new Report(verdict, false);
+    var report = new Report(verdict, false, false);
     assertThat(report.passed()).isFalse();
     assertThat(report.text()).contains(rule + ": ");
   }

@@ -28,6 +28,10 @@ final class Doctored {
     }
   }
 
+  Stream<ObjectNode> calls() {
+    return lines.stream().filter(line -> line.has("replied"));
+  }
+
   Stream<ObjectNode> calls(String step) {
     return lines.stream().filter(line -> line.path("step").asText().equals(step));
   }

@@ -40,8 +40,7 @@ class ExcusesTest {
     line.put(time, line.path(time).asLong() + micros);
   }
 
-  @Test
-  void aStepThatFailsForWantOfAWorker() {
+  private void failLateForWantOfAWorker() {
     Stream.of("bounce", "remark", "config", "again")
         .forEach(
             step -> {
@@ -51,6 +50,20 @@ class ExcusesTest {
     Stream.of(Ask.values())
         .flatMap(record::answers)
         .forEach(it -> shift(it, "answered", 9_000 * SECOND));
+  }
+
+  @Test
+  void anOutageThatEndedBeforeTheStepsTurnExcusesNothing() {
+    failLateForWantOfAWorker();
+    record.calls().forEach(call -> shift(call, "replied", 8_800 * SECOND));
+    record.add(new PoolOutage(8_100 * SECOND, 8_700 * SECOND));
+
+    assertThat(record.verdict().violations(Rule.REAL_FAILURE)).isPositive();
+  }
+
+  @Test
+  void aStepThatFailsForWantOfAWorker() {
+    failLateForWantOfAWorker();
 
     record.add(new PoolOutage(8_000 * SECOND, 8_014 * SECOND));
     assertThat(record.verdict().violations(Rule.REAL_FAILURE)).isPositive();
