@@ -30,7 +30,7 @@ class ClockJumpTest {
           Map.of(
               "LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1",
               "FAKETIME_TIMESTAMP_FILE", directory.resolve("clock").toString(),
-              "FAKETIME_CACHE_DURATION", "1",
+              "FAKETIME_NO_CACHE", "1",
               "FAKETIME_DONT_FAKE_MONOTONIC", "1",
               "FAKETIME_FORCE_MONOTONIC_FIX", "0"));
       var site = new Site(machine);
@@ -55,14 +55,13 @@ class ClockJumpTest {
       site.workflows.submit("nap", "nap", Site.json("{}"));
 
       setClocks(machine, JUMP);
-      Thread.sleep(3000); // Until then, a node may still have its old clock.
       machine.until("the wait is over", () -> site.workflows.await("nap").has("ended_at"));
 
       assertStartsAt(site.run("after", "wake", "{}"), Instant.now().plus(JUMP));
       assertThat(pager.calls).as("the key's window has passed").hasSize(2);
 
       setClocks(machine, Duration.ZERO);
-      Thread.sleep(3000); // libfaketime reads its file once a second.
+      Thread.sleep(3000); // The most that the cluster may take to follow.
 
       assertStartsAt(site.run("back", "wake", "{}"), Instant.now());
       assertThat(pager.calls).as("a window's length is as before").hasSize(2);
