@@ -112,7 +112,6 @@ class FullDiskTest {
   @Test
   void aLogThatIsKeptForAnAbsentReplicaLeavesTheReserveFree() throws Exception {
     try (var cluster = new Cluster(roomy)) {
-      cluster.electionMillis = 3_000; // Each election adds entries, and a keeps at most 80.
       foundWithALargeStore(cluster);
       // Followers keep only what their leader keeps.
       cluster.wires.drop(call -> call.from().equals("c") && call.request() instanceof Message.Vote);
@@ -128,7 +127,7 @@ class FullDiskTest {
       }
 
       cluster.await("c to purge", () -> cluster.logBytes("c") < 200_000);
-      assertThat(cluster.logBytes("a")).isGreaterThan(1_000_000);
+      assertThat(cluster.logBytes("a")).as("%s", cluster.status("a")).isGreaterThan(1_000_000);
     }
   }
 

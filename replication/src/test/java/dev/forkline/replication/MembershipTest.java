@@ -8,6 +8,7 @@ import dev.forkline.replication.GroupStatus.Role;
 import dev.forkline.replication.wire.Message;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest extends ClusterStory {
@@ -177,21 +178,22 @@ class MembershipTest extends ClusterStory {
    */
   @Test
   void aLeaderElectedInMidChangeCannotSplitTheGroup() throws Exception {
-    // If c took longer than this to answer, it would be removed first, which is another story.
-    cluster.electionMillis = 1_000;
     cluster.found("a", "b", "c");
     cluster.start("d");
     cluster.wires.drop(call -> call.request() instanceof Message.Vote && !call.from().equals("a"));
-    cluster.awaitNoLag("a"); // A busy machine may have held an election while d started.
-    cluster.wires.drop(call -> call.carriesEntries() && !call.between("a", "d"));
-    Ledger a = cluster.ledger("a");
-    cluster.await(
-        "the joint entry to reach d",
-        () -> {
-          a.log.changeMembers(cluster.members("a", "b", "d"));
-          return cluster.status("d").members().size() == 4;
+    // If c answers late, it is to be removed first. Without b's word, that step is refused.
+    cluster.wires.drop(call -> call.isProbe() && call.from().equals("a") && call.to().equals("b"));
+    var jointTerm = new AtomicLong();
+    cluster.wires.drop(
+        call -> {
+          call.termAdmitting("d").ifPresent(its -> jointTerm.compareAndSet(0, its));
+          return jointTerm.get() > 0 && call.carriesEntries() && !call.between("a", "d");
         });
-    long term = cluster.status("a").term();
+    cluster.awaitNoLag("a"); // A busy machine may have held an election while d started.
+    Ledger a = cluster.ledger("a");
+    cluster.beginChange(
+        "a", cluster.members("a", "b", "d"), () -> cluster.status("d").members().size() == 4);
+    long term = jointTerm.get();
     a.log.resign(term);
     cluster.await(
         "a to be elected again",

@@ -7,6 +7,7 @@ import dev.forkline.replication.wire.ReplicaNetwork;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -29,10 +30,21 @@ final class Wires {
 
     /** Whether it carries an entry that names this node as a member. */
     boolean admits(String node) {
-      return request instanceof Message.Append append
-          && append.raft().getEntriesList().stream()
-              .flatMap(entry -> entry.getConfigurationEntry().getPeersList().stream())
-              .anyMatch(peer -> peer.getId().toStringUtf8().equals(node));
+      return termAdmitting(node).isPresent();
+    }
+
+    /** The term of the first such entry. */
+    OptionalLong termAdmitting(String node) {
+      if (!(request instanceof Message.Append append)) {
+        return OptionalLong.empty();
+      }
+      return append.raft().getEntriesList().stream()
+          .filter(
+              entry ->
+                  entry.getConfigurationEntry().getPeersList().stream()
+                      .anyMatch(peer -> peer.getId().toStringUtf8().equals(node)))
+          .mapToLong(entry -> entry.getTerm())
+          .findFirst();
     }
 
     boolean isProbe() {
