@@ -80,7 +80,7 @@ class VoteDuringCandidacyTest {
             (_, method, args) ->
                 switch (method.getName()) {
                   case "askForVote" -> answer((RequestVoteRequestProto) args[1]);
-                  case "syncMillis" -> 0L;
+                  case "syncMillis", "answerMillis" -> 0L;
                   case "maxReplayBytes" -> Long.MAX_VALUE;
                   default -> null;
                 });

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.forkline.replication.GroupName;
 import dev.forkline.replication.Member;
+import dev.forkline.replication.recovery.Roster;
 import dev.forkline.replication.wire.Message;
 import dev.forkline.replication.wire.ReplicaNetwork;
 import java.io.IOException;
@@ -35,6 +36,7 @@ final class GroupCalls {
   private final int number;
   private final long electionMillis;
   private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
+  private final AnswerTimes times = new AnswerTimes(GroupCalls::clockMillis);
 
   GroupCalls(ReplicaNetwork network, int number, long electionMillis) {
     this.network = network;
@@ -47,17 +49,42 @@ final class GroupCalls {
   }
 
   Message.Reply call(Member to, Message.Request request) throws IOException {
-    Message.Reply reply = network.call(to, number, request, timeoutMillis(request));
+    Message.Reply reply = timedCall(to, request);
     if (reply instanceof Message.Failed(String reason)) {
       throw new IOException(to.id() + ": " + reason);
     }
     return reply;
   }
 
-  /** The replies that come within an election time-out. */
+  private Message.Reply timedCall(Member to, Message.Request request) throws IOException {
+    long timeoutMillis = timeoutMillis(request);
+    long askedAt = clockMillis();
+    try {
+      Message.Reply reply = network.call(to, number, request, timeoutMillis);
+      if (timeoutMillis == QUICK_MILLIS) {
+        times.answered(to.id(), askedAt);
+      }
+      return reply;
+    } catch (IOException e) {
+      // A leader that steps down interrupts its calls, which says nothing of its followers.
+      if (!Thread.currentThread().isInterrupted()) {
+        times.failed(to.id());
+      }
+      throw e;
+    }
+  }
+
+  /** How long a majority now takes to answer a small request. */
+  long majorityMillis(Roster roster, String self) {
+    return Math.min(QUICK_MILLIS, times.ofAMajority(roster, self));
+  }
+
+  /** The replies that come within an election time-out, or as soon as a slow member's now do. */
   List<Message.Reply> callAll(Collection<Member> members, Message.Request request)
       throws InterruptedException {
-    long due = System.nanoTime() + MILLISECONDS.toNanos(electionMillis);
+    long slowest = members.stream().mapToLong(to -> times.of(to.id())).max().orElse(0);
+    long millis = Math.max(electionMillis, Math.min(QUICK_MILLIS, 2 * slowest));
+    long due = System.nanoTime() + MILLISECONDS.toNanos(millis);
     var replies = new ArrayList<Message.Reply>();
     var calls = members.stream().map(to -> begin(to, () -> call(to, request))).toList();
     for (Future<Message.Reply> call : calls) {
@@ -103,6 +130,10 @@ final class GroupCalls {
     } finally {
       turn.release();
     }
+  }
+
+  private static long clockMillis() {
+    return NANOSECONDS.toMillis(System.nanoTime());
   }
 
   private static long timeoutMillis(Message.Request request) {

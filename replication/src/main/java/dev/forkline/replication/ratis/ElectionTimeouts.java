@@ -13,6 +13,9 @@ import org.apache.ratis.util.TimeDuration;
  * the candidate and two at the voter, so no fixed time-out suits every disk. A replica that knows
  * its leader keeps the short one, and notices a dead leader as quickly as ever.
  *
+ * <p>The upper end also outlasts a majority's answers. Ratis ends a pre-vote by it, which raises no
+ * term, and deposes a leader that has not heard a majority for so long.
+ *
  * <p>The lower end stays, because Ratis reads the two ends one after the other.
  */
 final class ElectionTimeouts implements DivisionProperties {
@@ -22,21 +25,34 @@ final class ElectionTimeouts implements DivisionProperties {
   /** Enough that most draws outlast a vote, if the other disks are like this one. */
   private static final int OWN_SYNCS = 8;
 
+  /** Enough that most draws outlast an answer. */
+  private static final int ANSWERS = 3;
+
   private final DivisionProperties fixed;
   private final DivisionInfo info;
   private final LongSupplier syncMillis;
+  private final LongSupplier answerMillis;
   private long seenTerm;
   private int leaderlessTerms;
 
-  ElectionTimeouts(RaftServer.Division division, LongSupplier syncMillis) {
+  ElectionTimeouts(
+      RaftServer.Division division, LongSupplier syncMillis, LongSupplier answerMillis) {
     fixed = division.properties();
     info = division.getInfo();
     seenTerm = info.getCurrentTerm();
     this.syncMillis = syncMillis;
+    this.answerMillis = answerMillis;
   }
 
   @Override
-  public synchronized TimeDuration maxRpcTimeout() {
+  public TimeDuration maxRpcTimeout() {
+    long millis = Math.max(afterFailedElections(), ANSWERS * answerMillis.getAsLong());
+    return millis > fixed.maxRpcTimeoutMs()
+        ? TimeDuration.valueOf(millis, MILLISECONDS)
+        : fixed.maxRpcTimeout();
+  }
+
+  private synchronized long afterFailedElections() {
     long term = info.getCurrentTerm();
     leaderlessTerms += term == seenTerm ? 0 : 1;
     seenTerm = term;
@@ -44,12 +60,10 @@ final class ElectionTimeouts implements DivisionProperties {
       leaderlessTerms = 0;
     }
     if (leaderlessTerms == 0) {
-      return fixed.maxRpcTimeout();
+      return 0;
     }
     double grown = fixed.maxRpcTimeoutMs() * Math.pow(GROWTH, leaderlessTerms - 1);
-    long millis =
-        (long) Math.min(MAX_MILLIS, grown + (double) (OWN_SYNCS * syncMillis.getAsLong()));
-    return TimeDuration.valueOf(Math.max(fixed.maxRpcTimeoutMs(), millis), MILLISECONDS);
+    return (long) Math.min(MAX_MILLIS, grown + (double) (OWN_SYNCS * syncMillis.getAsLong()));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.forkline.replication.ratis;
 
 import dev.forkline.replication.Member;
 import dev.forkline.replication.recovery.Position;
+import dev.forkline.replication.recovery.Roster;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +28,9 @@ public interface Owner {
 
   /** How long a sync usually takes on this node. Must not block. */
   long syncMillis();
+
+  /** How long a majority of these members now takes to answer. Must not block. */
+  long answerMillis(Roster roster);
 
   /** Whether catching up must take no more room on this node's disk. */
   boolean isRoomScarce();
