@@ -90,6 +90,7 @@ public final class WorkerPool implements Workers, Link.Handler {
   private volatile boolean usesKeys;
   private volatile boolean cutOff;
   private volatile long usualLateMillis;
+  private volatile long pulsedAt = ClusterClock.monotonicMillis();
 
   public WorkerPool(Listener listener, Peers peers, ClusterTokens tokens) {
     sealKeys = tokens.keysFor("seals of calls").stream().map(SealKey::parse).toList();
@@ -204,6 +205,11 @@ public final class WorkerPool implements Workers, Link.Handler {
     return cutOff;
   }
 
+  @Override
+  public long deafMillis() {
+    return ClusterClock.monotonicMillis() - pulsedAt;
+  }
+
   void setCutOff(boolean cutOff) {
     this.cutOff = cutOff;
   }
@@ -281,6 +287,7 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   /** Called at every pulse. */
   public void check() {
+    pulsedAt = ClusterClock.monotonicMillis();
     for (WorkerLink worker : byId.values()) {
       if (worker.fallsSilent()) {
         down(worker, "has fallen silent");

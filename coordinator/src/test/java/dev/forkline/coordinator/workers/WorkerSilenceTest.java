@@ -38,6 +38,16 @@ class WorkerSilenceTest {
   }
 
   @Test
+  void aNodeIsDeafSinceItsLastPulse() throws InterruptedException {
+    Thread.sleep(20);
+    assertThat(pool.deafMillis()).isGreaterThan(10);
+
+    long before = ClusterClock.monotonicMillis();
+    pool.check();
+    assertThat(pool.deafMillis()).isLessThanOrEqualTo(ClusterClock.monotonicMillis() - before);
+  }
+
+  @Test
   void aFounderThatHasGainedPeersBlamesItselfWhenNobodyAnswers() {
     members = 1;
     workerSilence.judge(Map.of("c0", NONE));

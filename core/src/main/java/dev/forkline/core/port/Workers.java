@@ -28,6 +28,11 @@ public interface Workers extends WorkerGroup {
     return true;
   }
 
+  /** For how long this node may have left its links unread, since its own threads are held up. */
+  default long deafMillis() {
+    return 0;
+  }
+
   /** What the reads of the node's leaders may hold together. A leader asks for it once. */
   default ReadRoom readRoom() {
     return ReadRoom.unlimited();

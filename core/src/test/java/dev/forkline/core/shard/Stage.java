@@ -70,6 +70,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   boolean stale;
   boolean workerStopped;
   boolean cutOff;
+  long deafMillis;
   @Nullable String refusal;
   @Nullable Restore restore;
   Guessing guessing = Guessing.DEFAULT;
@@ -270,6 +271,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public boolean isCutOff() {
     return cutOff;
+  }
+
+  @Override
+  public long deafMillis() {
+    return deafMillis;
   }
 
   @Override

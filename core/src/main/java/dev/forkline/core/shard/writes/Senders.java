@@ -201,15 +201,20 @@ final class Senders {
     }
     if (context.now() >= contact.askAt) {
       WorkerGroup workers = context.node.workers().groupOf(attempt.worker());
+      // An answer may lie unread in this node, whose network threads are not this one.
+      boolean listens = context.node.workers().deafMillis() <= ASK_AGAIN_MILLIS;
       // One question goes unanswered first, so that a last report on its way can still arrive.
-      if (contact.unanswered > 0 && workers.hasStopped(attempt.worker())) {
+      if (listens && contact.unanswered > 0 && workers.hasStopped(attempt.worker())) {
         return Health.STOPPED;
       }
       context.send(
           attempt.worker(), new ToWorker.Inquire(attempt.call(), write, attempt.deadline()));
       contact.askedAt = context.now();
-      boolean counts = !workers.isCutOff();
-      contact.unanswered = counts ? Math.min(contact.unanswered, UNANSWERED_LIMIT) + 1 : 1;
+      if (workers.isCutOff() || contact.unanswered == 0) {
+        contact.unanswered = 1;
+      } else if (listens) {
+        contact.unanswered = Math.min(contact.unanswered, UNANSWERED_LIMIT) + 1;
+      }
       contact.askAt = context.now() + ASK_AGAIN_MILLIS;
     }
     alarm.ringBy(contact.askAt);
