@@ -7,4 +7,5 @@ Found by the tester of the core.
 - **Fix.** `RequestCopies` follows a workflow's open attempts by tool and arguments. A rejection that met one is tried again, as [RC1](RC1.md) tells.
 - **Tests.** `ConflictTest.aReadThatMeetsARefutedGuessAtItsRequestIsSentAgain` and the next, which failed before.
 - **Cost.** A bad request fails only once its copies have ended.
-- **Left.** Another workflow's guess at the same query, and a refuted guess of an earlier leader that no step adopts.
+- **More of the kind.** A guess that was lost with its worker or leader is covered by [CR4](CR4.md). A 409 is tried again for a `timeout` if any workflow had a guess open at the tool.
+- **Still open.** Another status for another workflow's guess: `ConflictTest.norDoesA400ForIt`. A busy tool always has some guess open, so the rule for a 409 would delay every 404 by a `timeout`. A fix needs the coordinators to compare their open requests, which was not tried.

@@ -1,4 +1,4 @@
-# CR4. A hedge that overtook its first attempt failed the step (partly open)
+# CR4. A hedge that overtook its first attempt failed the step
 
 Found by the tester of the core.
 
@@ -6,4 +6,5 @@ Found by the tester of the core.
 - **Cause.** Only an attempt that was ordered earlier excused a status other than 409.
 - **Fix.** Any open copy does, by [CR3](CR3.md).
 - **Test.** `ConflictTest.aFirstAttemptThatItsHedgeHasOvertakenFailsNoStep`, which failed before.
-- **Left.** A 400 for the copy that a lost worker leaves. To excuse it, every true 400 after a fault would be repeated for a whole `timeout`. That was not tried, and `norDoesA400ForTheCopyOfALostWorker` is marked.
+- **A lost copy.** A 400 for the copy that a killed worker had left failed the step too, since only a 409 was excused. Now any rejection is, for a `timeout` after the workflow has lost a worker with one of its reads, or its leader. A new leader cannot know of a worker that was lost with the old one. `norDoesA400ForTheCopyOfALostWorker` and the next test failed before, and the case holds.
+- **Cost.** After such a fault, a request that is simply bad fails up to a `timeout` later.

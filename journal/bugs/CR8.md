@@ -7,4 +7,4 @@ Found by the tester of the core.
 - **Fix.** It also ends after a tenth of the time to a deadline, like other waits that no serial run makes.
 - **Test.** `SharedReadsTest.anothersHungCallTakesATenthOfTheTimeToADeadlineAtMost`, which failed before.
 - **Cost.** Workflows with a short deadline share fewer slow calls.
-- **Left.** A poll can still spend its `for` in such a wait, and then has one round.
+- **Polls.** Such a wait also moves a poll's end, or the poll would have one round: `SharedReadsTest.andNoneOfAPollsTime`.

@@ -1,9 +1,10 @@
-# HE2. Stale counts make a server look twice as large (open)
+# HE2. Stale counts made a server look twice as large
 
 Found by the tester of stress.
 
-- **Shows.** Bursts of four follow each other at a server with four slots. Later three guesses and a read fill it, and a write is sent, gets 503 and is in doubt.
-- **Cause.** A call's load adds the other nodes' count, which can hold calls that have ended. The highest such load is kept for ever, also on the disk.
-- **Tried.** `ServerGate` counted the others only as far as a view from over 105 ms after the send bore them out. Each node saved only what it had proved itself, in a view with `nodes` at 0, and believed no other saved load. The ledger kept each node's latest word.
-- **Why that is not in.** It passed both tests below, but `GatewayTest.aPathThatQueuesDoesNotTakeTheGuessesOfOneThatDoesNot` then let in 61% of its guesses, and asks for 80%. Taking the best of all views during a call failed it too, with or without the cap of the load at its send. The same number also caps the window, so the next try should keep a proved load for the wait of writes alone.
-- **Tests.** `CrowdedServerTest.burstsThatFollowEachOtherOnTwoNodesDoNotAddUp` and `SavedLoadTest` are marked.
+- **Showed.** Bursts of four followed each other at a server with four slots. Later three guesses and a read filled it, and a write was sent, got 503 and was in doubt.
+- **Cause.** A call's load adds the other nodes' count, which can hold calls that have ended. The highest such load was kept for ever, also on the disk.
+- **Fix.** A write goes by the `ProvedLoad`. For each 100 ms of the ledger's clock, a node reports how many of its answered calls were surely open then, and the ledger adds them up. Each view echoes the time of its report, which bounds the clocks' difference. A saved load with no proof beside it is dropped.
+- **Tests.** `CrowdedServerTest.burstsThatFollowEachOtherOnTwoNodesDoNotAddUp` and `SavedLoadTest`, which failed before. In the case, all 8 writes complete.
+- **Cost.** Format 5 has a census in each report, and the old rule holds until a cluster has reached it. Servers are then measured afresh. [KN6](KN6.md) has the cost in waits.
+- **What failed.** The first try believed a count only as far as later views bore it out. That undercounts by the calls that end between two views. Both it and the exact count failed `GatewayTest` as the cap of every window, with 61% of guesses for the 80% that it asks: a proof is complete only when the slowest call has ended, so it lags behind a rising load. It now caps only the window of a server that takes writes. Elsewhere a guess too many costs a read a retry.

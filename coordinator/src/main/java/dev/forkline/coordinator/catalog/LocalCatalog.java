@@ -132,6 +132,11 @@ public final class LocalCatalog implements Catalog {
         Level.tool(namespace, tool), _ -> findShortestDeadline(namespace, tool));
   }
 
+  @Override
+  public long shortestDeadlineAt(String server) {
+    return index.serverDeadlines.at(server);
+  }
+
   private long findShortestDeadline(String namespace, String tool) {
     Namespace in = state().namespaces().get(namespace);
     return Stream.ofNullable(in)
@@ -236,12 +241,14 @@ public final class LocalCatalog implements Catalog {
     final Map<String, Integer> serverLimits;
     final Map<Level, Guessing> guessing;
     final Map<Level, Long> deadlines = new ConcurrentHashMap<>();
+    final ServerDeadlines serverDeadlines;
 
     /** Most changes leave the lists of controls as they are, and so their indexes too. */
     @SuppressWarnings("ReferenceEquality")
     Index(CatalogState state, @Nullable Index before) {
       edition = before == null ? 0 : before.edition + 1;
       this.state = state;
+      serverDeadlines = new ServerDeadlines(state.volumes());
       serverLimits =
           before != null && before.state.servers() == state.servers()
               ? before.serverLimits

@@ -2,6 +2,7 @@ package dev.forkline.coordinator.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Volume {
   final Namespace.Size size;
+
+  /** Its part of the {@link ServerDeadlines}, once that has been asked for. */
+  volatile @Nullable Map<String, Long> deadlines;
+
   private volatile @Nullable OpenNamespace open;
   private VolumeStore.@Nullable Place place;
 

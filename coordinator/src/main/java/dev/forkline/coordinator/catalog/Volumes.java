@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -80,6 +81,10 @@ public final class Volumes extends AbstractMap<String, Namespace> {
   @Nullable OpenNamespace open(String name) {
     Volume volume = byName.get(name);
     return volume == null ? null : volume.open();
+  }
+
+  Collection<Volume> all() {
+    return byName.values();
   }
 
   List<Volume> open() {

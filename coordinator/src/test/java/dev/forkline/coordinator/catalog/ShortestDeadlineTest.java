@@ -29,6 +29,18 @@ class ShortestDeadlineTest {
     assertThat(catalog.shortestDeadlineMillis("gone", "page")).isEqualTo(Long.MAX_VALUE);
   }
 
+  @Test
+  void atAServerTheCallersOfAllItsToolsDo() {
+    List.of("page", "chat").forEach(this::defineTool);
+    defineRunbook("slow", "page", "'deadline':'1h',");
+    defineRunbook("quick", "chat", "'deadline':'1m',");
+    var catalog = new LocalCatalog(() -> Formats.NEWEST, () -> true);
+    catalog.update(state);
+
+    assertThat(catalog.shortestDeadlineAt("127.0.0.1:80")).isEqualTo(60_000);
+    assertThat(catalog.shortestDeadlineAt("127.0.0.1:81")).isEqualTo(Long.MAX_VALUE);
+  }
+
   private void defineTool(String name) {
     Json source =
         json("{'kind':'tool','name':'" + name + "','effect':'write','url':'http://127.0.0.1/'}");

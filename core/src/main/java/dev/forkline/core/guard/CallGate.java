@@ -32,6 +32,18 @@ public interface CallGate {
     return true;
   }
 
+  /** Whether any node has had a speculative call of this tool open since then. */
+  default boolean hadGuessesSince(Target target, long time) {
+    return false;
+  }
+
+  /**
+   * Whether guesses may have caused or lengthened the wait of a call that has queued since then.
+   */
+  default boolean queuesBehindGuesses(Target target, long queuedAt) {
+    return false;
+  }
+
   /** Whether a declared limit counts this tool's open calls: its own, or its server's. */
   default boolean countsExactly(Tool tool) {
     return tool.maxConcurrency() > 0;

@@ -121,7 +121,7 @@ public final class LeaseProtocol {
       }
     }
     servers
-        .send(now)
+        .send(guard.format(), now)
         .forEach(
             (node, letter) -> {
               Mail rest = to(node, self, mail);

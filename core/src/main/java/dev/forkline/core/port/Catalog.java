@@ -45,6 +45,11 @@ public interface Catalog {
     return Long.MAX_VALUE;
   }
 
+  /** The same for all the tools, in any namespace, of a server that has a declared limit. */
+  default long shortestDeadlineAt(String server) {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Every kept version of the runbooks that call this tool, since a workflow stays with its own.
    */

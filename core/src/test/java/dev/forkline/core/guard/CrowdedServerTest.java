@@ -3,15 +3,17 @@ package dev.forkline.core.guard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
-import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server has shown a few slots, and slow guesses hold all that one confirmed read leaves. */
 class CrowdedServerTest {
@@ -142,7 +144,6 @@ class CrowdedServerTest {
   }
 
   @Test
-  @KnownBug("HE2")
   void burstsThatFollowEachOtherOnTwoNodesDoNotAddUp() {
     site.latency = _ -> 300;
     for (int round = 0; round < 20; round++) {
@@ -158,36 +159,65 @@ class CrowdedServerTest {
     assertThat(ask("'effect':'write'").isGranted()).isFalse();
   }
 
-  @Test
-  @KnownBug("CR6")
-  void aReadThatIsThrottledJustAfterWastedGuessesWasCrowdedOut() {
-    site.run(5_000, 4, () -> site.confirmed(0, "cart"));
-    site.run(2_000, 4, () -> site.guess(0, new CallGate.Bid(0.9, 900, false), false));
-    site.run(500);
-    CallGate.Permit read = ask("'effect':'read'");
-    read.end(new Outcome.NotApplied("429", 20_000, true), 1, site.now);
+  @ParameterizedTest
+  @ValueSource(ints = {Formats.THIRD, Formats.FOURTH})
+  void duringAnUpgradeAWriteWaitsTooAndOlderNodesCanReadTheMail(int format) {
+    site.format = format;
+    site.onMail =
+        mail -> assertThat(Codec.formatOf(Codec.encode(mail))).isLessThanOrEqualTo(format);
+    fillWithGuesses(4);
 
-    assertThat(read.wasCrowdedOut()).isTrue();
+    assertThat(ask("'effect':'write'").isGranted()).isFalse();
   }
 
   @Test
-  @KnownBug("CR5")
-  void aWaitForPlacesThatGuessesHoldAtADeclaredLimitIsPutDownToThem() {
-    var limited = new Site(1, "'max_concurrency':4", 1);
-    limited.run(5_000, 4, limited::confirmed);
-    limited.run(500);
-    limited.latency = _ -> 12_000;
-    limited.run(500, 20, () -> limited.guess(0, new CallGate.Bid(0.9, 900, false), false));
-    limited.confirmed();
-    limited.confirmed();
-    limited.confirmed();
-    CallGate.Permit fourth = requireNonNull(limited.confirmed().permit);
-    limited.run(1_000);
-    boolean waits = !fourth.isGranted();
-    limited.run(12_000);
+  void norDoCallsThatTheServerHasDropped() {
+    site.refusal = new Outcome.Unknown("time-out", 0);
+    site.refusalMillis = 30_000;
+    site.latency = open -> open > 4 ? -1 : 300;
+    var dropped = new ArrayList<Site.Call>();
+    for (int call = 0; call < 12; call++) {
+      dropped.add(site.confirmed(0, "cart"));
+    }
+    dropped.removeAll(site.open);
+    site.run(310);
+    site.confirmed(0, "cart");
+    site.run(310);
+    // Their leader stops following them before any is overdue.
+    dropped.forEach(call -> requireNonNull(call.permit).end(null, 0, site.now));
+    site.run(400);
 
-    assertThat(waits && fourth.guessWaitMillis() == 0)
-        .as("it waits at its step's expense")
-        .isFalse();
+    slowDownAndGuess(4);
+
+    assertThat(ask("'effect':'write'").isGranted()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, 10000", "40000, 30000"})
+  void aWriteThatGuessesHaveHeldBackIsNotLetIntoTheBurstThatCameMeanwhile(long burst, long wait) {
+    fillWithGuesses(4);
+    CallGate.Permit write = ask("'effect':'write'");
+    site.latency = _ -> burst;
+    for (int call = 0; call < 4; call++) {
+      site.confirmed(0, "cart");
+    }
+
+    site.run(wait - 500);
+    assertThat(write.isGranted()).isFalse();
+    site.run(1_000);
+    assertThat(write.isGranted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 500, true", "1, 500, true", "1, 50000, true", "0, 70000, false"})
+  void aReadThatIsThrottledSoonAfterWastedGuessesWasCrowdedOut(int shard, long after, boolean was) {
+    site.run(5_000, 4, () -> site.confirmed(0, "cart"));
+    site.run(2_000, 4, () -> site.guess(0, new CallGate.Bid(0.9, 900, false), false));
+    site.run(after);
+    CallGate.Permit read = ask(shard, "'effect':'read'");
+    site.run(10);
+    read.end(new Outcome.NotApplied("429", 20_000, true), 10, site.now);
+
+    assertThat(read.wasCrowdedOut()).isEqualTo(was);
   }
 }

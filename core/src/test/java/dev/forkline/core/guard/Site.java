@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +130,7 @@ final class Site implements Catalog, LeaseProtocol.Cluster {
   final Set<Call> open = new LinkedHashSet<>();
   Guessing guessing = Guessing.DEFAULT;
   long now = 1_000_000;
+  long deadlineMillis = Long.MAX_VALUE;
   boolean deleted;
   int mostOpen;
   int refused;
@@ -150,6 +152,7 @@ final class Site implements Catalog, LeaseProtocol.Cluster {
   /** If set, every node takes this one for the leader of the keeper's shard. */
   @Nullable Node believedKeeper;
 
+  Consumer<Mail> onMail = _ -> {};
   long commitMillis = 2;
   double loss;
   int mostDelayMillis = 1;
@@ -220,6 +223,7 @@ final class Site implements Catalog, LeaseProtocol.Cluster {
 
   private void carry(String from, String to, Mail mail) {
     letters++;
+    onMail.accept(mail);
     Mail copy = letters < 50 ? Codec.decode(Codec.encode(mail), Mail.class) : mail;
     Random luck = mail.reports().isEmpty() && mail.grants().isEmpty() ? serversLuck : random;
     if (luck.nextDouble() >= loss) {
@@ -430,7 +434,7 @@ final class Site implements Catalog, LeaseProtocol.Cluster {
     return leaderOf(0).guard.statistics(now).getFirst();
   }
 
-  private CallGate.Target target(Call call) {
+  CallGate.Target target(Call call) {
     return new CallGate.Target(
         call.shard % namespaces == 0 ? "default" : "team-" + call.shard % namespaces,
         "triage",
@@ -442,6 +446,16 @@ final class Site implements Catalog, LeaseProtocol.Cluster {
   @Override
   public Map<String, Integer> serverLimits() {
     return serverLimits;
+  }
+
+  @Override
+  public long shortestDeadlineMillis(String namespace, String name) {
+    return deadlineMillis;
+  }
+
+  @Override
+  public long shortestDeadlineAt(String server) {
+    return deadlineMillis;
   }
 
   @Override

@@ -110,13 +110,7 @@ class ConflictTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aReadThatMeetsARefutedGuessAtItsRequestIsSentAgain(boolean conflict) {
-    var refuted =
-        new Story(
-            "steps: [{id: judge, tool: owners}, {id: act, tool: page}, {id: look, tool: logs}]");
-    refuted.submit("a");
-    refuted.guess("a", "look", "{}");
-    refuted.reply("judge", "1");
-    refuted.endWrite(Story.success("{}"));
+    Story refuted = besideARefutedGuess(false);
 
     refuted.end(refuted.readsOf("look").get(1), new Outcome.Rejected("a copy", conflict));
     refuted.end(refuted.readsOf("look").getFirst(), Story.success("1"));
@@ -152,7 +146,6 @@ class ConflictTest {
   }
 
   @Test
-  @KnownBug("CR4")
   void norDoesA400ForTheCopyOfALostWorker() {
     story.submit("a");
     story.on(new Event.WorkerLost(Story.WORKER));
@@ -160,6 +153,67 @@ class ConflictTest {
     story.end(story.reads.getLast(), new Outcome.Rejected("HTTP 400", false));
 
     assertTheNextReplyCounts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norOneForACopyThatWasLostWithBothItsWorkerAndItsLeader(boolean conflict) {
+    story.submit("a");
+    story.pass(1_000);
+    story.failOver();
+
+    story.end(story.reads.getLast(), new Outcome.Rejected("a copy", conflict));
+
+    assertTheNextReplyCounts();
+  }
+
+  private static Story besideARefutedGuess(boolean workerIsLost) {
+    var refuted =
+        new Story(
+            "steps: [{id: judge, tool: owners}, {id: act, tool: page}, {id: look, tool: logs}]");
+    refuted.submit("a");
+    refuted.guess("a", "look", "{}");
+    if (workerIsLost) {
+      refuted.on(new Event.WorkerLost(Story.WORKER));
+    }
+    refuted.reply("judge", "1");
+    refuted.endWrite(Story.success("{}"));
+    return refuted;
+  }
+
+  @Test
+  void besideARefutedGuessAtALostWorkerItIsSentAgainAndBacksOff() {
+    Story refuted = besideARefutedGuess(true);
+
+    for (int i = 0; i < 200; i++) {
+      refuted.end(refuted.reads.getLast(), CONFLICT);
+      refuted.pass(10);
+    }
+
+    assertThat(refuted.status("a")).isEqualTo(Status.RUNNING);
+    assertThat(refuted.readsOf("look")).hasSizeBetween(3, 10);
+  }
+
+  private static Status besideAnothersGuess(boolean conflict) {
+    var two = new Story("steps: [{id: judge, tool: owners}, {id: look, tool: logs}]");
+    two.submit("other");
+    two.guess("other", "look", "{}");
+    two.permits.guessed = true;
+    two.submit("a");
+    two.reply("judge", "1");
+    two.end(two.reads.getLast(), new Outcome.Rejected("a copy", conflict));
+    return two.status("a");
+  }
+
+  @Test
+  void a409ForAnotherWorkflowsGuessFailsNoStep() {
+    assertThat(besideAnothersGuess(true)).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
+  @KnownBug("CR3")
+  void norDoesA400ForIt() {
+    assertThat(besideAnothersGuess(false)).isEqualTo(Status.RUNNING);
   }
 
   @Test

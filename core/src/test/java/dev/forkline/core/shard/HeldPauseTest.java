@@ -294,15 +294,16 @@ class HeldPauseTest {
   }
 
   @Test
-  void inTheThirdFormatAnEarlyReadsOutlastsItsLeaderAtItsWorker() {
+  void inTheThirdFormatNoReadIsEarlySoEachOutlastsItsLeaderAndItsWorker() {
     story = started("{id: slow, tool: owners}, {id: look, tool: logs, retry_for: 10m}");
     story.stage.format = Formats.THIRD;
     story.guess("a", "look", "{}");
+    assertThat(story.readsOf("look")).isEmpty();
+    story.reply("slow", "1");
     heard(new WorkerEvent.CallEnded(order("look"), refusal(30_000)));
     long endsAt = story.now() + 30_000;
     story.pass(2_000);
-    failOver();
-    story.reply("slow", "1");
+    story.failOver();
     assertRetriedAt(endsAt);
   }
 

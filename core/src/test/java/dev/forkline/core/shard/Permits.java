@@ -27,6 +27,7 @@ final class Permits implements CallGate {
   long guessWaitMillis;
   boolean refusingGuesses;
   boolean crowded;
+  boolean guessed;
   boolean takingRetries = true;
   boolean tookOver;
 
@@ -56,6 +57,16 @@ final class Permits implements CallGate {
       queue.add(onGrant);
     }
     return permit;
+  }
+
+  @Override
+  public boolean hadGuessesSince(Target target, long time) {
+    return guessed;
+  }
+
+  @Override
+  public boolean queuesBehindGuesses(Target target, long queuedAt) {
+    return guessed;
   }
 
   @Override

@@ -505,4 +505,24 @@ class SharedReadsTest {
 
     assertThat(callers(story)).containsExactly("a");
   }
+
+  @Test
+  void andNoneOfAPollsTime() {
+    var story =
+        new Story(
+            READ.replace("tool: metrics", "tool: metrics, until: output == 1, every: 1s, for: 5s"));
+    story.permits.full = true;
+    submit(story, "a", "{}");
+    story.pass(MOMENT);
+    var _ = neighbourCalls(story, "1");
+    story.pass(MOMENT);
+    story.permits.full = false;
+    story.admit();
+    assertThat(callers(story)).isEmpty();
+    story.pass(5_100);
+
+    story.end(story.reads.getLast(), Story.success("0"));
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
 }

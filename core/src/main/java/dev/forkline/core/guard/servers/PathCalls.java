@@ -1,5 +1,6 @@
 package dev.forkline.core.guard.servers;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.servers.ServerMail.Calls;
 import dev.forkline.core.guard.servers.ServerMail.Load;
 import dev.forkline.core.guard.servers.ServerMail.PathView;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class PathCalls {
   final String name;
   volatile @Nullable PathView view;
+  final LatestGuess guessedHere = new LatestGuess();
+  final LatestGuess guessedAnywhere = new LatestGuess();
   long viewAt;
   int open;
   int openAtView;
@@ -84,6 +87,14 @@ final class PathCalls {
     return view == null ? 0 : view.elsewhere();
   }
 
+  boolean hadGuessesSince(long time) {
+    return guessedHere.isSince(time) || guessedAnywhere.isSince(time);
+  }
+
+  boolean hasAnswered() {
+    return overdueMillis() != Long.MAX_VALUE;
+  }
+
   boolean hasNews() {
     return !unplaced.isEmpty() || !inOrder.isEmpty() || !settled.isEmpty() || !failed.isEmpty();
   }
@@ -124,7 +135,7 @@ final class PathCalls {
    * their replies show nothing until the calls from before {@code awaitedSince} have theirs, on any
    * path, or they are as old as an overdue call.
    */
-  Calls report(long awaitedSince, long now) {
+  Calls report(long awaitedSince, int format, long now) {
     var timed = new ArrayList<Timed>();
     long sentBy = Math.max(awaitedSince, now - overdueMillis());
     while (!settled.isEmpty() && settled.getFirst().sentAt <= sentBy) {
@@ -143,7 +154,8 @@ final class PathCalls {
             List.copyOf(failed),
             List.copyOf(overdue),
             timed,
-            answeredLate);
+            answeredLate,
+            format >= Formats.FIFTH ? guessedHere.agoMillis(now) : null);
     ended = 0;
     answeredLate = 0;
     sent.clear();

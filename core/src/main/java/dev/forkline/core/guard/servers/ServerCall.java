@@ -42,6 +42,13 @@ public final class ServerCall {
   LossAtStake care = LossAtStake.NONE;
   long patientUntil;
   long tookMillis = OPEN;
+
+  /** Whether it is a write that has had to wait for guesses. */
+  boolean heldBack;
+
+  /** Whether other calls have filled the server since. */
+  boolean overtaken;
+
   boolean failed;
   boolean late;
   boolean counted;
@@ -80,7 +87,7 @@ public final class ServerCall {
   }
 
   /** The call has left the server. A null outcome says that nobody here follows it any longer. */
-  public void end(@Nullable Outcome outcome, long took) {
-    gate.end(this, outcome, took);
+  public void end(@Nullable Outcome outcome, long took, long now) {
+    gate.end(this, outcome, took, now);
   }
 }

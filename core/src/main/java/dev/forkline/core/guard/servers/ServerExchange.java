@@ -59,7 +59,7 @@ public final class ServerExchange {
   }
 
   /** The mail that is due, by the node that it is for. */
-  public Map<String, ServerMail> send(long now) {
+  public Map<String, ServerMail> send(int format, long now) {
     var due = new TreeSet<String>();
     for (String server = servers.news.poll(); server != null; server = servers.news.poll()) {
       due.add(server);
@@ -69,7 +69,7 @@ public final class ServerExchange {
       ServerGate gate = servers.find(server);
       if (gate != null) {
         if (now >= gate.reportAt()) {
-          report(gate, now);
+          report(gate, format, now);
           gate.releaseWrites(now).forEach(Runnable::run);
         }
         schedule.set(server, gate.reportAt());
@@ -80,10 +80,10 @@ public final class ServerExchange {
     return sent;
   }
 
-  private void report(ServerGate gate, long now) {
+  private void report(ServerGate gate, int format, long now) {
 
     String keeper = keepers.keeper(gate.server);
-    Report report = gate.report(keeper, now);
+    Report report = gate.report(keeper, format, now);
     if (keeper != null) {
       to(keeper).reports().add(report);
     }

@@ -1,6 +1,9 @@
 package dev.forkline.core.guard.servers;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.core.guard.servers.ServerMail.Calls;
+import dev.forkline.core.guard.servers.ServerMail.Census;
 import dev.forkline.core.guard.servers.ServerMail.Load;
 import dev.forkline.core.guard.servers.ServerMail.PathView;
 import dev.forkline.core.guard.servers.ServerMail.Report;
@@ -40,6 +43,7 @@ final class ServerLedger {
     /** This path's calls, against the load on the whole server. */
     final LoadMeasurements amongAll = new LoadMeasurements();
 
+    final LatestGuess guessed = new LatestGuess();
     boolean recalled;
     int failuresInARow;
 
@@ -58,6 +62,8 @@ final class ServerLedger {
   private final SequencedMap<String, Path> paths = new LinkedHashMap<>(2, 0.75f, true);
   private final Map<String, Heard> nodes = new TreeMap<>();
   private final RoundClock clock = new RoundClock();
+  private final ProvedLoad proved = new ProvedLoad();
+  private final LatestGuess guessed = new LatestGuess();
   private boolean recalled;
   private int answered;
   private double rounds;
@@ -79,6 +85,9 @@ final class ServerLedger {
     boolean wasBent = whole.bend.isSeen();
     report.paths().forEach((name, calls) -> learn(path(name), calls, now));
     answered = Math.max(answered, report.answered());
+    if (report.census() != null) {
+      proved.add(report.census(), now);
+    }
     if (whole.hasChanged()) {
       whole.restart();
       paths.values().forEach(path -> path.amongAll.restart());
@@ -108,6 +117,7 @@ final class ServerLedger {
       whole.recall(memory.capacity());
       answered = Math.max(answered, memory.answered());
     }
+    proved.recall(requireNonNullElse(memory.proved(), 0));
     memory
         .paths()
         .forEach(
@@ -122,6 +132,8 @@ final class ServerLedger {
   }
 
   private void learn(Path path, Calls calls, long now) {
+    path.guessed.heard(calls.guessedAgoMillis(), now);
+    guessed.heard(calls.guessedAgoMillis(), now);
     Latencies latencies = path.own.latencies();
     double round = latencies.count() == 0 ? roundMillis : StrictMath.exp(latencies.level());
     for (Load load : calls.sent()) {
@@ -169,6 +181,7 @@ final class ServerLedger {
 
   private View view(Report report, long now) {
     Capacity server = whole.capacity(now);
+    Census census = report.census(); // A gate that sends none may not read the newer fields.
     var views = new TreeMap<String, PathView>();
     for (String name : report.paths().keySet()) {
       Path path = path(name);
@@ -178,7 +191,8 @@ final class ServerLedger {
               elsewhere(name),
               overdueMillis(path),
               path.own.capacity(now),
-              concerning(path, server)));
+              concerning(path, server),
+              census == null ? null : path.guessed.agoMillis(now)));
     }
     return new View(
         report.server(),
@@ -190,7 +204,10 @@ final class ServerLedger {
         easing(),
         answered,
         onlyFailing == null ? server : server.withoutBrim(),
-        views);
+        views,
+        census == null ? null : proved.most(),
+        census == null ? null : census.at(),
+        census == null ? null : guessed.agoMillis(now));
   }
 
   /** At one steady load, a queue looks like a server's usual time. So the window is varied. */

@@ -23,7 +23,17 @@ public record ServerMail(List<Report> reports, List<View> views) {
       boolean writeWaits,
       int answered,
       Map<String, Calls> paths,
-      @Nullable View memory) {}
+      @Nullable View memory,
+      @Since(Formats.FIFTH) @Nullable Census census) {}
+
+  /**
+   * The calls that have been answered since a gate's last report.
+   *
+   * @param at the gate's clock
+   * @param open how many of them were open at each tick of the ledger's clock, from the first on
+   */
+  @Since(Formats.FIFTH)
+  public record Census(long at, long firstTick, List<Integer> open) {}
 
   /** The calls that a gate has open at one path, and what it has seen there since it last said. */
   @Since(Formats.SECOND)
@@ -34,7 +44,8 @@ public record ServerMail(List<Report> reports, List<View> views) {
       List<Load> failed,
       List<Load> overdue,
       List<Timed> timed,
-      int answeredLate) {}
+      int answeredLate,
+      @Since(Formats.FIFTH) @Nullable Long guessedAgoMillis) {}
 
   /** How many calls the cluster had open as one was sent, that one included. */
   @Since(Formats.SECOND)
@@ -51,7 +62,10 @@ public record ServerMail(List<Report> reports, List<View> views) {
    * @param elsewhere the calls that the others have open
    * @param guessesElsewhere how many of those are speculative
    * @param easing whether windows are lowered for the moment
-   * @param answered the highest load at which a call has been answered
+   * @param answered the highest load at which a call has been answered, as counted at its send
+   * @param proved the {@link ProvedLoad}
+   * @param askedAt the time of the report's {@link Census}
+   * @param guessedAgoMillis the age of the {@link LatestGuess} of any node
    */
   @Since(Formats.SECOND)
   public record View(
@@ -64,7 +78,32 @@ public record ServerMail(List<Report> reports, List<View> views) {
       boolean easing,
       int answered,
       Capacity capacity,
-      Map<String, PathView> paths) {}
+      Map<String, PathView> paths,
+      @Since(Formats.FIFTH) @Nullable Integer proved,
+      @Since(Formats.FIFTH) @Nullable Long askedAt,
+      @Since(Formats.FIFTH) @Nullable Long guessedAgoMillis) {
+    /** The highest load at which the server seems to have answered. */
+    int shown() {
+      return proved == null ? answered : Math.max(answered, proved);
+    }
+
+    View withNothingAnswered() {
+      return new View(
+          server,
+          at,
+          nodes,
+          elsewhere,
+          guessesElsewhere,
+          writeWaitsElsewhere,
+          easing,
+          0,
+          capacity,
+          paths,
+          proved,
+          askedAt,
+          guessedAgoMillis);
+    }
+  }
 
   /**
    * The same for one path.
@@ -74,5 +113,10 @@ public record ServerMail(List<Report> reports, List<View> views) {
    * @param server what the whole server can take, as far as that concerns this path
    */
   @Since(Formats.SECOND)
-  public record PathView(int elsewhere, long overdueMillis, Capacity own, Capacity server) {}
+  public record PathView(
+      int elsewhere,
+      long overdueMillis,
+      Capacity own,
+      Capacity server,
+      @Since(Formats.FIFTH) @Nullable Long guessedAgoMillis) {}
 }

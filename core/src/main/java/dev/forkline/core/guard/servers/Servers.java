@@ -62,6 +62,6 @@ public final class Servers {
   }
 
   public void recall(List<View> memory) {
-    memory.forEach(view -> gate(view.server()).take("", view, 0));
+    memory.forEach(view -> gate(view.server()).recall(view));
   }
 }

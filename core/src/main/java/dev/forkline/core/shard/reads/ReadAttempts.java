@@ -20,6 +20,8 @@ final class ReadAttempts {
   /** Until when the tool may be working on an attempt that this leader cannot follow. */
   private long unseenUntil;
 
+  private boolean suspectedAGuess;
+
   List<ReadAttempt> all() {
     return all;
   }
@@ -115,12 +117,20 @@ final class ReadAttempts {
   }
 
   void mayHaveUnseenCopyUntil(long time) {
-    unseenUntil = time;
+    unseenUntil = Math.max(unseenUntil, time);
   }
 
-  /** Whether its 409 may be for its own hedge, or for an attempt that this leader cannot follow. */
-  boolean mayBeForACopy(ReadAttempt rejected) {
-    return rejected.doubled || rejected.sentAt < unseenUntil;
+  /** Another workflow's guess may be a copy. It counts once, since guesses may never cease. */
+  void mayHaveGuessedCopyUntil(long time) {
+    if (!suspectedAGuess) {
+      suspectedAGuess = true;
+      mayHaveUnseenCopyUntil(time);
+    }
+  }
+
+  /** Whether it may have met an attempt that this leader cannot follow, or with a 409 its hedge. */
+  boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
+    return rejected.sentAt < unseenUntil || (conflict && rejected.doubled);
   }
 
   /** By when that copy is gone, as far as is known. */

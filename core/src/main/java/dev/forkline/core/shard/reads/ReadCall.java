@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 /** One version of a read: it sends attempts until one of them gives its real result. */
 public final class ReadCall implements Outlook.Call {
   private static final long SEND_WITHIN_MILLIS = 2000;
+
+  /** What a node knows of the others' guesses can be this old. */
+  private static final long NEWS_OF_GUESSES_MILLIS = 1000;
+
   private static final WorkerId NO_WORKER = new WorkerId("", "");
 
   private final WorkflowReads reads;
@@ -75,7 +79,9 @@ public final class ReadCall implements Outlook.Call {
     limits = step.limits(tool);
     this.version = version;
     room = new CallRoom(reads.room(step), version.args());
-    retries = new ReadRetries(reads, limits);
+    retries =
+        new ReadRetries(
+            reads, limits, since -> context.node.gate().queuesBehindGuesses(target(), since));
     speculation = new ReadSpeculation(this, attempts, reads, context);
     unsendable = reads.droppedArgument(step, tool, version);
     holder = presentHolder();
@@ -267,9 +273,9 @@ public final class ReadCall implements Outlook.Call {
     }
     ReadAttempt overdue = retries.abandoned();
     if (ticket.isGranted()) {
+      retries.leftQueue(now);
       CallGate.Permit permit = ticket.use();
       ticket = null;
-      retries.leftQueue(now);
       if (send(ReadAttempt.Kind.CONFIRMED, false, permit) == null) {
         retries.waitUntil(now + Backoff.RECHECK_MILLIS);
         reads.wakeAt(retries.retryAt());
@@ -353,8 +359,24 @@ public final class ReadCall implements Outlook.Call {
   }
 
   private void mayHaveUnseenCopy() {
-    attempts.mayHaveUnseenCopyUntil(
-        Math.min(context.now() + limits.timeoutMillis(), reads.patientUntil(context.now())));
+    attempts.mayHaveUnseenCopyUntil(awaitsCopyUntil(context.now()));
+  }
+
+  /** Until when to allow for a copy that the tool had by this time. */
+  private long awaitsCopyUntil(long sentBy) {
+    return Math.min(sentBy + limits.timeoutMillis(), reads.patientUntil(sentBy));
+  }
+
+  private boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
+    long now = context.now();
+    if (reads.lostTrackAt() > 0) {
+      attempts.mayHaveUnseenCopyUntil(awaitsCopyUntil(reads.lostTrackAt()));
+    }
+    long lastNewsAt = rejected.sentAt - NEWS_OF_GUESSES_MILLIS;
+    if (conflict && context.node.gate().hadGuessesSince(target(), lastNewsAt)) {
+      attempts.mayHaveGuessedCopyUntil(awaitsCopyUntil(now));
+    }
+    return attempts.mayBeForACopy(rejected, conflict);
   }
 
   /** The worker keeps this time, so that a lost order or a dead worker never fails the step. */
@@ -422,7 +444,7 @@ public final class ReadCall implements Outlook.Call {
       case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
       case Outcome.Rejected(String reason, _) when retries.hasAbandonedOneAtTool() ->
           onFailed(attempt, reason, null);
-      case Outcome.Rejected(_, boolean conflict) when conflict && attempts.mayBeForACopy(attempt) ->
+      case Outcome.Rejected(_, boolean conflict) when mayBeForACopy(attempt, conflict) ->
           retries.awaitCopy(attempt.id, attempts.copyGoneBy(attempt, now), now);
       case Outcome.Rejected rejection -> {
         suspect = new SuspectRejection(reads, attempt, rejection);
@@ -469,8 +491,8 @@ public final class ReadCall implements Outlook.Call {
   }
 
   void onLost(ReadAttempt attempt) {
-    if (attempt.isAtTool()) {
-      mayHaveUnseenCopy();
+    if (attempt.isAtTool() || (attempt.overdue && !attempt.lost)) {
+      reads.loseTrack();
     }
     attempt.lost = true;
     if (!retired) {

@@ -8,6 +8,7 @@ import dev.forkline.core.shard.term.Pause;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Progress;
 import dev.forkline.runbook.CallLimits;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,14 @@ final class ReadRetries {
   private final WorkflowReads reads;
   private final CallLimits limits;
   private final ReadBudget budget;
+
+  /** Whether guesses may be what a call waits for that has queued since that time. */
+  private final LongPredicate queuesBehindGuesses;
+
+  /** The waits in its turn that no serial run would have had. */
+  private long excusedMillis;
+
+  private long turnAt = Alarms.NEVER;
   private long retryAt;
   private long queuedAt = Alarms.NEVER;
   private long poolEmptyAt = Alarms.NEVER;
@@ -43,7 +52,8 @@ final class ReadRetries {
   /** Until then, the gate takes that attempt only if the tool is answering. */
   private long restedAt;
 
-  ReadRetries(WorkflowReads reads, CallLimits limits) {
+  ReadRetries(WorkflowReads reads, CallLimits limits, LongPredicate queuesBehindGuesses) {
+    this.queuesBehindGuesses = queuesBehindGuesses;
     this.reads = reads;
     this.limits = limits;
     budget = new ReadBudget(limits.retryForMillis());
@@ -52,6 +62,7 @@ final class ReadRetries {
   /** The step's turn has come. No backoff from before holds it. */
   void takeTurn(long pollEndsAt, long now) {
     budget.takeTurn(pollEndsAt, now);
+    turnAt = now;
     retryAt = 0;
     timedOut = false;
     timeouts = 0;
@@ -93,6 +104,11 @@ final class ReadRetries {
   /** Another workflow's call has taken the step's turn since then, and brought nothing. */
   void waitedInVain(long since, long now) {
     budget.chargeCall(since, now);
+    excuse(since, now);
+  }
+
+  private void excuse(long since, long now) {
+    excusedMillis += Math.max(0, now - Math.max(since, turnAt));
   }
 
   /** An attempt ahead of the step's turn has failed, which is never the last. */
@@ -175,7 +191,9 @@ final class ReadRetries {
   }
 
   void leftQueue(long now) {
-    if (!limits.excusesQueueing() || isBehindItself()) {
+    if (queuedAt < now && !isBehindItself() && isBehindGuesses()) {
+      excuse(queuedAt, now);
+    } else if (!limits.excusesQueueing() || isBehindItself()) {
       budget.chargeWait(queuedAt, now);
     }
     queuedAt = Alarms.NEVER;
@@ -215,6 +233,10 @@ final class ReadRetries {
     return limits.tool().maxRate() > 0 && limits.tool().maxConcurrency() != 1 && !hasToken;
   }
 
+  private boolean isBehindGuesses() {
+    return queuedAt != Alarms.NEVER && queuesBehindGuesses.test(queuedAt);
+  }
+
   /**
    * Whether its time has run out in the queue, behind the attempt that it replaces. To wait on
    * would undo the step's time-out. If not, it is woken when that may be so.
@@ -242,9 +264,9 @@ final class ReadRetries {
     return failures > 0;
   }
 
-  /** For how long guesses had crowded it out by this time, as far as that is not charged. */
+  /** For how long guesses and others' calls had held it up by this time, which no poll pays for. */
   long crowdedMillis(long time) {
-    return Math.clamp(time - Math.min(time, crowdedSince), 0, CROWDED_MILLIS);
+    return excusedMillis + Math.clamp(time - Math.min(time, crowdedSince), 0, CROWDED_MILLIS);
   }
 
   Reply.@Nullable Retrying retrying(String step) {

@@ -78,6 +78,7 @@ public final class WorkflowReads {
   /** In serial mode, the latest term whose reply a step has used. Older calls came before it. */
   private long serialTerm;
 
+  private long lostWorkerAt;
   private @Nullable PausedVersions paused;
   private ReadsOwner owner;
   private Prefix prefix;
@@ -189,7 +190,8 @@ public final class WorkflowReads {
         effect == ToolEffect.READ || (effect == ToolEffect.LIVE_READ && !early),
         "only a plain read starts early",
         want.version());
-    if (!isCurrent(want.version())) {
+    // The third format cannot log the pause that a tool asks of an early read.
+    if (!isCurrent(want.version()) || (early && !context.hasFormat(Formats.FOURTH))) {
       return;
     }
     ReadCall call = call(step, want.version());
@@ -509,6 +511,16 @@ public final class WorkflowReads {
   /** How long a wait that no serial run would have made may last, if it begins then. */
   long patientUntil(long from) {
     return Backoff.patientUntil(from, prefix.deadline());
+  }
+
+  /** A worker has been lost that had one of its attempts open. */
+  void loseTrack() {
+    lostWorkerAt = context.now();
+  }
+
+  /** When a lost worker or leader may last have left a request of its own at a tool, or 0. */
+  long lostTrackAt() {
+    return Math.max(lostWorkerAt, startedAt() < context.seatedAt() ? context.seatedAt() : 0);
   }
 
   boolean hasDeadline() {

@@ -64,6 +64,11 @@ public final class Context {
     return now;
   }
 
+  /** When this leader began. */
+  public long seatedAt() {
+    return seatedAt;
+  }
+
   public void advanceTo(long time) {
     now = Math.max(now, time);
   }

@@ -2,6 +2,7 @@ package dev.forkline.core.guard.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.servers.ServerMail.PathView;
 import dev.forkline.core.guard.servers.ServerMail.View;
 import dev.forkline.core.protocol.Outcome;
@@ -17,10 +18,11 @@ class DroppedCallsTest {
 
   private int windowAt(long now) {
     var bent = new Capacity(100, 100, true, 0, 0);
-    var path = new PathView(0, 1_000, bent, bent);
+    var path = new PathView(0, 1_000, bent, bent, null);
     gate.take(
         "keeper",
-        new View("logs:80", now, 1, 0, 0, false, false, 130, bent, Map.of(PATH, path)),
+        new View(
+            "logs:80", now, 1, 0, 0, false, false, 130, bent, Map.of(PATH, path), 130, null, null),
         now);
     return gate.room(PATH, 0, false, now).window();
   }
@@ -28,8 +30,8 @@ class DroppedCallsTest {
   private void anOverdueCallEnds(Outcome outcome) {
     assertThat(windowAt(0)).isGreaterThan(100);
     ServerCall call = gate.enter(PATH, true, true, 0);
-    var _ = gate.report("keeper", 2_000);
-    call.end(outcome, 30_000);
+    var _ = gate.report("keeper", Formats.NEWEST, 2_000);
+    call.end(outcome, 30_000, 30_000);
   }
 
   @Test

@@ -21,11 +21,12 @@ class OverstatedLimitTest {
   private static int placesForGuesses(int failedAtLoad) {
     var own = new Capacity(10, 10, false, failedAtLoad, Long.MAX_VALUE);
     var server = new Capacity(1_000, 1_000, false, 0, 0);
-    var paths = Map.of("check", new ServerMail.PathView(70, 0, own, server));
+    var paths = Map.of("check", new ServerMail.PathView(70, 0, own, server, null));
     var gate = new ServerGate("gateway:80", () -> {});
     gate.take(
         "keeper",
-        new ServerMail.View("gateway:80", 0, 2, 500, 0, false, false, 1_000, server, paths),
+        new ServerMail.View(
+            "gateway:80", 0, 2, 500, 0, false, false, 1_000, server, paths, null, null, null),
         0);
     return gate.room("check", 100, false, 0).places();
   }

@@ -63,6 +63,16 @@ final class CountedGate implements CallGate {
   }
 
   @Override
+  public boolean hadGuessesSince(Target target, long time) {
+    return gate.hadGuessesSince(target, time);
+  }
+
+  @Override
+  public boolean queuesBehindGuesses(Target target, long queuedAt) {
+    return gate.queuesBehindGuesses(target, queuedAt);
+  }
+
+  @Override
   public boolean expectsRoom(Target target) {
     return gate.expectsRoom(target);
   }

@@ -88,6 +88,16 @@ final class LabGuard implements CallGate, LeaseProtocol.Cluster {
   }
 
   @Override
+  public boolean hadGuessesSince(Target target, long time) {
+    return guard.hadGuessesSince(target, time);
+  }
+
+  @Override
+  public boolean queuesBehindGuesses(Target target, long queuedAt) {
+    return guard.queuesBehindGuesses(target, queuedAt);
+  }
+
+  @Override
   public boolean expectsRoom(Target target) {
     return guard.expectsRoom(target);
   }

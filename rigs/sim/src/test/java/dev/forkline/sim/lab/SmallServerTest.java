@@ -2,7 +2,6 @@ package dev.forkline.sim.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,35 +23,11 @@ class SmallServerTest {
     assertThat(run.guessing().failed() + run.guessing().doubts()).isZero();
   }
 
-  /** Fifty namespaces have a budget of retries each, which together would keep the server down. */
-  @Test
-  void aServerThatABurstTakesPastItsTimeOutRecoversInBothModes() {
-    Comparison run = Comparison.of(Scenario.of(60195, Map.of("server.load", "0.95")), 3, false);
-
-    assertThat(run.parallel().failed()).isZero();
-    assertThat(run.guessing().failed()).isZero();
-  }
-
-  @Test
-  void guessesPutNoWriteInDoubtAtAServerThatDropsCallsOnceItsLimitIsDeclared() {
-    Comparison run = Comparison.of(Scenario.of(70481, Map.of("server.declared", "true")), 3, false);
-
-    assertThat(run.guessing().doubts()).isLessThanOrEqualTo(run.parallel().doubts());
-  }
-
   @Test
   void namespacesWithPathsOfTheirOwnStillShareTheServer() {
     Comparison run = compare("crowd", Map.of("server.own_paths", "true"));
 
     assertThat(run.p50()).isLessThan(1.05);
     assertThat(run.p99()).isLessThan(1.3);
-  }
-
-  @Test
-  @KnownBug("KN6")
-  void guessesPutNoWriteInDoubtAtAServerThatDropsCalls() {
-    Comparison run = Comparison.of(Scenario.of(70481, Map.of()), 3, false);
-
-    assertThat(run.guessing().doubts()).isLessThanOrEqualTo(run.parallel().doubts());
   }
 }

@@ -1,0 +1,30 @@
+package dev.forkline.core.guard.servers;
+
+import dev.forkline.core.guard.servers.ServerMail.View;
+
+/**
+ * The loads below which a server has room for a write.
+ *
+ * @param sure by what it has proved
+ * @param likely by all that it seems to have answered
+ */
+record WriteRoom(int sure, int likely) {
+  static WriteRoom of(View view) {
+    int brim = view.capacity().brim();
+    int shown = Math.min(view.shown(), brim == 0 ? Integer.MAX_VALUE : brim - 1);
+    int proved = view.proved() == null ? shown : Math.min(shown, view.proved());
+    return new WriteRoom(
+        Math.max(Math.min(proved, Capacity.FIRST_WINDOW), near(proved)),
+        Math.max(Capacity.FIRST_WINDOW, near(shown)));
+  }
+
+  /** A write leaves only once its intent is replicated, and the others' count is a moment old. */
+  private static int near(int load) {
+    return (int) (load - 1 - Math.sqrt(load) / 2);
+  }
+
+  /** Whether a write may find no room at this load, and would without so many guesses. */
+  boolean isTakenBy(int guesses, int load) {
+    return guesses > 0 && load >= sure && load - guesses < likely;
+  }
+}

@@ -1,0 +1,24 @@
+# KN6, KN27. Guesses put writes in doubt at a server that drops calls
+
+Found by the lab's sweep, as [F62](F62.md). It had become a limit of promise 5, and its test had been made to declare the server's size.
+
+- **Showed.** Seed 70481 had 3 writes in doubt under a steady load, where `parallel` had none.
+- **Causes.** A trace of each doubted write showed three. Dropped calls swelled the load that the server seemed to have answered: 112, for 97 slots. They also made a bend, and at a bend no write waited. And when a burst of confirmed calls came, the writes that were waiting for guesses were let go into it.
+- **Fix.** Writes go by [the proved load](HE2.md), at a bend too. Where a server takes such writes, guesses pass that load by a tenth at most. A write that guesses have held back, and that other calls have overtaken, waits for room for up to 30 s.
+- **Tests.** `DroppingServerTest` is the first test again, with default settings. `CrowdedServerTest.norDoCallsThatTheServerHasDropped` and the next fail without the fix.
+- **Cost.** The mean wait is 2% longer at the servers below. A write can wait longer when the load rises, also at a server that has room.
+
+We chose by 50 seeds from 70001 on, with a write and a server that drops calls or answers 503. One seed, a burst, has 15 to 24 of each sum but the third and fourth try's, so small differences are chance.
+
+| Rule | Doubts | Runs with more than `parallel` | Mean wait, s |
+| --- | --- | --- | --- |
+| `parallel` | 30 | | 9.84 |
+| Before | 35 | 8 | 7.94 |
+| The proved load for writes | 35 | 5 | 8.01 |
+| And for guesses | 36 | 7 | 7.91 |
+| Every write waits at a full server, until 5 s after the last guess | 92 | 12 | 8.43 |
+| The same for 15 s | 112 | 12 | 8.80 |
+| The fix, with 15 s and no cap on guesses | 45 | 7 | 8.27 |
+| The fix | 37 | 5 | 8.12 |
+
+We had expected that holding every write would be the safest. It only gathers them, and they then fill the server themselves.
