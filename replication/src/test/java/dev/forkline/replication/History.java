@@ -7,8 +7,11 @@ import java.util.Map;
 
 /** Checks, over a whole test, that all replicas apply one sequence and each term has one leader. */
 final class History {
+  /** A group that is founded anew counts its terms anew. */
+  private record Term(int generation, long number) {}
+
   private final List<String> sequence = new ArrayList<>();
-  private final Map<Long, String> leaders = new HashMap<>();
+  private final Map<Term, String> leaders = new HashMap<>();
   private final Map<Long, String> senders = new HashMap<>();
   private final List<String> violations = new ArrayList<>();
 
@@ -21,8 +24,8 @@ final class History {
     }
   }
 
-  synchronized void led(String node, long term) {
-    String other = leaders.put(term, node);
+  synchronized void led(String node, int generation, long term) {
+    String other = leaders.put(new Term(generation, term), node);
     check(other == null, "term " + term + " was led by " + other + " and then by " + node);
   }
 

@@ -110,7 +110,7 @@ final class Ledger implements Machine {
   @Override
   public void leading(long newTerm) {
     history.check(term == -1, node + " leads twice without being deposed");
-    history.led(node, newTerm);
+    history.led(node, log.generation(), newTerm);
     term = newTerm;
   }
 
