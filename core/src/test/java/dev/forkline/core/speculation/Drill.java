@@ -88,6 +88,7 @@ final class Drill implements Catalog {
   String input = "{}";
 
   private final Map<String, Json> tools = new HashMap<>();
+  private final Map<String, Tool> redefined = new HashMap<>();
   private final Json runbook;
   private final Map<String, Function<String, String>> answers = new HashMap<>();
   private final Map<String, LongSupplier> latencies = new HashMap<>();
@@ -117,7 +118,9 @@ final class Drill implements Catalog {
   }
 
   void redefine(String tool) {
-    tools.put(Tool.of(json(tool)).name(), json(tool));
+    Tool latest = Tool.of(json(tool));
+    tools.put(latest.name(), json(tool));
+    redefined.put(latest.name(), latest);
   }
 
   Drill takes(String step, LongSupplier millis) {
@@ -211,7 +214,7 @@ final class Drill implements Catalog {
 
   @Override
   public @Nullable Tool tool(String namespace, String name) {
-    return null;
+    return redefined.get(name);
   }
 
   @Override

@@ -58,6 +58,31 @@ class PoolValuesTest {
         .noneMatch(args -> args.contains("cart"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"acme, 1", "zeta, 0"})
+  void aWorkflowThatSeesAToolMoveStopsGuessing(String pool, int guesses) {
+    var drill =
+        new Drill(
+            """
+            steps:
+              - {id: first, tool: acme}
+              - {id: barrier, tool: scale}
+              - {id: a, tool: logs}
+              - {id: b, tool: logs, args: {of: "${{ steps.a.name }}"}}
+            """);
+    drill.answers("a", "{'name':'cart'}").train(10);
+    drill.answers(
+        "first",
+        _ -> {
+          drill.redefine(
+              "{'kind':'tool','name':'acme','effect':'read','url':'http://127.0.0.1/','pool':'%s'}"
+                  .formatted(pool));
+          return "{}";
+        });
+
+    assertThat(drill.run().guessed()).hasSize(guesses);
+  }
+
   @Test
   void aGuessEchoesNothingOfAnotherPool() {
     var drill =
