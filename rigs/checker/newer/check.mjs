@@ -567,7 +567,7 @@ function endings({ record, rule, triesOf, callsOf }, name, final) {
     rule(
       "an answered cancel holds",
       ended(answer.state.status)
-        ? same(final, answer.state)
+        ? sameEnd(final, answer.state)
         : final.cancelled && final.status !== "completed" && final.status !== "failed",
       () => `${name} is ${final.status}, after ${brief(answer)}`,
     );

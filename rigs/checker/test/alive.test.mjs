@@ -48,6 +48,17 @@ test("a forgery is caught in each workload", () => {
   assert.ok(doctor([load], ["V2", "V15", "V19", "V39", "V41", "V57", "V82", "V90", "V109"]));
 });
 
+test("a notice may be delivered after a cancel has shown the end, but nothing else may change", () => {
+  const brokenWith = (change) => {
+    const record = load();
+    for (const { verb, state } of [...record.tries, ...record.newer.tries])
+      if (verb === "cancel" && state?.ended_at) Object.assign(state, change);
+    return check(record).rules.get("an answered cancel holds").broken;
+  };
+  assert.deepEqual(brokenWith({ undelivered_notices: [{ tool: "notice", status: "sending" }] }), []);
+  assert.notDeepEqual(brokenWith({ error: "another" }), []);
+});
+
 test("a backoff is not charged to retry_for from where a stopped coordinator cut it short", () => {
   const stallWith = (span, arrived) => {
     const history = historyOf({ spans: [span], lags: [], toolLags: [], episodes: [], canaries: [] });
