@@ -178,4 +178,20 @@ class SignalledWorkerTest {
     assertThat(site.run("effect: read, retry_for: 0s").at("/steps/0/output/q").asText())
         .endsWith("; x");
   }
+
+  @Test
+  void asAContainersFirstProcessItReapsWhatItsCommandsLeave() throws Exception {
+    assumeTrue(new ProcessBuilder("unshare", "-pf", "--mount-proc", "true").start().waitFor() == 0);
+    String script =
+        "(sleep 0.2 & echo $! >orphan); while [ -e /proc/$(<orphan) ]; do sleep 0.1; done; exit 5";
+    site.launch(
+        site.configure(script, "effect: write, run: [./it], failed: [5]"),
+        List.of(),
+        "unshare",
+        "-pf",
+        "--mount-proc",
+        "--kill-child");
+
+    assertThat(site.run("effect: write, timeout: 40s").get("status").asText()).isEqualTo("failed");
+  }
 }

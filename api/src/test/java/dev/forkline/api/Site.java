@@ -49,9 +49,9 @@ final class Site implements AutoCloseable {
     return worker;
   }
 
-  Process launch(Path config, List<String> options, String... variables) throws IOException {
+  Process launch(Path config, List<String> options, String... wordsOfEnv) throws IOException {
     var words = new ArrayList<>(List.of("env"));
-    words.addAll(List.of(variables));
+    words.addAll(List.of(wordsOfEnv));
     words.add(System.getProperty("java.home") + "/bin/java");
     words.addAll(WorkerMain.JVM_FLAGS);
     words.addAll(options);

@@ -22,6 +22,7 @@ final class Linux {
 
   private static final int O_CLOEXEC = 0x80000;
   private static final int MFD_CLOEXEC = 1;
+  private static final int WNOHANG = 1;
   private static final long PIDFD_OPEN = 434;
   private static final long PIDFD_GET_INFO = 0xC040FF0BL;
   private static final long PIDFD_INFO_EXIT = 8;
@@ -41,6 +42,9 @@ final class Linux {
       Linker.nativeLinker().defaultLookup().find("memfd_create").isEmpty()
           ? null
           : function("memfd_create", List.of(ADDRESS, JAVA_INT));
+
+  private static final MethodHandle WAIT =
+      function("waitpid", List.of(JAVA_INT, ADDRESS, JAVA_INT));
 
   private Linux() {}
 
@@ -77,6 +81,10 @@ final class Linux {
   /** Returns false if the process has gone, or is another user's. */
   static boolean signal(int pid, int signal) {
     return call(KILL, pid, signal) == 0;
+  }
+
+  static void reapIfEnded(int child) {
+    call(WAIT, child, MemorySegment.NULL, WNOHANG);
   }
 
   /** The descriptors to read from and to write to. */
