@@ -97,7 +97,7 @@ class StdioServersTest {
     site.start(server("", first, "echo >go; wait; answer true"), COMMAND);
     site.run(FIRST);
 
-    site.run(SECOND);
+    assertThat(site.run(SECOND).at("/in_doubt/reason").asText()).contains("reports an error");
 
     assertThat(site.runs("service")).isTrue();
   }

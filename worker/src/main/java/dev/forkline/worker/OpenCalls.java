@@ -3,6 +3,8 @@ package dev.forkline.worker;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
@@ -244,6 +246,11 @@ final class OpenCalls {
   }
 
   private static byte[] encode(@Nullable Link link, FromWorker report) {
+    if (report instanceof FromWorker.WriteOpen open && open.reason() != null) {
+      // A pool's link does not follow its cluster's format, but a gateway reads its own.
+      int format = Math.min(requireNonNull(link).peer().format(), Formats.FIFTH);
+      return Codec.encode(new Uplink.Report(open.inFormat(format)), format);
+    }
     return requireNonNull(link).encode(new Uplink.Report(report));
   }
 

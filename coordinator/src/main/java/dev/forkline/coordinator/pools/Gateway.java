@@ -151,6 +151,8 @@ final class Gateway implements Link.Handler {
     PoolLink worker = requireNonNull(byLink.get(link));
     switch (read(worker, bytes, bytes.length)) {
       case Uplink.Heartbeat beat -> onHeartbeat(worker, beat);
+      case Uplink.Report(FromWorker.WriteOpen open) ->
+          report(worker.id, open.inFormat(trust.catalog().format()));
       case Uplink.Report(var report) -> report(worker.id, report);
       case Uplink.Fingerprint told when told.digest().length() <= 64 ->
           peers

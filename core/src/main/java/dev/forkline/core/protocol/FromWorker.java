@@ -100,11 +100,25 @@ public sealed interface FromWorker {
    * Answers {@link ToWorker.Inquire} while the attempt is open at the tool.
    *
    * @param toolMillis how much of its time-out has been used, if {@link ToolCall#wantsTimes} asked
+   * @param reason set once it has ended unknown, while its worker cannot stop what may be making it
    */
-  record WriteOpen(CallId call, WriteId write, @Since(Formats.THIRD) @Nullable Long toolMillis)
+  record WriteOpen(
+      CallId call,
+      WriteId write,
+      @Since(Formats.THIRD) @Nullable Long toolMillis,
+      @Since(Formats.FIFTH) @Nullable String reason)
       implements FromWorker {
+    public WriteOpen(CallId call, WriteId write, @Nullable Long toolMillis) {
+      this(call, write, toolMillis, null);
+    }
+
     public WriteOpen(CallId call, WriteId write) {
       this(call, write, null);
+    }
+
+    /** Before the fifth format, its leader takes it for a time-out. */
+    public WriteOpen inFormat(int format) {
+      return format >= Formats.FIFTH ? this : new WriteOpen(call, write, toolMillis);
     }
 
     @Override

@@ -44,8 +44,9 @@ public final class ReportBounds {
       case FromWorker.WriteEnded(var call, var write, var outcome, long took, var age) ->
           new FromWorker.WriteEnded(
               call, write, outcome(outcome), millis(took), optionalMillis(age));
-      case FromWorker.WriteOpen(var call, var write, var open) ->
-          new FromWorker.WriteOpen(call, write, optionalMillis(open));
+      case FromWorker.WriteOpen(var call, var write, var open, var why) ->
+          new FromWorker.WriteOpen(
+              call, write, optionalMillis(open), why == null ? null : reason(why));
       case FromWorker.Holding(int shard, long term, var held, var open, _) ->
           new FromWorker.Holding(
               shard,

@@ -68,8 +68,8 @@ public final class WorkerState {
       case WorkerEvent.WriteLeft(var call) -> attempts.left(call, now);
       case WorkerEvent.WriteOverdue(var call, long timeoutMillis) ->
           attempts.overdue(call, timeoutMillis, now);
-      case WorkerEvent.WriteOutlived(var call, long timeoutMillis, _) ->
-          attempts.outlived(call, timeoutMillis, now);
+      case WorkerEvent.WriteOutlived(var call, long timeoutMillis, var reason) ->
+          attempts.outlived(call, timeoutMillis, reason, now);
       case WorkerEvent.ClusterChanged() -> {
         leaders.forget();
         reads.forgetAll();

@@ -66,7 +66,8 @@ final class WriteAttempts {
   }
 
   boolean allAcknowledged() {
-    return attempts.values().stream().allMatch(attempt -> attempt.acknowledged || attempt.outlived);
+    return attempts.values().stream()
+        .allMatch(attempt -> attempt.acknowledged || attempt.outlived != null);
   }
 
   void released(String from, ToWorker.Release release, boolean draining, long now) {
@@ -124,10 +125,10 @@ final class WriteAttempts {
   }
 
   /** Its leader goes on hearing that it is overdue, but the worker no longer waits for it. */
-  void outlived(CallId call, long timeoutMillis, long now) {
+  void outlived(CallId call, long timeoutMillis, String reason, long now) {
     Attempt attempt = attempts.get(call);
-    if (attempt != null && attempt.outcome == null && !attempt.outlived) {
-      attempt.outlived = true;
+    if (attempt != null && attempt.outcome == null && attempt.outlived == null) {
+      attempt.outlived = reason;
       open--;
       overdue(call, timeoutMillis, now);
     }
@@ -138,8 +139,8 @@ final class WriteAttempts {
     if (attempt == null) {
       return;
     }
-    if (attempt.outlived) {
-      attempt.outlived = false;
+    if (attempt.outlived != null) {
+      attempt.outlived = null;
     } else if (attempt.outcome == null) {
       open--;
     } else {
@@ -217,7 +218,10 @@ final class WriteAttempts {
     long tookMillis;
     long repeatAt;
     boolean acknowledged;
-    boolean outlived;
+
+    /** Why it has ended unknown, while that must not be reported as its end. */
+    @Nullable String outlived;
+
     boolean ofAnotherCluster;
     boolean tellsAge;
     boolean tellsTimes;
@@ -251,7 +255,8 @@ final class WriteAttempts {
           ? new FromWorker.WriteOpen(
               call,
               write,
-              tellsTimes ? Math.max(leastToolMillis, openMillis(now) - leftAfterMillis) : null)
+              tellsTimes ? Math.max(leastToolMillis, openMillis(now) - leftAfterMillis) : null,
+              outlived)
           : new FromWorker.WriteEnded(
               call, write, told, tookMillis, tellsAge ? now - endedAt : null);
     }

@@ -230,6 +230,13 @@ public final class WriteDriver {
         });
   }
 
+  /** Its outcome is unknown, and its sender has not stopped. */
+  void onOutlived(CallId call, String reason) {
+    if (state.stage() instanceof Write.Stage.Released r && r.attempt().call().equals(call)) {
+      change(machine -> machine.onOverdue(reason, context.now()));
+    }
+  }
+
   /** Once the log has it, any worker can make a resend, and so the original may leave. */
   void onDigest(WorkerId worker, Uplink.Fingerprint told) {
     Write.Attempt original = state.original();

@@ -209,6 +209,9 @@ public final class Writes {
     WriteDriver delivery = deliveries.get(open.write());
     if (delivery != null) {
       delivery.senders().onOpen(open.call(), open.toolMillis());
+      if (open.reason() != null) {
+        delivery.onOutlived(open.call(), open.reason());
+      }
     }
   }
 
