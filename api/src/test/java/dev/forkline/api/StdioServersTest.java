@@ -103,6 +103,20 @@ class StdioServersTest {
   }
 
   @Test
+  void norHasItWhileTheChildOfAHelperThatEndedWithItsServerRuns() throws IOException {
+    String first =
+        "exec 7> >(exec setsid bash -c 'echo >ready; read -r; sleep 600 & echo $! >child; read -r' &>/dev/null); answer";
+    site.start(
+        server("", first, "echo >&7; until [ -s child ]; do sleep 0.05; done; answer true"),
+        COMMAND);
+    site.run(FIRST);
+    site.awaitLine("ready");
+
+    assertThat(site.run(SECOND).at("/in_doubt/sender_stopped").toString())
+        .isEqualTo(String.valueOf(!site.runs("child")));
+  }
+
+  @Test
   void aServiceHoldsUpNoDrain() throws Exception {
     Process worker =
         site.startApart(

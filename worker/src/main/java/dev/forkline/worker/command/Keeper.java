@@ -49,7 +49,13 @@ final class Keeper {
   /** It waits for no answer: the pipe keeps the line, whatever becomes of the worker. */
   void tell(Will will, @Nullable ProcessFile program) throws IOException {
     String until = "0 0";
-    if (will.wish() instanceof Will.AwaitExit(long dueAt) && will.tree() != null) {
+    Long dueAt =
+        switch (will.wish()) {
+          case Will.AwaitExit(long at) -> at;
+          case Will.Close() -> System.nanoTime();
+          case Will.AwaitAnswer _, Will.Kill _ -> null;
+        };
+    if (dueAt != null && will.tree() != null) {
       double uptime = Double.parseDouble(Files.readString(UPTIME).split(" ", 2)[0]);
       until =
           will.tree().leader().pid() + " " + (long) (uptime + (dueAt - System.nanoTime()) / 1e9);

@@ -61,7 +61,7 @@ final class KeeperMain {
       }
       case Will.Close() -> {
         drain(OUTPUT);
-        if (will.hasInput()) {
+        if (will.hasInput() && will.tree() == null) { // Or else its keeper has closed it.
           INPUT.close();
         }
         tree.killOnceClosed();

@@ -11,7 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,18 +74,39 @@ record ProcessTree(
   /** Completes once none of it runs. It holds no thread meanwhile. */
   CompletableFuture<Boolean> whenGone() {
     var gone = new CompletableFuture<Boolean>();
-    watch(gone);
+    watch(own, gone);
     return gone;
   }
 
-  private void watch(CompletableFuture<Boolean> gone) {
+  /** Also keeps those that have ended, since their sessions may go on. */
+  ProcessTree withAllThatRuns() {
+    return with(members(new ProcessTable(), own));
+  }
+
+  private ProcessTree with(List<ProcessEntry> others) {
+    return new ProcessTree(
+        leader, Set.copyOf(Sets.union(own, idsOf(others))), spared, takesOrphans);
+  }
+
+  private void watch(Set<Identity> running, CompletableFuture<Boolean> gone) {
+    Executor later =
+        CompletableFuture.delayedExecutor(
+            WATCH_MILLIS, TimeUnit.MILLISECONDS, ProcessSession.PIPES);
+    if (running.stream().allMatch(Identity::runs)) {
+      later.execute(() -> watch(running, gone));
+      return;
+    }
     // One look can miss a child that is just being made.
-    ProcessTree left = own.stream().allMatch(Identity::runs) ? this : started().started();
-    if (left.own.isEmpty()) {
+    List<ProcessEntry> left =
+        Stream.generate(ProcessTable::new)
+            .limit(2)
+            .flatMap(table -> members(table, Sets.union(own, running)).stream())
+            .toList();
+    if (left.isEmpty()) {
       gone.complete(true);
     } else {
-      CompletableFuture.delayedExecutor(WATCH_MILLIS, TimeUnit.MILLISECONDS, ProcessSession.PIPES)
-          .execute(() -> left.watch(gone));
+      ProcessTree next = with(left.stream().filter(it -> it.session() == it.id().pid()).toList());
+      later.execute(() -> next.watch(idsOf(left), gone));
     }
   }
 
@@ -154,16 +177,17 @@ record ProcessTree(
     return List.copyOf(table.from(roots, (_, child) -> members.contains(child)));
   }
 
-  /** A child that has made a session of its own is found only through its parent. */
+  /** Those that are known, all in the sessions that they have made, and their descendants. */
   private Set<ProcessEntry> kin(ProcessTable table, Set<Identity> known) {
-    // No process gets the number of a session until all of that has ended.
-    boolean reused =
-        !table.where(it -> it.id().pid() == leader.pid() && !it.id().equals(leader)).isEmpty();
+    Set<Integer> sessions = new HashSet<>();
+    if (takesOrphans) {
+      Set<Identity> makers = Sets.union(known, Set.of(leader));
+      makers.forEach(it -> sessions.add(it.pid()));
+      // No process gets the number of a session until all of that has ended.
+      table.where(it -> !makers.contains(it.id())).forEach(it -> sessions.remove(it.id().pid()));
+    }
     return table.from(
-        table.where(
-            it ->
-                known.contains(it.id())
-                    || (it.session() == leader.pid() && takesOrphans && !reused)));
+        table.where(it -> known.contains(it.id()) || sessions.contains(it.session())));
   }
 
   private static Set<Identity> idsOf(Collection<ProcessEntry> processes) {

@@ -107,6 +107,10 @@ final class StdioServer {
 
   /** Returns once it has gone, with all that its last request is known to have started. */
   void kill() throws InterruptedException {
+    // A helper may exit with it, and nothing would then lead to its children.
+    ofLastRequest =
+        new ProcessTree.NextCall(
+            ofLastRequest.alone(), ofLastRequest.withHelpers().withAllThatRuns());
     session.kill(ofLastRequest.alone());
   }
 

@@ -19,7 +19,9 @@ done 2>/dev/null
 cat <&4 5>&- 2>/dev/null &
 if [ "$2" != 0 ]; then
   # Most programs end by themselves and leave nothing, so they need no JVM.
+  exec 5>&-
   cat <&3 2>/dev/null &
+  [ "$1" = false ] || sleep 2 # An idle server exits at the end of its input.
   while [ -e "/proc/$2/exe" ] && read -r now _ </proc/uptime && [ "${now%.*}" -lt "$3" ]; do
     sleep 0.2
   done
