@@ -18,8 +18,8 @@ Deliveries of one write that the tool applied before it hung up, after a read, w
 | nginx with `keepalive` | None | 2 | 2 | 2 | 2 | 2 |
 | tinyproxy 1.11, Privoxy 3.0 | Any port | 1 | 1 | 1 | It hangs | 1 |
 
-- **Wrong guesses.** The first fix fell back for every proxy. The second gave Squid an empty body in chunks, but Squid hands that on with a length of 0, which its parent repeats. So the last chunk now waits for the tool's `100 Continue`.
+- **Wrong guesses.** The first fix fell back for every proxy. The second gave Squid an empty body in chunks, but Squid hands that on with a length of 0, which its parent repeats. The third held the last chunk back until the tool's `100 Continue`, which was [NW4 and NW5](NW4.md).
 - **Not chosen.** Refusing every write without a tunnel would stop working PUTs and DELETEs behind three proxies as shipped. Trusting tinyproxy and Privoxy would fail before a parent, and they refuse a tunnel only when told to.
 - **What no worker can see.** A balancer in front of the tool, such as that nginx, repeats a PUT also with a tunnel or with no proxy. To the worker it is the tool: the bytes are those of a tool that answers 404.
-- **Cost.** One more round trip to the proxy. Behind any other proxy that gives no tunnel, such writes fail unsent. Behind these three, a true refusal needs a person, and the tool must take an empty body in chunks.
+- **Cost.** One more round trip to the proxy. Behind any other proxy that gives no tunnel, such writes fail unsent. Behind these three, a true refusal needs a person, and the tool must take a line break for an empty body.
 - **Test.** `CallerTest.aWriteArrivesOnceThroughAnyProxyThatGivesNoTunnel` and its neighbours. With a real worker behind each of the eight, no GET, PUT or DELETE arrived twice.

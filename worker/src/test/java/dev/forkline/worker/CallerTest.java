@@ -193,25 +193,34 @@ class CallerTest {
 
   @ParameterizedTest
   @ValueSource(strings = {SQUID, "Server: Apache/2.4", "Server: ATS/9.2"})
-  void aProxyThatRepeatsNoBodyIsGivenOneThatEndsOnlyOnceTheToolAsks(String header)
+  void aProxyThatRepeatsNoBodyIsGivenAByteOfOne(String header) throws Exception {
+    proxyHeader = header;
+
+    assertThat(writeThroughProxy("DELETE", 403, 200)).isInstanceOf(Outcome.Succeeded.class);
+    assertThat(server.seen.get(1).body()).isEqualTo("\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "200, true, body: null, 0",
+    "403, true, body: null, 1",
+    "403, false, body: null, 0",
+    "403, true, form: {}, -1"
+  })
+  void squidGetsNoEmptyPostEither(int toConnect, boolean squid, String field, int bytes)
       throws Exception {
     server.script =
-        request -> {
-          if (request.line().startsWith("CONNECT")) {
-            request.reply(403, "", header);
-          } else if (request.line().startsWith("DELETE")) {
-            request.write("HTTP/1.1 100 Continue\r\n\r\n".repeat(2));
-          } else {
-            request.reply(200, "{}");
-          }
-        };
+        request ->
+            request.reply(
+                request.line().startsWith("CONNECT") ? toConnect : 200,
+                "",
+                squid ? SQUID : proxyHeader);
 
-    assertThat(writeThroughProxy("DELETE")).isInstanceOf(Outcome.Succeeded.class);
-    assertThat(server.seen.get(1).headers())
-        .containsEntry("Transfer-Encoding", "chunked")
-        .containsEntry("Expect", "100-continue")
-        .doesNotContainKey("Content-Length");
-    assertThat(server.seen.get(2).line()).isEqualTo("0");
+    assertThat(writeThroughProxy("POST", field))
+        .asString()
+        .startsWith(bytes < 0 ? "NotApplied" : "Succeeded");
+    assertThat(server.seen.getFirst().line()).startsWith("CONNECT");
+    assertThat(server.seen.size() == 1 ? -1 : server.seen.get(1).body().length()).isEqualTo(bytes);
   }
 
   @ParameterizedTest
@@ -318,6 +327,32 @@ class CallerTest {
 
     assertThat(ended.get()).asString().startsWith(outcome);
     assertThat(server.seen).hasSize(requests);
+  }
+
+  @Test
+  void norIsAJobsEarlySubmit() throws Exception {
+    server.script =
+        request ->
+            request.reply(
+                request.line().startsWith("POST") ? 303 : 200, "{\"id\": 1}", "Location: /a");
+    Json tool =
+        StandInLeader.tool(
+            "read",
+            server.url(),
+            "timeout: 10m",
+            "job: {id: 'body.?no', done: 'true', poll: {path: '/${{ job_id }}'}}");
+    var ended = new CompletableFuture<Outcome>();
+
+    caller(Map.of())
+        .read(
+            call(tool, null).wantingAge(),
+            SEND_BY,
+            ReplyRoom.unlimited(),
+            new CompletableFuture<>(),
+            _ -> {},
+            ended::complete);
+
+    assertThat(ended.get()).isEqualTo(Outcome.awaitingItsTurn());
   }
 
   @Test

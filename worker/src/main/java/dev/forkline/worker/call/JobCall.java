@@ -171,7 +171,9 @@ final class JobCall implements JobMachine.Shell {
                   pass,
                   new Verdicts(asked, dialect, args, false, used),
                   ofPage -> RequestBuilder.build(asked, dialect, ofPage, key, id, used::get),
-                  new Redirects(request == JobRequest.CANCEL ? id.asText() : null, false),
+                  new Redirects(
+                      request == JobRequest.CANCEL ? id.asText() : null,
+                      request == JobRequest.SUBMIT && call.isEarly() && !tool.isUncached()),
                   request == JobRequest.FETCH ? Verdicts::fetched : this::read,
                   askedToWait,
                   sendBy,

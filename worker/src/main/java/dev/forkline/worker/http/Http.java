@@ -113,7 +113,7 @@ public final class Http {
     }
     ToolTls tls = order.origin().tls();
     Address to = order.origin().address();
-    boolean tunnels = order.isWriteThatAProxyMayRepeat();
+    boolean tunnels = order.wantsATunnel();
     if (!tunnels && (tls == null || tls.needsGeneral(to))) {
       exchange(order, connection(order, addresses), halfTime, tap, listener);
       return;
@@ -129,15 +129,18 @@ public final class Http {
         tap,
         ending -> {
           TunnelRefusal refusal = first.refusal();
-          if (!(ending instanceof RequestEnding.NoConnection(String why))
+          if (!(ending instanceof RequestEnding.NoConnection)
               || (tls == null ? refusal == TunnelRefusal.UNREACHED : !tls.needsGeneral(to))) {
             listener.accept(ending);
-          } else if (tls != null || order.sending().isDeduplicated()) {
-            exchange(order, connection(order, addresses), halfTime, tap, listener);
-          } else if (refusal.passesOnce(order.request().method())) {
-            exchange(order.withSomeBody(), connection(order, addresses), halfTime, tap, listener);
+            return;
+          }
+          Order again =
+              tls != null || order.sending().isDeduplicated() ? order : refusal.passedOnce(order);
+          if (again == null) {
+            listener.accept(
+                new RequestEnding.NoConnection(TunnelRefusal.ADVICE + ending.summary()));
           } else {
-            listener.accept(new RequestEnding.NoConnection(TunnelRefusal.ADVICE + why));
+            exchange(again, connection(order, addresses), halfTime, tap, listener);
           }
         });
   }

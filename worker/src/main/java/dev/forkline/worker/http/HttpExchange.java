@@ -8,14 +8,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
@@ -64,7 +62,6 @@ final class HttpExchange {
   private @Nullable ChannelFuture writing;
   private @Nullable HttpResponse head;
   private long declaredBytes;
-  private boolean owesLastChunk;
 
   HttpExchange(
       Order order,
@@ -130,8 +127,7 @@ final class HttpExchange {
       if (write) {
         sending.leftBy(this);
       }
-      owesLastChunk = HttpUtil.isTransferEncodingChunked(request);
-      writing = connection.write(owesLastChunk ? headOf(request) : request, write);
+      writing = connection.write(request, write);
     }
   }
 
@@ -147,10 +143,7 @@ final class HttpExchange {
       // A 1xx is not the reply, which comes after it.
       head = response.status().code() < 200 ? null : response;
       declaredBytes = HttpUtil.getContentLength(response, 0L);
-      if (owesLastChunk) {
-        owesLastChunk = false;
-        connection.endBody();
-      }
+
       if (response.status().codeClass() == HttpStatusClass.SUCCESS) {
         if (!isWritten()) {
           hangUp(new RequestEnding.Broken("the tool answered before the request was all sent"));
@@ -274,11 +267,6 @@ final class HttpExchange {
     }
   }
 
-  private static HttpRequest headOf(HttpRequest whole) {
-    return new DefaultHttpRequest(
-        whole.protocolVersion(), whole.method(), whole.uri(), whole.headers());
-  }
-
   private FullHttpRequest encode(ToolRequest request) {
     var method = HttpMethod.valueOf(request.method());
     var encoded =
@@ -299,8 +287,7 @@ final class HttpExchange {
       encoded.setUri("http://" + origin.authority() + request.target());
       requireNonNull(origin.proxy()).authorize(headers);
     }
-    if ((request.body().length > 0 || !method.equals(HttpMethod.GET))
-        && !HttpUtil.isTransferEncodingChunked(encoded)) {
+    if (request.body().length > 0 || !method.equals(HttpMethod.GET)) {
       headers.setInt("Content-Length", request.body().length);
     }
     if (write) {

@@ -2,7 +2,7 @@ package dev.forkline.worker.http;
 
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.tool.ToolRequest;
-import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request to send. Times are on the worker's clock.
@@ -49,31 +49,38 @@ public record Order(
     return timeoutAt + room.waitedMillis();
   }
 
-  /** HTTP lets a proxy send any other method again, if its own connection to the tool breaks. */
-  boolean isWriteThatAProxyMayRepeat() {
-    return write
-        && origin.proxy() != null
-        && origin.tls() == null
-        && !request.method().equals("POST")
-        && !request.method().equals("PATCH");
+  /** Squid also sends a POST to its next server, unless it has passed on a byte of its body. */
+  boolean wantsATunnel() {
+    return isPlainWriteByProxy() && (isIdempotent() || request.body().length == 0);
   }
 
-  /**
-   * An empty body counts as one if it comes in chunks. Its end waits until the tool asks for it, or
-   * one proxy would hand the next a request with none.
-   */
-  Order withSomeBody() {
+  /** HTTP lets a proxy send those again, if its own connection to the tool breaks. */
+  boolean isWriteThatAProxyMayRepeat() {
+    return isPlainWriteByProxy() && isIdempotent();
+  }
+
+  private boolean isPlainWriteByProxy() {
+    return write && origin.proxy() != null && origin.tls() == null;
+  }
+
+  private boolean isIdempotent() {
+    return !request.method().equals("POST") && !request.method().equals("PATCH");
+  }
+
+  /** An empty body becomes a line break. Null if its tool might store or parse that. */
+  @Nullable Order withSomeBody() {
     if (request.body().length > 0) {
       return this;
     }
-    var headers = new LinkedHashMap<>(request.headers());
-    headers.put("Transfer-Encoding", "chunked");
-    headers.put("Expect", "100-continue");
-    return then(
-        new ToolRequest(request.method(), request.target(), headers, request.body()),
-        write,
-        sendBy,
-        timeoutAt);
+    boolean typed = request.headers().keySet().stream().anyMatch("Content-Type"::equalsIgnoreCase);
+    return request.method().equals("PUT") || (typed && !isIdempotent())
+        ? null
+        : then(
+            new ToolRequest(
+                request.method(), request.target(), request.headers(), new byte[] {'\n'}),
+            write,
+            sendBy,
+            timeoutAt);
   }
 
   Order to(Origin routed) {

@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.proxy.ProxyConnectionEvent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
@@ -155,11 +154,6 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   void release() {
     holder = null;
-  }
-
-  /** For a request of which only the head was written. Its tool may have answered and gone. */
-  void endBody() {
-    var _ = requireNonNull(channel).writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
   }
 
   ChannelFuture write(HttpRequest request, boolean isWrite) {

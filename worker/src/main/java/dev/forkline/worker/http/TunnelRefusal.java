@@ -2,12 +2,15 @@ package dev.forkline.worker.http;
 
 import io.netty.handler.proxy.HttpProxyHandler.HttpProxyConnectException;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What a failure to connect shows of a proxy that was asked for a tunnel. */
 enum TunnelRefusal {
   /** The proxy or the tool cannot be reached. The plain way would fare no better. */
   UNREACHED,
-  /** Squid and Apache pass a body on as it comes, so they cannot send it again. */
+  /** It passes a body on as it comes, so it can send only a request without one again. */
+  SQUID,
+  /** Apache does too, and repeats no POST. */
   KEEPS_NO_BODY,
   /** Traffic Server does too, but repeats a GET or HEAD all the same. */
   REPEATS_ONLY_GETS,
@@ -29,13 +32,20 @@ enum TunnelRefusal {
     return switch (refusal.headers().get("Server", "").split("/", 2)[0]) {
       case "Apache" -> KEEPS_NO_BODY;
       case "ATS" -> REPEATS_ONLY_GETS;
-      default -> refusal.headers().contains("X-Squid-Error") ? KEEPS_NO_BODY : OTHER;
+      default -> refusal.headers().contains("X-Squid-Error") ? SQUID : OTHER;
     };
   }
 
-  /** Whether this proxy delivers such a request only once, if it has a body. */
-  boolean passesOnce(String method) {
-    return this == KEEPS_NO_BODY
-        || (this == REPEATS_ONLY_GETS && !method.equals("GET") && !method.equals("HEAD"));
+  /** The write in a form that this proxy delivers only once, or null if it has none. */
+  @Nullable Order passedOnce(Order write) {
+    if (this != SQUID && !write.isWriteThatAProxyMayRepeat()) {
+      return write;
+    }
+    return switch (this) {
+      case SQUID, KEEPS_NO_BODY -> write.withSomeBody();
+      case REPEATS_ONLY_GETS ->
+          write.request().method().matches("GET|HEAD") ? null : write.withSomeBody();
+      case UNREACHED, OTHER -> null;
+    };
   }
 }
