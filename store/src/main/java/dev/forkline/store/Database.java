@@ -183,38 +183,21 @@ final class Database implements AutoCloseable {
     ColumnFamilyHandle family = handle(from.family());
     // RocksDB rounds down to whole files. Rounding up makes sure that each round frees one.
     long files = Math.max(1, rocks.getLongProperty(family, "rocksdb.num-blob-files"));
-    try {
-      compactMoving(from, to, Math.min(1, shareOfFiles + 1.0 / files));
-    } finally {
-      moveBlobsOutOf(family, 0);
-    }
+    compactMoving(from, to, Math.min(1, shareOfFiles + 1.0 / files));
   }
 
-  /**
-   * Frees the blobs that were deleted in a range of the index, unless they cannot come to {@code
-   * worthBytes}. Only a compaction tells how many they are.
-   */
-  void reclaim(Key from, Key to, long worthBytes) throws RocksDBException {
-    ColumnFamilyHandle family = handle(from.family());
-    if (blobBytes(from.family()) > worthBytes) {
-      try {
-        compactMoving(from, to, 0);
-        if (rocks.getLongProperty(family, "rocksdb.live-blob-file-garbage-size") > worthBytes) {
-          compactMoving(from, to, 1);
-        }
-      } finally {
-        moveBlobsOutOf(family, RocksOptions.INDEX_BLOBS_MOVED);
-      }
-    }
+  /** Compacts a range, and moves no blob. Only that tells which of them are dead. */
+  void findDeadBlobs(Key from, Key to) throws RocksDBException {
+    compactMoving(from, to, 0);
   }
 
-  /** Writes a range of the index anew with all its blobs, so that nothing deleted is left. */
+  /** Writes a range anew with all its blobs, so that nothing deleted is left. */
   void rewrite(Key from, Key to) throws RocksDBException {
-    try {
-      compactMoving(from, to, 1);
-    } finally {
-      moveBlobsOutOf(handle(from.family()), RocksOptions.INDEX_BLOBS_MOVED);
-    }
+    compactMoving(from, to, 1);
+  }
+
+  long deadBlobBytes(Family family) throws RocksDBException {
+    return rocks.getLongProperty(handle(family), "rocksdb.live-blob-file-garbage-size");
   }
 
   long blobBytes(Family family) throws RocksDBException {
@@ -227,6 +210,8 @@ final class Database implements AutoCloseable {
     try (var options = new CompactRangeOptions()) {
       options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
       rocks.compactRange(family, from.bytes(), to.bytes(), options);
+    } finally {
+      moveBlobsOutOf(family, from.family() == Family.INDEX ? RocksOptions.INDEX_BLOBS_MOVED : 0);
     }
   }
 

@@ -117,7 +117,7 @@ final class Expiry {
    * Frees what settled writes, expired keys and programs, and all that has moved, still take, so
    * that no history goes in their place.
    */
-  void reclaim(long worthBytes) throws RocksDBException {
+  void reclaim(long worthBytes, CopyRoom room) throws RocksDBException {
     boolean hasDeadWrites = tables.writes.haveDeadRows.getAndSet(false);
     inChunks(this::dropKeys); // Its lock also waits for the batch that deleted those.
     if (hasDeadWrites) {
@@ -136,9 +136,13 @@ final class Expiry {
         database.compact(Family.INDEX);
         tables.dropped.set(true);
       }
-      compact(1);
+      compact(0);
     }
-    database.reclaim(Keys.ALL_APPLIED_KEYS, Keys.ALL_PROGRAMS.end(), worthBytes);
+    if (database.blobBytes(Family.INDEX) > worthBytes) {
+      database.findDeadBlobs(Keys.ALL_APPLIED_KEYS, Keys.ALL_PROGRAMS.end());
+    }
+    tables.deadBlobs.free(Keys.ALL_APPLIED_KEYS, Keys.ALL_PROGRAMS.end(), worthBytes, room);
+    tables.deadBlobs.free(Keys.ALL_HISTORY, Keys.ALL_HISTORY.end(), worthBytes, room);
   }
 
   /**
@@ -153,23 +157,18 @@ final class Expiry {
             return false;
           });
     }
-    if (tables.indexHasDeleted.get()) {
-      long blobBytes = database.blobBytes(Family.INDEX);
-      if (room.allows(blobBytes, 0)) {
-        tables.indexHasDeleted.set(false);
-        tables.files.countCopied(blobBytes);
-        try {
-          database.rewrite(Keys.ALL_APPLIED_KEYS, Keys.ALL_PROGRAMS.end());
-          database.rewrite(Keys.ALL_KEY_EXPIRIES, Keys.ALL_KEY_EXPIRIES.end());
-        } catch (RocksDBException e) {
-          tables.indexHasDeleted.set(true);
-          throw e;
-        }
-        tables.dropped.set(true);
+    boolean isClear = !tables.indexHasDeleted.getAndSet(false);
+    try {
+      if (!isClear
+          && tables.deadBlobs.rewrite(Keys.ALL_APPLIED_KEYS, Keys.ALL_PROGRAMS.end(), room)) {
+        database.rewrite(Keys.ALL_KEY_EXPIRIES, Keys.ALL_KEY_EXPIRIES.end());
         if (tables.spareReceiptBytes > 0) {
           SpareReceipts.count(tables);
         }
+        isClear = true;
       }
+    } finally {
+      tables.indexHasDeleted.compareAndSet(false, !isClear);
     }
   }
 
@@ -212,6 +211,7 @@ final class Expiry {
       movedFiringsFrom = Keys.firing(firing.alert()).end();
       if (!own.owns(firing.alert())) {
         change.delete(Keys.firing(firing.alert()));
+        change.delete(Keys.firingExpiry(firing.expiresAt(), firing.alert()));
         change.delete(Keys.deferred(firing.alert()));
         movedAny = true;
       }

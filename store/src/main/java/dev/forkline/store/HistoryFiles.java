@@ -202,7 +202,9 @@ final class HistoryFiles {
       current = old.stream().mapToLong(HistoryFile::keptBytes).sum() == keptBytes;
       if (current) {
         swap(old, copies);
-        old.stream().filter(file -> file.number < firstUnlinked).forEach(this::leaveToSnapshot);
+        old.stream()
+            .filter(file -> file.number < firstUnlinked)
+            .forEach(file -> leaveToSnapshot(file.keptBytes(), file.releasedBytes()));
       }
     }
     for (HistoryFile file : current ? old : copies) {
@@ -211,14 +213,10 @@ final class HistoryFiles {
     return current;
   }
 
-  private void leaveToSnapshot(HistoryFile replaced) {
-    copiedBytes.addAndGet(replaced.keptBytes());
-    erasedBytes.addAndGet(replaced.releasedBytes());
-  }
-
-  /** For a copy that the database has made. */
-  void countCopied(long bytes) {
-    copiedBytes.addAndGet(bytes);
+  /** For a file that has been replaced, here or by the database. */
+  void leaveToSnapshot(long keptBytes, long releasedBytes) {
+    copiedBytes.addAndGet(keptBytes);
+    erasedBytes.addAndGet(releasedBytes);
   }
 
   /** What is on the disk twice: in the last snapshot's files, and in their copies. */

@@ -169,6 +169,7 @@ public final class Stores implements AutoCloseable {
   }
 
   private void expire(boolean onlyOverBudget) {
+    measureRoom();
     List<ShardStore> charged = charged();
     Map<ShardStore, Long> sizes = sizes(charged, ShardStore::neededBytes);
     if (mostForOne(sizes) < Long.MAX_VALUE) {
@@ -209,9 +210,13 @@ public final class Stores implements AutoCloseable {
         .toList();
   }
 
-  private void thin(Map<ShardStore, Long> charged) {
+  private void measureRoom() {
     copyRoom.beside(
         sizes(shards.values(), ShardStore::uncopiedBytes).values().stream().reduce(0L, Long::sum));
+  }
+
+  private void thin(Map<ShardStore, Long> charged) {
+    measureRoom();
     var waiting = new ArrayList<ShardStore>();
     for (ShardStore store : unthinned) {
       thin(store, 0, waiting);

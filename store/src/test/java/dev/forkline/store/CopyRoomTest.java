@@ -2,14 +2,22 @@ package dev.forkline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Expiry copies what a file still holds, while a snapshot keeps the original. */
@@ -51,6 +59,38 @@ class CopyRoomTest extends StoreFixture {
   }
 
   @Test
+  void receiptsAreCopiedOutOfTheirFilesOnlyAsRoomAllowsAndNoHistoryPaysForTheWait()
+      throws Exception {
+    var random = new Random(1);
+    Facts ended = Facts.of("ended", 0);
+    for (int shard = 0; shard < 8; shard++) {
+      ShardStore each = stores.shard(shard);
+      each.restore(null);
+      ended.run(each, Json.NULL, 0);
+      for (int i = 0; i < 34; i++) {
+        var receipt =
+            new SharedKey.Receipt(Json.NULL, Facts.noise(random, 16 << 10), null, null, 0);
+        var holder = new WriteId(ended.key(), "n", "page", 0);
+        var key =
+            new SharedKey(
+                new KeyId("default", "page", "k" + i), holder, i % 5 == 0 ? 1 : DAY, receipt);
+        each.apply(new Batch(List.of(new Fact.KeyChanged(key))));
+      }
+      each.snapshot(directory.resolve("of " + shard));
+    }
+
+    expireAt(HOUR);
+
+    try (var tree = Files.walk(directory)) {
+      assertThat(bytesOf(tree.filter(it -> it.toString().endsWith(".blob"))))
+          .isLessThan(BUDGET_BYTES * 5 / 4);
+    }
+    for (int shard = 0; shard < 8; shard++) {
+      assertThat(stores.shard(shard).submission(ended.key())).isNotNull();
+    }
+  }
+
+  @Test
   void aStartDeletesTheWorkingFilesBeforeItWritesAny() throws Exception {
     fillTheBudget();
     stores.close();
@@ -77,16 +117,19 @@ class CopyRoomTest extends StoreFixture {
     return freeMib - copied.get() / MIB;
   }
 
-  /** A file with two names counts once. */
   private long bytesOfHistoryFiles(Path snapshot) throws IOException {
+    try (var linked = Files.list(snapshot);
+        var working = Files.list(directory.resolve("work/shard-0"))) {
+      return bytesOf(Stream.concat(linked, working).filter(HistoryFile::isOne));
+    }
+  }
+
+  /** A file with two names counts once. */
+  private static long bytesOf(Stream<Path> files) throws IOException {
     var sizes = new HashMap<Object, Long>();
-    for (Path home : new Path[] {snapshot, directory.resolve("work/shard-0")}) {
-      try (var files = Files.newDirectoryStream(home, HistoryFile::isOne)) {
-        for (Path file : files) {
-          BasicFileAttributes its = Files.readAttributes(file, BasicFileAttributes.class);
-          sizes.put(its.fileKey(), its.size());
-        }
-      }
+    for (Path file : files.toList()) {
+      BasicFileAttributes its = Files.readAttributes(file, BasicFileAttributes.class);
+      sizes.put(its.fileKey(), its.size());
     }
     return sizes.values().stream().reduce(0L, Long::sum);
   }

@@ -19,6 +19,8 @@ import dev.forkline.runbook.Json;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryTest extends StoreFixture {
   private final Random random = new Random(1);
@@ -213,14 +215,19 @@ class ExpiryTest extends StoreFixture {
     assertThat(store.list(Query.newest("default", 9))).isEmpty();
   }
 
-  @Test
-  void aHistoryThatWasPassedOverGoesOnceItsWriteHasThoughItsIdStays() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHistoryThatWasPassedOverGoesOnceItsWriteHasThoughItsIdStays(boolean restarts)
+      throws Exception {
     var noticing = Facts.of("noticing", 1);
     WriteId id = endWithANotice(noticing);
     store.expire(3 * HOUR, Ages.STEADY, HOUR, Long.MAX_VALUE);
     assertThat(store.submission(noticing.key())).isNotNull();
 
     store.apply(new Batch(List.of(new Fact.WriteForgotten(id))));
+    if (restarts) {
+      store.restore(snapshot("restart"));
+    }
     store.expire(3 * HOUR, Ages.STEADY, HOUR, Long.MAX_VALUE);
 
     assertThat(store.submission(noticing.key())).isNull();
