@@ -6,6 +6,7 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.term.ShardMail;
+import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import java.util.List;
@@ -155,6 +156,36 @@ class SharedKeyTest {
 
     assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'free'}");
     assertThat(story.get("held").steps().getFirst().sharedFrom()).isEqualTo("free");
+  }
+
+  @Test
+  void aClaimThatWasHeldIsNotMadeAgainAtALaterHold() {
+    Story story = twoPagers("");
+    story.endWrite(Story.success("{}"));
+    story.pass(11_000);
+    holdItsClaimOnTheWay(story, "held");
+    story.endWrite(Story.success("{}"));
+    story.pass(11_000);
+    int before = story.batches.size();
+
+    holdItsClaimOnTheWay(story, "later");
+
+    assertThat(story.batches.stream().skip(before).flatMap(batch -> batch.facts().stream()))
+        .noneMatch(
+            fact ->
+                fact instanceof Fact.KeyChanged(var key)
+                    && key.holder().workflow().id().equals("held"));
+    assertThat(story.writtenArgs()).endsWith("{'by':'later'}");
+  }
+
+  private static void holdItsClaimOnTheWay(Story story, String id) {
+    story.deliveringKeyMail = false;
+    story.submit(id);
+    story.stage.holding = true;
+    story.on(new Event.Told(story.keyMail.remove()));
+    story.stage.holding = false;
+    story.deliveringKeyMail = true;
+    story.pass(2000);
   }
 
   @Test

@@ -195,6 +195,7 @@ public final class KeyLocks {
       if (isHeld(claim)) {
         recheck.ringBy(context.now() + Backoff.RECHECK_MILLIS);
       } else {
+        held.remove(claim);
         onClaim(claim.waitingSince(context.now()));
       }
     }
