@@ -8,7 +8,11 @@ groups:
           summary: "{{ $value }} workflows in {{ $labels.namespace }} have a write in doubt."
           action: "Check in the tool whether each write happened, then run `forkline resolve`."
       - alert: ForklineNoticeLost
-        expr: increase(forkline_notices_lost_total[15m]) > 0
+        # After a restore, notices can be lost before the first scrape is let in.
+        expr: >-
+          increase(forkline_notices_lost_total[15m]) > 0
+          or ((forkline_notices_lost_total > 0 unless forkline_notices_lost_total offset 15m)
+          and on (job, instance) time() - process_start_time_seconds < 86400)
         labels: {severity: page}
         annotations:
           summary: "A notice of a failure or a doubt may have reached nobody."

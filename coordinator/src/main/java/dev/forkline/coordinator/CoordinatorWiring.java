@@ -442,7 +442,8 @@ final class CoordinatorWiring {
     Metadata copy = metadata.get();
     long freeBytes = data.root().toFile().getUsableSpace();
     return copy == null
-        || RestoreSpread.excusesBudget(copy, mesh.live(), config.coordinators().size(), freeBytes)
+        || RestoreSpread.excusesBudget(
+            copy, mesh.live(), config.coordinators().size(), clock.now(), freeBytes)
         || RestoreSpread.awaitsLatecomers(copy.catalog(), clock.now(), freeBytes);
   }
 

@@ -7,6 +7,7 @@ import dev.forkline.coordinator.placement.Assignment;
 import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.state.Restore;
+import dev.forkline.store.Retention;
 import java.time.Duration;
 import java.util.List;
 
@@ -17,6 +18,9 @@ final class RestoreSpread {
   /** Its operator may release it before all have started. */
   private static final long LATECOMERS_MILLIS = Duration.ofHours(1).toMillis();
 
+  /** By then the backup's history has expired by default, and a move is no part of its spread. */
+  private static final long SPREAD_MILLIS = Retention.DEFAULT.history().toMillis();
+
   private RestoreSpread() {}
 
   /**
@@ -24,8 +28,10 @@ final class RestoreSpread {
    *
    * @param named how many coordinators the node's config names
    */
-  static boolean excusesBudget(Metadata copy, List<String> live, int named, long freeBytes) {
-    if (copy.catalog().restore() == null) {
+  static boolean excusesBudget(
+      Metadata copy, List<String> live, int named, long now, long freeBytes) {
+    Restore restore = copy.catalog().restore();
+    if (restore == null) {
       return false;
     }
     Topology topology = copy.topology();
@@ -37,7 +43,7 @@ final class RestoreSpread {
         topology.coordinators().size() + topology.removed().size() < named
             || topology.groups().values().stream().anyMatch(Assignment::moving)
             || !Placement.next(topology, live).equals(topology);
-    return unsettled && freeBytes > MIN_FREE_BYTES;
+    return unsettled && now - SPREAD_MILLIS < restore.at() && freeBytes > MIN_FREE_BYTES;
   }
 
   /** Whether coordinators that no config names may have yet to join a restored cluster. */

@@ -28,6 +28,17 @@ class RestoreSpreadTest {
   }
 
   @Test
+  void aNamedCoordinatorThatNeverJoinsIsNotAwaitedForEver() {
+    Topology three = on("a", "b", "c");
+    long later = Duration.ofDays(8).toMillis();
+
+    assertThat(
+            RestoreSpread.excusesBudget(
+                Metadata.founding(three, RESTORED), three.staying(), 4, later, ROOMY))
+        .isFalse();
+  }
+
+  @Test
   void nothingElseLetsADiskFill() {
     assertThat(excuses(RESTORED, on("a", "b", "c"), 0)).isFalse();
     assertThat(excuses(CatalogState.initial(), on("a", "b", "c"), ROOMY)).isFalse();
@@ -54,6 +65,6 @@ class RestoreSpreadTest {
 
   private static boolean excuses(CatalogState catalog, Topology topology, long freeBytes) {
     return RestoreSpread.excusesBudget(
-        Metadata.founding(topology, catalog), topology.staying(), 4, freeBytes);
+        Metadata.founding(topology, catalog), topology.staying(), 4, 0, freeBytes);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.client.Workflows;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.OutputCheck;
 import java.time.Duration;
 import java.time.Instant;
@@ -277,7 +278,10 @@ final class WorkflowPrinter {
               + needed);
     }
     if (doubt.has("restored")) {
-      terminal.line("  forkline cancel " + id + "    # if the old cluster has dealt with it");
+      // Of an ended workflow, a cancel drops only a notice.
+      if (!Workflows.hasEnded(state) || text(doubt, "step").startsWith(WriteId.NOTICE_PREFIX)) {
+        terminal.line("  forkline cancel " + id + "    # if the old cluster has dealt with it");
+      }
       terminal.line(
           "The old cluster may have sent other arguments. If it got no further, add --send-rest.");
     }

@@ -137,6 +137,9 @@ class RestoreTest {
     Patience.await("both members ask").until(() -> pair.state().path("doubts").size() == 2);
     restored.forkline("cancel", "pair").exits(0);
     pair.ends("cancelled");
+    assertThat(restored.forkline("get", "pair").exits(0))
+        .contains("forkline resolve")
+        .doesNotContain("forkline cancel");
     restored.forkline("resolve", "pair", "--step", "owner", "--not-applied").exits(0);
     assertThat(restored.forkline("resolve", "pair", "--not-applied").exits(1))
         .contains("--step boss");

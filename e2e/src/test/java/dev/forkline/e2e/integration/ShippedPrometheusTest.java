@@ -42,6 +42,34 @@ class ShippedPrometheusTest {
   }
 
   @Test
+  void aNoticeThatWasLostBeforeTheFirstScrapePages(@TempDir Path directory) throws Exception {
+    String story =
+        """
+        rule_files: ['%s']
+        tests:
+          - interval: 1m
+            input_series:
+              - {series: 'forkline_notices_lost_total{instance="c0"}', values: '_x20 1x30'}
+              - {series: 'process_start_time_seconds{instance="c0"}', values: '_x20 0x30'}
+            promql_expr_test:
+              - expr: count(ALERTS{alertname="ForklineNoticeLost"})
+                eval_time: 25m
+                exp_samples: [{labels: '{}', value: 1}]
+              - {expr: 'ALERTS{alertname="ForklineNoticeLost"}', eval_time: 45m, exp_samples: []}
+        """
+            .formatted(
+                Machine.ROOT.resolve("deploy/prometheus/forkline.rules.yml").toAbsolutePath());
+    Path file = Files.writeString(directory.resolve("story.yml"), story);
+
+    Process promtool =
+        new ProcessBuilder("promtool", "test", "rules", file.toString())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(promtool.getInputStream()).asString(UTF_8).contains("SUCCESS");
+  }
+
+  @Test
   void theShippedAnnotationOutlastsARestartOfARuleWithNoFor(@TempDir Path directory)
       throws Exception {
     String shipped = Files.readString(Machine.ROOT.resolve("deploy/prometheus/alertmanager.yml"));
