@@ -4,7 +4,7 @@ It was a stated limit, with no reason given.
 
 - **Cause.** A worker called every answer after the time-out unknown, unless it was a success. So even a 429 was left to a person.
 - **Fix.** A late answer that asks for another try, such as a 429 or a status under `not_applied`, is passed on, and the leader sends the write again. It already did so for a sender that had been silent.
-- **What the fix broke.** A tester saw a cancel or a deadline then withdraw the write and free its key, against promise 2. The write now stores that its refusal was late, in format 5, and stays in doubt if it is stopped. Until that format, the leader takes such an answer for unknown. All six stories of `LateRefusalTest` failed before.
+- **What the fix broke.** A tester saw a cancel or a deadline then withdraw the write and free its key, against promise 2. The write now stores that its refusal was late, in format 5, and stays in doubt if it is stopped. Until that format, the leader takes such an answer for unknown. A later tester found the same after a step's own `timeout` (ND3), which now counts too, from format 5. Each story of a 429 in `LateRefusalTest` failed before its fix.
 - **Test.** `LingeringTest.aLateAnswerThatAsksForAnotherTryIsPassedOn` failed before. `StopAndHoldTest.aLateAnswerThatAsksForAnotherTryNeedsNoPerson` has the leader's half, which held.
 - **Cost.** None.
 

@@ -94,7 +94,7 @@ public record Write(Order order, State state) {
    * @param original if a secret is part of its bytes, the attempt that a resend must equal
    * @param firstToLeave set if its latest attempt follows others, none of which has left
    * @param digest of that original; null if there is none, or an earlier format has logged it
-   * @param answeredLate set if an attempt was refused after its time-out, until a person has spoken
+   * @param answeredLate set if an attempt has outlasted a time-out, until a person has spoken
    */
   public record State(
       Stage stage,

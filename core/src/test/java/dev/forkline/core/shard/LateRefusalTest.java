@@ -70,4 +70,20 @@ class LateRefusalTest {
 
     assertThatOnlyAPersonFreesTheKey(story);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesOneThatHasOutlastedOnlyItsStepsTimeOut(boolean forGood) {
+    var story =
+        new Story(
+            "steps: [{id: act, tool: page, timeout: 2s, idempotency_key: k, idempotency_window: 1h, on_doubt: continue}]");
+    story.submit("a");
+    story.pass(2000);
+    var sent = story.writes.getFirst();
+    story.report(new FromWorker.WriteOpen(sent.call().id(), sent.write(), 2000L));
+    story.failOver();
+    story.endWrite(forGood ? GroupStory.REFUSED : BUSY);
+
+    assertThatOnlyAPersonFreesTheKey(story);
+  }
 }

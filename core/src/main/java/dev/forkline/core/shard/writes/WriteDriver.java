@@ -220,7 +220,7 @@ public final class WriteDriver {
           if (!(late && outcome instanceof Outcome.NotApplied(String reason, long pause, _))) {
             machine.onOutcome(call, outcome, at);
           } else if (context.hasFormat(Formats.FIFTH)) {
-            machine.onLateRefusal(call);
+            machine.onLate(call);
             machine.onOutcome(call, outcome, at);
           } else {
             // Only so can an earlier format keep a stop from freeing its key.
@@ -416,7 +416,13 @@ public final class WriteDriver {
     if (state.stage() instanceof Write.Stage.Released released) {
       CallLimits limits = step == null ? limitsOfTool() : step.limits(tool());
       if (senders.isOverdue(released.attempt().call(), limits, alarm)) {
-        change(machine -> machine.onOverdue(limits.timeoutReason(), context.now()));
+        change(
+            machine -> {
+              machine.onOverdue(limits.timeoutReason(), context.now());
+              if (context.hasFormat(Formats.FIFTH)) {
+                machine.onLate(released.attempt().call());
+              }
+            });
       }
     }
   }

@@ -353,7 +353,7 @@ final class WriteMachine {
     }
   }
 
-  void onLateRefusal(CallId call) {
+  void onLate(CallId call) {
     if (senders.stream().anyMatch(sender -> sender.call().equals(call))) {
       answeredLate = true;
     }
