@@ -39,3 +39,4 @@ A true relapse in this pattern pages up to 75 s later. Without `forkline_seen_at
 | Wait however late the new start is | It saved a few more repeats under faults, but lost more pages. |
 | Answer 503 for 75 s, and store nothing | On a real pair of Prometheus 2.42 servers it sent 480 pages for 480 firings, where the old rule sent 510. But a relapse that ended within the wait never paged, though it was delivered for the promised minute. |
 | Store it, and answer 503 throughout | Alertmanager tells of no end of what it could not deliver. So a short outage gave no proof, and 7 of 4,000 paged twice. |
+| Count a deferred firing as a repeat if no route fits when it is due | A tester's route was wrong for ten seconds, and the firing never paged (ND2). Now only its stored delivery goes: `FiringsTest.itIsStillOwedAWorkflowIfItsStoredDeliveryCouldStartNone`. |

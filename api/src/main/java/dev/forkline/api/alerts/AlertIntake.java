@@ -58,7 +58,10 @@ record AlertIntake(
         : respond(memory, firing, route, alert);
   }
 
-  /** Starts a deferred firing's workflow. One that can no longer have any counts as a repeat. */
+  /**
+   * Starts a deferred firing's workflow. If it cannot, it names the earlier one, which ends the
+   * tries.
+   */
   void takeDeferred(Firing firing, Firing.Deferral wait, Alert alert) {
     var memory = new AlertMemory(coordinator, catalogAlerts, namespace, alert);
     AlertRoute route = route(alert);

@@ -419,10 +419,22 @@ class FiringsTest {
 
     story.pass(6_000);
     assertThat(story.dueFirings).as("until its workflow is noted").hasSize(2);
-    story.ask(new Request.AlertAnswered(ALERT, story.dueFirings.getFirst().startsAt(), PAGED));
+    var own = new Firing.Response("r", "r.c6.2", Status.RUNNING);
+    story.ask(new Request.AlertAnswered(ALERT, story.dueFirings.getFirst().startsAt(), own));
     story.pass(MINUTE);
     assertThat(story.dueFirings).hasSize(2);
     assertThat(story.store().deferredAlerts()).isEmpty();
+  }
+
+  @Test
+  void itIsStillOwedAWorkflowIfItsStoredDeliveryCouldStartNone() {
+    relapseAfterAnOldEnd();
+    story.pass(75_000);
+    story.ask(new Request.AlertAnswered(ALERT, START + 30_000, PAGED));
+    story.pass(MINUTE);
+
+    assertThat(story.dueFirings).hasSize(1);
+    assertThat(fires(START + 30_000, START + 2 * MINUTE)).isEqualTo(Answer.PAGE);
   }
 
   @Test

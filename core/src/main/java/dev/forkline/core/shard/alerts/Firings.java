@@ -92,6 +92,10 @@ public final class Firings {
     if (workflow.equals(known.chosen())) {
       return keep(known.withWorkflows(news.response(), null));
     }
+    Firing.Deferral wait = known.deferral();
+    if (wait != null && workflow.equals(wait.earlier().workflow())) {
+      return keep(known.deferred(null)); // Its stored delivery could start none, but the next may.
+    }
     // Late word of a workflow that failed must not hide the one that has followed it.
     return known.response() != null && !known.response().workflow().equals(workflow)
         ? new Reply.Heard(known)
