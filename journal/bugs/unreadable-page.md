@@ -4,7 +4,8 @@ Left over from [WI5](WI5.md) and [FW2](FW2.md).
 
 - **Showed.** A page with no type completed a write if it was in `br`. So it did in an unnamed coding, in four layers, in unmarked UTF-16 or in UTF-32, when cut before its first tag, and when it was over 4 MiB.
 - **Cause.** A body passed for the tool's unless a page was seen in it, even if nothing could be seen.
-- **Fix.** A body that cannot be had whole completes a write only if enough of its start shows that it is no page. A body that is too large keeps its first 32 KiB for that.
+- **Fix.** A body that cannot be had whole completes a write only if its type, or enough of its start, shows that it is no page. `text/plain` and `application/octet-stream` show nothing. A body that is too large keeps its first 32 KiB for that.
 - **Not chosen.** A doubt for every unusable body. The manual lets a write complete on a large, binary or broken JSON reply, and those show what they are. So does a reply that announces no body and has none.
-- **Cost.** A tool that answers in `br` or `zstd` unasked puts its writes in doubt, until it has an `outcome`.
+- **Wrong guess.** At first no type counted, nor plain JSON under a false coding, nor megabytes of spaces. `ContractTest` failed on the last two.
+- **Cost.** A tool that answers in `br` or `zstd` under such a type puts its writes in doubt, until it has an `outcome`.
 - **Test.** `UnusualRepliesTest.aBodyThatCannotBeToldFromAPageDoesNotCompleteAWrite`.

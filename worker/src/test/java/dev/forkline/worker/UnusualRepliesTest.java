@@ -305,4 +305,14 @@ class UnusualRepliesTest extends Rig {
         argumentSet("in UTF-32", "identity", ("\uFEFF" + page).getBytes(UTF_32BE)),
         argumentSet("too large", "identity", (page + " ".repeat(5 << 20)).getBytes(ISO_8859_1)));
   }
+
+  @Test
+  void unlessItsTypeSaysWhatItIs() throws Exception {
+    server.script =
+        request ->
+            request.reply(
+                200, new byte[] {-1}, "Content-Encoding: br", "Content-Type: application/json");
+
+    assertThat(leader.write(tool("write"), "{}")).isInstanceOf(Outcome.Succeeded.class);
+  }
 }

@@ -3,6 +3,7 @@ package dev.forkline.runbook.tool;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.expression.Dialect;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Tells a gateway's page, as for signing in, from a tool's answer. */
@@ -30,6 +31,10 @@ final class HtmlPages {
           "(?:a|article|b|base|br|button|center|div|font|frameset|h[1-6]|header|hr|iframe|img|input|label|link|main|nav|noscript|p|pre|section|span|strong|style|table|ul)[\\s/>]");
   private static final Pattern ROOT_INSIDE =
       Pattern.compile("(?i)<(?:!doctype\\s++html|html|body|form)[\\s>]");
+
+  private static final Set<String> VAGUE_TYPES =
+      Set.of("", "text/plain", "application/octet-stream");
+  private static final int LONGEST_MARGIN_CHARS = 32 << 10;
 
   private HtmlPages() {}
 
@@ -59,9 +64,11 @@ final class HtmlPages {
             && (POSSIBLE.matcher(text).lookingAt() || ROOT_INSIDE.matcher(text).find()));
   }
 
-  /** Whether this start of a body is too short to show that it is no page. */
-  static boolean mayBeginWith(String start) {
-    return NO_WHOLE_TAG.matcher(narrowed(start)).matches();
+  /** Whether neither its type nor this start of a body shows that it is no page. */
+  static boolean mayBeginWith(MediaType type, String start) {
+    return VAGUE_TYPES.contains(type.name())
+        && !(start.length() >= LONGEST_MARGIN_CHARS && start.isBlank())
+        && NO_WHOLE_TAG.matcher(narrowed(start)).matches();
   }
 
   /** Undeclared UTF-16 and UTF-32 have zeros beside each letter. */

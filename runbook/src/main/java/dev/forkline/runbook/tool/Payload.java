@@ -53,7 +53,8 @@ public sealed interface Payload {
 
   /** The same for one that is known to go on. If too little of it shows, it may be a page. */
   static Payload begun(Tool tool, MediaType type, byte[] start, String why) {
-    return !tool.endpoint().textReplies() && HtmlPages.mayBeginWith(new String(start, ISO_8859_1))
+    return !tool.endpoint().textReplies()
+            && HtmlPages.mayBeginWith(type, new String(start, ISO_8859_1))
         ? new Unreadable(why, true)
         : damaged(tool, type, start, why);
   }

@@ -1,5 +1,6 @@
 package dev.forkline.worker.http;
 
+import dev.forkline.runbook.tool.MediaType;
 import dev.forkline.runbook.tool.Payload;
 import dev.forkline.runbook.tool.ReplyReader;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -78,9 +79,12 @@ public final class Codings {
 
   private static byte[] decoded(String coding, byte[] body, int maxBytes)
       throws UndecodedException {
-    boolean mayBePlain = !NOT_READ.contains(coding) && Payload.isUtf8Text(body);
+    boolean mayBePlain =
+        NOT_READ.contains(coding)
+            ? Payload.isOneStructure(MediaType.of(null), body)
+            : Payload.isUtf8Text(body);
     // Servers put other things here, such as their charset.
-    if (mayBePlain && !READ.contains(coding)) {
+    if (mayBePlain && !READ.contains(coding) && !NOT_READ.contains(coding)) {
       return body;
     }
     var inflation = new Inflation(body, maxBytes);
