@@ -1,8 +1,9 @@
-# KN36: after the cluster's token is replaced at one stroke, a resend is put in doubt
+# KN36: after the cluster's token was replaced at one stroke, a resend was put in doubt
 
-**Open.** It was left over from [F218](F218.md). It costs a doubt, and never a second write.
+It was left over from [F218](F218.md). It cost a doubt, and never a second write.
 
-- **Cause.** The digest by which a resend is compared with its original is keyed by the cluster's token. Once no node has the old token, nobody can make that digest again.
-- **Why it is not mended.** The key must be common to all coordinators, outlast a restart of all, and be in no backup, or a backup could test guesses at the secret. Only the token is all three today.
-- **Design.** A random key that coordinators keep in a file of their own, outside the logs, and pass to those that join. That is stored and sent, so it needs a new format.
-- **Test.** `RotatedSecretTest.itLeavesAfterTheClustersTokenIsReplacedAtOneStroke` is expected to fail. With that design, its stand-in leader must send the key.
+- **Cause.** The digest by which a resend is compared with its original is keyed by the cluster's token. Once no node had the old token, nobody could make that digest again.
+- **Fix.** From format 5, each coordinator keeps the keys of its last four former tokens in the file `digest-keys`, and gives workers those too. A worker compares under the keys of all its coordinators, so one disk that survives is enough. A pool's worker uses [its pool's token](SI7.md) instead.
+- **Not chosen.** A random key that coordinators pass to each other needs a protocol to agree on it. A key in the log would be in every backup, which could then test guesses at the secret.
+- **Cost.** Whoever copies a whole data directory gets the key with the digests, as whoever had the token's file did.
+- **Test.** `ReplacedTokenTest`.

@@ -450,6 +450,9 @@ final class CoordinatorWiring {
   private void take(Metadata copy) {
     Halt.onFailure("joining the cluster", () -> OlderSeeds.requireUpgraded(copy)).run();
     format.reached(copy.format());
+    if (copy.format() >= Formats.FIFTH) {
+      shards.workers().keepKeysIn(data.digestKeys());
+    }
     if (copy.format() >= Formats.FOURTH) {
       shards.workers().useKeys();
     }

@@ -96,6 +96,10 @@ final class DataDirectory implements AutoCloseable {
     return root.resolve("removed-seeds");
   }
 
+  Path digestKeys() {
+    return root.resolve("digest-keys");
+  }
+
   Path capacity() {
     return root.resolve("capacity");
   }

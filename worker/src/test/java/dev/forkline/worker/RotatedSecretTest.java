@@ -7,7 +7,6 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import dev.forkline.worker.secret.Secrets;
 import java.util.List;
 import java.util.Map;
@@ -191,20 +190,6 @@ class RotatedSecretTest extends Rig {
 
   private Outcome resend(Json tool, CallId original) throws Exception {
     return leader.outcomeOf(leader.release(tool, "{}", call -> call.asResend().like(original)));
-  }
-
-  @KnownBug("KN36")
-  @Test
-  void itLeavesAfterTheClustersTokenIsReplacedAtOneStroke() throws Exception {
-    Json tool = tool("write", "deduplicates: 1h", "body: {key: '${{ secrets.KEY }}'}");
-    server.script = request -> request.reply(502, "");
-    putSecret("KEY", "first-key");
-    Uplink.Fingerprint fingerprint = sendOriginal(tool);
-    leader.outcomeOf(fingerprint.original());
-
-    restartWith("the-next-cluster-token", fingerprint);
-
-    assertThat(resend(tool, fingerprint.original())).isInstanceOf(Outcome.Unknown.class);
   }
 
   private void restartWith(String tokens, Uplink.Fingerprint logged) throws Exception {

@@ -23,6 +23,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.Link;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -77,13 +78,15 @@ public final class WorkerPool implements Workers, Link.Handler {
   private final ReplyIntake intake = new ReplyIntake();
   private final String self;
   private final List<SealKey> sealKeys;
-  private final Downlink.DigestKeys digestKeys;
+
   private final Listener listener;
   private final WorkerRelay workerRelay;
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
   private final Map<WorkerId, WorkerLink> byId = new ConcurrentHashMap<>();
   private final UnloggedDigests unlogged = new UnloggedDigests();
   private final LostWorkers departed = new LostWorkers();
+  private Downlink.DigestKeys digestKeys;
+  private boolean keepsKeys;
   private volatile Roster roster;
   private Downlink.@Nullable Coordinators coordinators;
   private volatile @Nullable PoolReach pools;
@@ -250,6 +253,15 @@ public final class WorkerPool implements Workers, Link.Handler {
   public synchronized void useKeys() {
     if (!usesKeys) {
       usesKeys = true;
+      byId.values().forEach(worker -> worker.send(digestKeys));
+    }
+  }
+
+  /** From now on workers also get the keys of former tokens. It needs the fifth format. */
+  public synchronized void keepKeysIn(Path file) {
+    if (!keepsKeys) {
+      keepsKeys = true;
+      digestKeys = DigestKeyFile.add(file, digestKeys);
       byId.values().forEach(worker -> worker.send(digestKeys));
     }
   }
