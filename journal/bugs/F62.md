@@ -14,4 +14,4 @@ Found by `forkline lab sweep --runs 500 --seed 70001`, after the fix of [X4](X4.
 - **Result.** Of seeds 90001 to 90700, which nothing was tuned on, 265 have a server that drops calls or answers 503. They had 469 doubts before and 457 after, against 407 in `parallel`. All of that gain is at servers that drop calls. The saved share of the wait fell from 0.236 to 0.234.
 - **Tried, and undone.** Holding writes for guesses at such a server too: 213 doubts against 58 on 145 seeds, since the backlog then does the harm. Holding writes at any full server that has lately had guesses: about as few doubts as `parallel` on eleven hard seeds, but one's mean wait doubled.
 - **What was left.** Most of what is left is in bursts of confirmed calls. No call has timed out yet, dropped calls swell every count of the load, and guesses bring more workflows to their write inside the burst. A steady load still meets a few: `SmallServerTest.guessesPutNoWriteInDoubtAtAServerThatDropsCalls` has 2 doubts where it had 6, against none, and is expected to fail.
-- **In the end.** It is a stated limit of promise 5. Until a call is lost, a full server and a roomy one give the same replies. The test now declares the limit, and passes.
+- **In the end.** It is a stated limit of promise 5. Until a call is lost, a full server and a roomy one give the same replies. The test then declared the limit, and passed. [KN6](KN6.md) undid both.

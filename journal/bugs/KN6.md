@@ -1,4 +1,4 @@
-# KN6, KN27. Guesses put writes in doubt at a server that drops calls
+# KN6, KN27. Guesses put writes in doubt at a server that drops calls (partly open)
 
 Found by the lab's sweep, as [F62](F62.md). It had become a limit of promise 5, and its test had been made to declare the server's size.
 
@@ -6,9 +6,9 @@ Found by the lab's sweep, as [F62](F62.md). It had become a limit of promise 5, 
 - **Causes.** A trace of each doubted write showed three. Dropped calls swelled the load that the server seemed to have answered: 112, for 97 slots. They also made a bend, and at a bend no write waited. And when a burst of confirmed calls came, the writes that were waiting for guesses were let go into it.
 - **Fix.** Writes go by [the proved load](HE2.md), at a bend too. Where a server takes such writes, guesses pass that load by a tenth at most. A write that guesses have held back, and that other calls have overtaken, waits for room for up to 30 s.
 - **Tests.** `DroppingServerTest` is the first test again, with default settings. `CrowdedServerTest.norDoCallsThatTheServerHasDropped` and the next fail without the fix.
-- **Cost.** The mean wait is 2% longer at the servers below. A write can wait longer when the load rises, also at a server that has room.
+- **Cost.** The mean wait is 2 to 3% longer at the servers below. A write can wait longer when the load rises, also at a server that has room.
 
-We chose by 50 seeds from 70001 on, with a write and a server that drops calls or answers 503. One seed, a burst, has 15 to 24 of each sum but the third and fourth try's, so small differences are chance.
+We chose by 50 seeds from 70001 on, with a write and a server that drops calls or answers 503. One seed, a burst, has a third to two thirds of each sum, so small differences are chance.
 
 | Rule | Doubts | Runs with more than `parallel` | Mean wait, s |
 | --- | --- | --- | --- |
@@ -22,3 +22,14 @@ We chose by 50 seeds from 70001 on, with a write and a server that drops calls o
 | The fix | 37 | 5 | 8.12 |
 
 We had expected that holding every write would be the safest. It only gathers them, and they then fill the server themselves.
+
+Then we ran 100 such seeds from 91001 on, which nothing was chosen by.
+
+| | Doubts | Runs with more than `parallel` | Mean wait, s |
+| --- | --- | --- | --- |
+| `parallel` | 7 | | 8.72 |
+| Before | 27 | 14 | 7.48 |
+| The fix | 13 | 6 | 7.68 |
+
+**Still open.** Those six runs have seven doubts. Four writes had waited their 30 s, three of them at a server that had shrunk. Two met a burst with no guess open. One saw 14 of 18 places taken, by a count that was 43 ms old: `SmallServerTest.noGuessTakesTheRoomThatAWriteHasJustFound`.
+Twice the margin cost 1 to 6% more wait, and did no better than chance. To make no guess at a server that also takes writes would end them all, and with them every gain where one gateway serves all tools.

@@ -2,6 +2,7 @@ package dev.forkline.sim.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.testkit.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,5 +30,13 @@ class SmallServerTest {
 
     assertThat(run.p50()).isLessThan(1.05);
     assertThat(run.p99()).isLessThan(1.3);
+  }
+
+  @Test
+  @KnownBug(value = "KN6", race = true)
+  void noGuessTakesTheRoomThatAWriteHasJustFound() {
+    Comparison run = Comparison.of(Scenario.of(92415, Map.of()), 3, false);
+
+    assertThat(run.guessing().doubts()).isLessThanOrEqualTo(run.parallel().doubts());
   }
 }

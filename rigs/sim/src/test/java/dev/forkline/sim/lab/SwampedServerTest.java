@@ -2,6 +2,7 @@ package dev.forkline.sim.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.testkit.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -14,5 +15,29 @@ class SwampedServerTest {
 
     assertThat(run.parallel().failed()).isZero();
     assertThat(run.guessing().failed()).isZero();
+  }
+
+  /** Any change of timing moves both counts by a few. */
+  @Test
+  @KnownBug(value = "KN39", race = true)
+  void ifItStaysDownGuessingFailsNoMoreWorkflows() {
+    String slow = "{median: 3, sigma: 0.8}";
+    var fields =
+        Map.of(
+            "server.full",
+            "shares",
+            "server.load",
+            "0.95",
+            "server.slots",
+            "30",
+            "server.namespaces",
+            "50",
+            "tools.logs",
+            slow,
+            "tools.metrics",
+            slow);
+    Comparison run = Comparison.of(Scenario.of(62015, fields), 3, false);
+
+    assertThat(run.guessing().failed()).isLessThanOrEqualTo(run.parallel().failed());
   }
 }

@@ -1,0 +1,8 @@
+# KN39. Guessing fails a few more workflows at a swamped server (open)
+
+Found by the hard set of [the retry storm](../retry-storm.md).
+
+- **Shows.** In one of its 16 runs, seed 62015, a burst keeps the server past its time-out for minutes. 14 workflows fail with guesses, and 13 without.
+- **Mostly chance.** With 1 to 6 coordinators, `parallel` fails 32, 12, 13, 6, 9 and 10, and guessing 33, 13, 14, 5, 12 and 11. A trace shows no speculative call in the first 414 s. Then the backlog's latency seems to pass for the usual one, and guesses start at 121 open calls, for 30 slots.
+- **Tried.** No guess for a minute after 3% of a server's recent calls have timed out, at a path whose own calls come near that time. With 2, 3 and 5 coordinators, 13, 14 and 8 failed. That is no clear gain, so it is not in.
+- **Test.** `SwampedServerTest.ifItStaysDownGuessingFailsNoMoreWorkflows` is marked.
