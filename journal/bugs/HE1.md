@@ -17,4 +17,20 @@ Found by the tester of stress.
 - **Not chosen.** A bound on nodes would fail steps that the last release runs, and perhaps has begun.
 - **Tests.** `SmallValuesTest`, `ManyOutputsTest.aTemplateStopsAtTheFirstValueThatTakesItPastItsLimit` and `EvaluationRoomTest`.
 - **Cost.** Costly evaluations can queue on a small heap. A loop sorts an inner object's keys each time that it meets it. That was not timed.
-- **Left.** One evaluation may still go beyond the room, by arithmetic up to about 600 MiB. So a heap well under 1 GiB is not safe from every expression.
+
+## One evaluation by itself
+
+That left one evaluation free to take hundreds of MiB. A probe of 40 expressions, each made to cost much heap within a step's budget, found four causes.
+
+| Cause | Fix |
+| --- | --- |
+| Millions of parsed values, at 40 to 60 bytes each, and their copies in a result | `PackedTree` keeps them in arrays, at 4 to 12 bytes, and makes a node when one is read. It replaces `FewMembers`. |
+| The library's `split` makes every piece at once. Its `replace`, `substring` and `charAt` copy a text to an `int[]`. | `TextPieces` gives the same results and errors, and checks the budget before it builds. |
+| A text was built, and only then found too dear. | `WorkCosts` foresees the least result of a join and of each copying function. |
+| A text of 30 million characters is within the budget, and each error that quotes it copies 60 MB. Sorting three million pieces makes an object of each. | One value may need half the heap. Past that its workflow is set aside with `HeapTooSmall`. By the budget's arithmetic, nothing reaches that with 1 GiB. |
+
+- **Not chosen.** To fail such a step would make its result depend on which node leads, and an `||` or `on_error` could act on that. To set aside by the room that an evaluation has taken would stop long loops, which are charged for much that they never keep.
+- **Wrong guesses.** I took packing to be enough, but eight of the first 23 expressions still ran out of 160 MiB on long texts. And `SortedMembers` kept its sorted entries, which undid the packing of a wide object.
+- **Tests.** `SmallValuesTest`, now in 160 MiB. `PackedTreeTest` and `TextPiecesTest` compare with the plain tree and with the library.
+- **Cost.** A short text in a large value is copied each time that it is read. That was not timed on a quiet machine. A join that both passes the budget and has a bad item now fails for the budget.
+- **The floor.** 64 million characters outside Latin-1 are 128 MiB, so a coordinator needs 256 MiB to be safe from every expression. [The list of what it holds](../memory-of-coordinators.md) has the runs.

@@ -120,7 +120,7 @@ public final class ArgsPattern {
 
   /** Whether the blanks can be filled in so that they give these arguments. */
   public static boolean matches(Json pattern, Json args) {
-    return pattern.tree().equals(ANY) || matches(pattern.tree(), args.tree());
+    return pattern.tree().equals(ANY) || matches(pattern.tree(), args.view());
   }
 
   private static boolean matches(JsonNode pattern, JsonNode value) {

@@ -141,11 +141,12 @@ final class Inputs {
     if (inputs.isEmpty()) {
       return given;
     }
-    JsonNode tree = given.equals(Json.NULL) ? JsonNodeFactory.instance.objectNode() : given.tree();
-    if (!(tree instanceof ObjectNode object)) {
+    JsonNode tree = given.equals(Json.NULL) ? JsonNodeFactory.instance.objectNode() : given.view();
+    if (!(tree instanceof ObjectNode members)) {
       throw new InvalidInputException(
           "the input must be an object, but is " + Expression.kindOf(tree) + ".");
     }
+    ObjectNode object = JsonNodeFactory.instance.objectNode().setAll(members);
     var complaints = new ArrayList<String>();
     inputs.forEach(
         (name, input) -> {

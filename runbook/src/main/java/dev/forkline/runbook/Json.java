@@ -30,6 +30,7 @@ public final class Json {
   public static final Json NULL = new Json("null".getBytes(UTF_8));
 
   private static final int DIGEST_BYTES = 16;
+  private static final int MAX_UNPACKED_BYTES = 32 << 10;
 
   /** Names a text that is in a store. */
   public record StandIn(long id, int size) {}
@@ -120,14 +121,23 @@ public final class Json {
     return new Json(text);
   }
 
-  /** A new tree, which the caller owns. */
+  /** A tree that must not be changed. A large one is packed, so its heap is near its size. */
+  public JsonNode view() {
+    return isPackedInView() ? Usage.whole().readCompact(bytes()) : tree();
+  }
+
+  public boolean isPackedInView() {
+    return size() > MAX_UNPACKED_BYTES;
+  }
+
+  /** A new tree, which the caller owns. It can take forty times the heap of the text. */
   public JsonNode tree() {
     return Usage.whole().read(bytes());
   }
 
   /** Whether both are one JSON value, whatever their keys' order. Here 1 and 1.0 are the same. */
   public boolean sameValue(Json other) {
-    return equals(other) || sameValue(tree(), other.tree());
+    return equals(other) || sameValue(view(), other.view());
   }
 
   public static boolean sameValue(JsonNode one, JsonNode other) {

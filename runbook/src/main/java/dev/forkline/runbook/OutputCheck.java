@@ -74,7 +74,7 @@ public final class OutputCheck {
       return null;
     }
     Integer row = place == null ? null : place.row();
-    String lack = lack(step.neededOutput(row).stream(), output.tree());
+    String lack = lack(step.neededOutput(row).stream(), output.view());
     Json whole = lack != null ? null : step.isForEach() ? listWith(output) : output;
     String failure =
         whole == null

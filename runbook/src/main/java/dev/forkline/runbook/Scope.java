@@ -37,7 +37,7 @@ public final class Scope {
 
   /** The scope of a workflow in which no step has an output yet. */
   public static Scope start(Runbook runbook, String workflowId, long startedAtMillis, Json input) {
-    return start(runbook, workflowId, startedAtMillis, input.tree());
+    return start(runbook, workflowId, startedAtMillis, input.view());
   }
 
   /** The same, with the input as a view. */

@@ -132,7 +132,6 @@ record ScopeBindings(
     if (!lazy.isQuick()) {
       WorkRation.spendHere(lazy.textBytes());
     }
-    EvaluationRoom.parseHere(lazy.maxTreeBytes());
-    return lazy.tree();
+    return lazy.tree(EvaluationRoom::buildHere);
   }
 }

@@ -148,7 +148,7 @@ public final class UnusedArgs {
     if (tool.argsSent().isWhole()) {
       return null;
     }
-    return UnsentArg.in(args.tree(), written.get(), tool).stream()
+    return UnsentArg.in(args.view(), written.get(), tool).stream()
         .filter(matters)
         .findFirst()
         .map(arg -> neverSends(tool, arg) + ", so the call was not made. " + fix(arg))

@@ -5,17 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.runbook.expression.EvaluationRoom;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Usage;
+import dev.forkline.testkit.SmallJvm;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * A step that reads twelve large replies of tiny values fails at its bound, within a small heap.
- */
+/** A step that reads twelve large replies, or builds much from one, stays within a small heap. */
 class SmallValuesTest {
   private static final int STEPS = 12;
 
@@ -28,30 +28,46 @@ class SmallValuesTest {
         "'${{ [%s] }}' | steps.s%d | more work than one step may do"
       })
   void itsStepFails(String output, String each, String error) throws IOException {
-    Process jvm =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx384m",
-                "-XX:+UseSerialGC",
-                "-cp",
-                System.getProperty("java.class.path"),
-                SmallValuesTest.class.getName(),
-                output.formatted(each(each)))
-            .redirectErrorStream(true)
-            .start();
-
-    assertThat(new String(jvm.getInputStream().readAllBytes(), UTF_8)).contains(error);
+    assertThat(inSmallHeap("objects", output.formatted(each(each)))).contains(error);
   }
 
-  static void main(String[] output) {
+  @Tag("long")
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      value = {
+        "objects; steps; more work than one step may do",
+        "text; size(steps.s0.split('')); =3200001",
+        "text; size(steps.s0.replace('a', 'bbbbbbbbbbbbbbbbbb')); more work than one step may do",
+        "text; int(steps.s0.replace('a', 'bbbbbbbbb')) == 1 || true; HeapTooSmall",
+        "text; size(steps.s0.split('').sort()); HeapTooSmall"
+      })
+  void orEndsInAnotherWayThatSparesTheNode(String reply, String expression, String end)
+      throws IOException {
+    assertThat(inSmallHeap(reply, "\"${{ " + expression + " }}\"")).contains(end);
+  }
+
+  private static String inSmallHeap(String reply, String output) throws IOException {
+    return SmallJvm.run(160, SmallValuesTest.class, reply, output);
+  }
+
+  static void main(String[] words) {
     String item = "{\"a\":".repeat(20) + "{}" + "}".repeat(20);
-    byte[] reply = ("[" + (item + ",").repeat(30_000) + "0]").getBytes(UTF_8);
+    String text =
+        words[0].equals("text")
+            ? "\"ā" + "a".repeat(3_200_000) + "\""
+            : "[" + (item + ",").repeat(30_000) + "0]";
+    byte[] reply = text.getBytes(UTF_8);
     Runbook runbook =
-        runbook("steps: [" + each("{id: s%d, tool: logs}") + "]\noutput: " + output[0]);
+        runbook("steps: [" + each("{id: s%d, tool: logs}") + "]\noutput: " + words[1]);
     Scope scope =
         Scope.start(runbook, "w", 0, Json.parse("{}"))
             .withFirst(STEPS, _ -> LazyView.of(Usage.whole(), reply));
-    System.out.println(runbook.output(scope).error());
+    Evaluated output =
+        EvaluationRoom.ofHeap(Runtime.getRuntime().maxMemory())
+            .house("team", () -> runbook.output(scope));
+    System.out.println(output.error() != null ? output.error() : "=" + output.value());
   }
 
   private static String each(String form) {

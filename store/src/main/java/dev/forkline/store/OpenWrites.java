@@ -2,12 +2,15 @@ package dev.forkline.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
 import dev.forkline.store.Database.Change;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -124,6 +127,7 @@ final class OpenWrites {
     database
         .all(Keys.ALL_MOVES, Fact.WriteMoved.class)
         .forEach(move -> moved.put(move.id(), move.state()));
+    Interner<Json> tools = Interners.newStrongInterner();
     var writes = new TreeMap<byte[], Write>(Arrays::compareUnsigned);
     unstored.forEach((id, write) -> writes.put(Keys.write(id).bytes(), write.withoutLargeArgs()));
     database.scan(
@@ -133,7 +137,10 @@ final class OpenWrites {
         Write.class,
         first -> {
           WriteId id = first.order().id();
-          var last = new Write(first.order(), moved.getOrDefault(id, first.state()));
+          // Each record has a copy of its tool's definition, and there may be very many.
+          Json tool = tools.intern(first.order().tool());
+          Write.Order order = first.order().withTool(tool, first.order().idempotencyKey());
+          var last = new Write(order, moved.getOrDefault(id, first.state()));
           writes.put(Keys.write(id).bytes(), last.withoutLargeArgs());
         });
     return List.copyOf(writes.values());

@@ -47,7 +47,7 @@ final class OutputTrial {
     if (output == null || settlement.force()) {
       return null;
     }
-    apiRequest.hold(output.tree());
+    apiRequest.hold(output.view());
     return new OutputTrial(apiRequest, output);
   }
 
@@ -61,7 +61,7 @@ final class OutputTrial {
       // A leader of that format takes any output.
       String lack =
           DoubtView.named(found, word) != null
-              ? NeededOutput.lackOf(output.tree(), found, catalog)
+              ? NeededOutput.lackOf(output.view(), found, catalog)
               : null;
       return lack == null ? null : OutputCheck.refusal(lack);
     }

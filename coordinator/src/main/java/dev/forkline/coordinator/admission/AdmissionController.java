@@ -43,6 +43,8 @@ public final class AdmissionController implements Admission {
       boolean passing,
       double seconds) {}
 
+  public final LeftWrites leftWrites = new LeftWrites(Runtime.getRuntime().maxMemory() / 4);
+
   private final LongSupplier clock;
   private final QuotaKeeper quotas;
   private final Map<String, TenantUsage> tabs = new ConcurrentHashMap<>();
@@ -126,6 +128,10 @@ public final class AdmissionController implements Admission {
     }
     if (bulkQueuedMillis.applyAsLong(namespace) > bearableQueueMillis(priority)) {
       return "This namespace has more reads waiting than the cluster has room or time for.";
+    }
+    String cluttered = leftWrites.refusal(namespace);
+    if (cluttered != null) {
+      return cluttered;
     }
     if (!usage.hasRoomFor(priority)) {
       if (usage.burdensNode()) {

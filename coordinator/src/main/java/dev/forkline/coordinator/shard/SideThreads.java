@@ -35,7 +35,7 @@ final class SideThreads implements AutoCloseable {
   }
 
   /** Leaders take room here too, for the dear evaluations that they cannot put aside. */
-  final EvaluationRoom room = new EvaluationRoom(Runtime.getRuntime().maxMemory() / 8);
+  final EvaluationRoom room = EvaluationRoom.ofHeap(Runtime.getRuntime().maxMemory());
 
   private final ObjLongConsumer<String> used;
   private final int usual;
@@ -103,6 +103,7 @@ final class SideThreads implements AutoCloseable {
     long began = System.nanoTime();
     var _ =
         room.house(
+            line.namespace,
             () -> {
               job.work().run();
               return job;

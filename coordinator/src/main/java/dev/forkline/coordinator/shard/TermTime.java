@@ -24,6 +24,7 @@ final class TermTime implements Timeshare {
   private final SideThreads side;
   final LiveCounts.Seat counted;
   private final Map<String, Integer> live = new HashMap<>();
+  private final Map<String, Long> left = new HashMap<>();
 
   TermTime(AdmissionController admission, SideThreads side, ShardTerm seat) {
     counted = admission.seat(seat.shard(), seat.term());
@@ -49,7 +50,7 @@ final class TermTime implements Timeshare {
 
   @Override
   public <T> T atOnce(Supplier<T> evaluation) {
-    return side.room.house(evaluation);
+    return side.room.houseUrgently(evaluation);
   }
 
   @Override
@@ -71,9 +72,17 @@ final class TermTime implements Timeshare {
     admission.live(namespace, change);
   }
 
+  @Override
+  public void leftWrites(String namespace, long bytes) {
+    left.merge(namespace, bytes, (before, _) -> before + bytes == 0 ? null : before + bytes);
+    admission.leftWrites.add(namespace, bytes);
+  }
+
   /** A leader that has failed may not have counted its workflows out. */
   void end() {
     live.forEach((namespace, count) -> admission.live(namespace, -count));
     live.clear();
+    left.forEach((namespace, bytes) -> admission.leftWrites.add(namespace, -bytes));
+    left.clear();
   }
 }

@@ -43,4 +43,7 @@ public interface Timeshare {
 
   /** The leader has one live workflow more, or one fewer. */
   default void live(String namespace, int change) {}
+
+  /** The leader holds so much more heap, or less, in writes for which no step waits. */
+  default void leftWrites(String namespace, long bytes) {}
 }

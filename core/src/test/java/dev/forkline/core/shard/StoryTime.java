@@ -10,6 +10,7 @@ final class StoryTime implements Timeshare {
   long nanosPerMove;
   long ration = Long.MAX_VALUE;
   int live;
+  long leftBytes;
   final Deque<Runnable> jobs = new ArrayDeque<>();
   private long nanos;
 
@@ -32,5 +33,10 @@ final class StoryTime implements Timeshare {
   @Override
   public void live(String namespace, int change) {
     live += change;
+  }
+
+  @Override
+  public void leftWrites(String namespace, long bytes) {
+    leftBytes += bytes;
   }
 }

@@ -2,6 +2,7 @@ package dev.forkline.runbook.expression;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.json.TreePacker;
 import dev.forkline.runbook.json.TreeSize;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,12 @@ public final class Budget {
   static final ScopedValue<Budget> CURRENT = ScopedValue.newInstance();
 
   /** What a unit of work, or of a tree that is held, can keep on the heap at most. */
-  private static final long HEAP_PER_UNIT = 7;
+  private static final long HEAP_PER_UNIT = 4;
+
+  /** Two bytes, in each of the copies that a function makes, or an error that quotes the text. */
+  private static final long HEAP_PER_CHAR = 14;
+
+  private static final long HEAP_PER_UNPACKED_ITEM = 120;
 
   private long left = Limits.MAX_EXPRESSION_COST;
   private int treesLeft = (int) Limits.MAX_EXPRESSION_COST;
@@ -25,12 +31,17 @@ public final class Budget {
       ration == null ? EvaluationRoom.current() : null;
 
   void spend(long cost) {
+    spendOnSearch(cost);
+    takeRoom(cost);
+  }
+
+  /** For work that builds nothing. */
+  void spendOnSearch(long cost) {
     left -= cost;
     checkSolvent();
     if (ration != null) {
       ration.spend(cost);
     }
-    takeRoom(cost);
   }
 
   private void takeRoom(long units) {
@@ -56,10 +67,33 @@ public final class Budget {
     return true;
   }
 
-  /** Fails before a value is built that would be charged at least this, and so fail afterwards. */
+  /** Takes room for a value that will be charged at least this, or fails as it would afterwards. */
   void foresee(long cost) {
     if (cost > left) {
       spend(cost);
+    }
+    if (room != null) {
+      room.build(cost * HEAP_PER_UNIT);
+    }
+  }
+
+  /** The same for a text of this length. */
+  void foreseeText(long length) {
+    foresee(length);
+    handleText(length);
+  }
+
+  /** Takes room for the copies of a text that is longer than any output. */
+  void handleText(long length) {
+    if (length > Limits.MAX_OUTPUT_BYTES && room != null) {
+      room.buildIfPossible(length * HEAP_PER_CHAR);
+    }
+  }
+
+  /** Takes room for a function that makes an object of each of a list's items. */
+  void unpack(long items) {
+    if (room != null) {
+      room.buildIfPossible(items * HEAP_PER_UNPACKED_ITEM);
     }
   }
 
@@ -91,7 +125,7 @@ public final class Budget {
       checkSolvent();
     }
     takeRoom(before - treesLeft);
-    return tree;
+    return TreePacker.detached(tree);
   }
 
   public boolean isSpent() {

@@ -2,6 +2,8 @@ package dev.forkline.runbook.expression;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import dev.cel.common.internal.DateTimeHelpers;
 import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
@@ -9,10 +11,11 @@ import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.json.HalfPairs;
 import dev.forkline.runbook.json.JsonScan;
 import dev.forkline.runbook.json.JsonText;
+import dev.forkline.runbook.json.TreeMaker;
+import dev.forkline.runbook.json.TreePacker;
 import dev.forkline.runbook.json.Usage;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Turns text into values, and values into text. */
@@ -56,13 +59,18 @@ final class Conversions {
   }
 
   static Object decode(Object text) {
-    return new Decoder().decode(textOf("json.decode", text), "the text");
+    String json = textOf("json.decode", text);
+    return Values.toCel(TreePacker.make(maker -> new Decoder(maker).decode(json, "the text")));
   }
 
   /** One value for each line that is not blank. */
-  static List<Object> decodeLines(Object text) {
-    var values = new ArrayList<Object>();
-    var decoder = new Decoder();
+  static Object decodeLines(Object text) {
+    return Values.toCel(TreePacker.make(maker -> decodeLines(text, maker)));
+  }
+
+  private static JsonNode decodeLines(Object text, TreeMaker maker) {
+    ArrayNode values = maker.newList();
+    var decoder = new Decoder(maker);
     int number = 0;
     for (var lines = textOf("json.decodeLines", text).lines().iterator(); lines.hasNext(); ) {
       String line = lines.next();
@@ -71,11 +79,11 @@ final class Conversions {
         values.add(decoder.decode(line, "line " + number));
       }
     }
-    return values;
+    return maker.finish(values);
   }
 
   /** A body of one line has been parsed already, and one of none is null. */
-  static List<Object> decodeBodyLines(Object body) {
+  static Object decodeBodyLines(Object body) {
     return body instanceof String
         ? decodeLines(body)
         : body instanceof NullValue ? List.of() : List.of(body);
@@ -90,14 +98,19 @@ final class Conversions {
 
   /** Counts its values before it builds them, since each takes many times its text. */
   private static final class Decoder {
+    private final TreeMaker maker;
     private long values;
 
-    Object decode(String text, String what) {
+    Decoder(TreeMaker maker) {
+      this.maker = maker;
+    }
+
+    JsonNode decode(String text, String what) {
       try {
         byte[] json = JsonText.checked(HalfPairs.escapedIn(text));
         values += JsonScan.valuesRead(Usage.whole(), json);
         Budget.CURRENT.get().foresee(WorkCosts.ELEMENT * values);
-        return Values.toCel(Usage.whole().readCompact(json));
+        return Usage.whole().parse(json, maker);
       } catch (IllegalArgumentException e) {
         throw new ExpressionException(what + " cannot be read: " + e.getMessage());
       }

@@ -1,44 +1,102 @@
 package dev.forkline.runbook.expression;
 
-import java.util.concurrent.Semaphore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that a node's dear evaluations may hold together. Each takes room as it goes, and keeps
- * it until it ends. Those that find none wait in line, and one at a time goes on beyond the room,
+ * it until it ends. A namespace gets more only while it holds little beside what is free, so a
+ * newcomer finds some. Those that get none wait for it, and one at a time goes on beyond the room,
  * so that they cannot all wait for each other. No result depends on it. Thread-safe.
  */
 public final class EvaluationRoom {
-  /** Room is handed out in these. The first is free, so a small evaluation never waits. */
-  private static final int BLOCK_BYTES = 4 << 20;
+  /** Each has so much for nothing, so a small evaluation never waits. */
+  private static final int FREE_BYTES = 4 << 20;
+
+  private static final int BLOCK_BYTES = 1 << 20;
+
+  /** A namespace leaves free so many times what it holds. */
+  private static final int LEFT_PER_HELD = 2;
+
+  /** No namespace has this name. */
+  private static final String URGENT = "";
 
   private static final ScopedValue<Claim> CURRENT = ScopedValue.newInstance();
 
-  private final Semaphore blocks;
-  private final Semaphore overdraft = new Semaphore(1, true);
+  /** A namespace that has evaluations under way. */
+  private static final class Share {
+    int claims;
+    long held;
 
-  public EvaluationRoom(long bytes) {
-    blocks = new Semaphore(Math.toIntExact(bytes / BLOCK_BYTES));
-  }
+    /** The lowest is the next to go beyond the room. */
+    long turn;
 
-  /** Has all that {@code work} evaluates take its room here, which may block this thread. */
-  public <T> T house(Supplier<T> work) {
-    var claim = new Claim();
-    try {
-      return ScopedValue.where(CURRENT, claim).call(work::get);
-    } finally {
-      blocks.release(claim.taken);
-      overdraft.release(claim.overdraws ? 1 : 0);
+    Share(long turn) {
+      this.turn = turn;
     }
   }
 
-  /** Takes room for a tree that is about to be parsed, and that goes before the next one comes. */
-  public static void parseHere(long heapBytes) {
+  private final Lock lock = new ReentrantLock();
+  private final Condition changed = lock.newCondition();
+  private final Map<String, Share> shares = new HashMap<>();
+  private final List<Claim> waiting = new ArrayList<>();
+  private final long mostForOneValue;
+  private long free;
+  private long turns;
+  private boolean overdrawn;
+
+  private EvaluationRoom(long bytes, long mostForOneValue) {
+    free = bytes;
+    this.mostForOneValue = mostForOneValue;
+  }
+
+  public static EvaluationRoom ofHeap(long heapBytes) {
+    return new EvaluationRoom(heapBytes / 8, heapBytes / 2);
+  }
+
+  /** Has all that {@code work} evaluates take its room here, which may block this thread. */
+  public <T> T house(String namespace, Supplier<T> work) {
+    Claim claim = enter(namespace);
+    try {
+      return ScopedValue.where(CURRENT, claim).call(work::get);
+    } finally {
+      claim.leave();
+    }
+  }
+
+  /** The same for a thread on which other work waits. It is the next to go beyond the room. */
+  public <T> T houseUrgently(Supplier<T> work) {
+    return house(URGENT, work);
+  }
+
+  private Claim enter(String namespace) {
+    lock.lock();
+    try {
+      Share share = shares.computeIfAbsent(namespace, _ -> new Share(++turns));
+      share.claims++;
+      return new Claim(namespace, share);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Takes room for a value that is about to be parsed or built. What is kept of it is paid for by
+   * itself, so the next such value can use the same room.
+   */
+  public static void buildHere(long heapBytes) {
     Claim claim = current();
-    if (claim != null && heapBytes > claim.largestTree) {
-      claim.take(heapBytes - claim.largestTree);
-      claim.largestTree = heapBytes;
+    if (claim != null) {
+      claim.build(heapBytes);
     }
   }
 
@@ -48,25 +106,94 @@ public final class EvaluationRoom {
 
   /** One evaluation's part of the room. */
   final class Claim {
-    private long spareBytes = BLOCK_BYTES;
-    private long largestTree;
-    private int taken;
+    private final String namespace;
+    private final Share share;
+    private long spareBytes = FREE_BYTES;
+    private long largestValue;
+    private long held;
     private boolean overdraws;
+
+    private Claim(String namespace, Share share) {
+      this.namespace = namespace;
+      this.share = share;
+    }
+
+    void build(long bytes) {
+      if (bytes > largestValue) {
+        take(bytes - largestValue);
+        largestValue = bytes;
+      }
+    }
+
+    /** The same, for a value that may be too large for any room. Only within a run of CEL. */
+    void buildIfPossible(long bytes) {
+      if (bytes > mostForOneValue) {
+        throw new NodeFailure(new HeapTooSmall(bytes, mostForOneValue));
+      }
+      build(bytes);
+    }
 
     void take(long bytes) {
       spareBytes -= bytes;
-      if (spareBytes >= 0 || overdraws) {
-        return;
+      if (spareBytes < 0 && !overdraws) {
+        await(Math.ceilDiv(-spareBytes, BLOCK_BYTES) * BLOCK_BYTES);
       }
-      int wanted = Math.toIntExact(Math.ceilDiv(-spareBytes, BLOCK_BYTES));
-      if (blocks.tryAcquire(wanted)) {
-        taken += wanted;
-        spareBytes += (long) wanted * BLOCK_BYTES;
-      } else {
-        overdraft.acquireUninterruptibly();
-        overdraws = true;
-        blocks.release(taken); // It needs none now, and those behind it may.
-        taken = 0;
+    }
+
+    private void await(long wanted) {
+      lock.lock();
+      try {
+        waiting.add(this);
+        while (!fits(wanted) && !mayOverdraw()) {
+          changed.awaitUninterruptibly();
+        }
+        waiting.remove(this);
+        if (fits(wanted)) {
+          hold(wanted);
+          spareBytes += wanted;
+        } else {
+          overdraws = true;
+          overdrawn = true;
+          hold(-held); // It needs none now, and those behind it may.
+        }
+        changed.signalAll();
+      } finally {
+        lock.unlock();
+      }
+    }
+
+    private boolean fits(long wanted) {
+      return LEFT_PER_HELD * (share.held + wanted) <= free - wanted;
+    }
+
+    private boolean mayOverdraw() {
+      return !overdrawn && equals(Collections.min(waiting, Comparator.comparingLong(Claim::turn)));
+    }
+
+    private long turn() {
+      return namespace.equals(URGENT) ? 0 : share.turn;
+    }
+
+    private void hold(long more) {
+      held += more;
+      share.held += more;
+      free -= more;
+    }
+
+    private void leave() {
+      lock.lock();
+      try {
+        hold(-held);
+        if (overdraws) {
+          overdrawn = false;
+          share.turn = ++turns;
+        }
+        if (--share.claims == 0) {
+          shares.remove(namespace);
+        }
+        changed.signalAll();
+      } finally {
+        lock.unlock();
       }
     }
   }

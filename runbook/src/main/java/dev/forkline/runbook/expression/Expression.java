@@ -10,6 +10,7 @@ import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelEvaluationListener;
 import dev.cel.runtime.CelRuntime;
 import dev.forkline.runbook.json.Masks;
+import dev.forkline.runbook.json.TreePacker;
 import dev.forkline.runbook.json.TreeSize;
 import java.lang.ref.SoftReference;
 import java.util.Collections;
@@ -82,21 +83,6 @@ public final class Expression {
         case REVISED -> revised.get();
         case ORIGINAL -> original.get();
       };
-    }
-  }
-
-  /**
-   * Carries a failure to fetch a value, as from a damaged disk, past CEL. That would take it for
-   * the expression's own error, and fail the step or go on with the other side of an {@code ||}.
-   */
-  private static final class Unfetched extends Error {
-    private static final long serialVersionUID = 1;
-
-    final RuntimeException failure;
-
-    Unfetched(RuntimeException failure) {
-      super(null, null, false, false);
-      this.failure = failure;
     }
   }
 
@@ -235,7 +221,7 @@ public final class Expression {
     } catch (CelEvaluationException e) {
       budget.checkSolvent();
       throw new ExpressionException(cause(e));
-    } catch (Unfetched e) {
+    } catch (NodeFailure e) {
       throw e.failure;
     } catch (StackOverflowError e) {
       // RE2/J recurses once for each optional part. Thrown on, this would stop every next leader.
@@ -302,7 +288,7 @@ public final class Expression {
       } catch (ExpressionException e) {
         throw e;
       } catch (RuntimeException e) {
-        throw new Unfetched(e);
+        throw new NodeFailure(e);
       }
     }
 
@@ -333,7 +319,9 @@ public final class Expression {
     Object value =
         anyValueWillDo
             ? true
-            : anyItemsWillDo ? Collections.nCopies(end.size(), true) : Values.toCel(end);
+            : anyItemsWillDo
+                ? Collections.nCopies(end.size(), true)
+                : Values.toCel(TreePacker.detached(end));
     return access.isOptional() ? Optional.of(value) : value;
   }
 

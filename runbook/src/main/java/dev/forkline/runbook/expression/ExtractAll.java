@@ -1,5 +1,6 @@
 package dev.forkline.runbook.expression;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
@@ -8,8 +9,7 @@ import dev.cel.common.CelOverloadDecl;
 import dev.cel.common.types.ListType;
 import dev.cel.common.types.SimpleType;
 import dev.cel.runtime.CelFunctionBinding;
-import java.util.ArrayList;
-import java.util.List;
+import dev.forkline.runbook.json.TreePacker;
 import java.util.Set;
 
 /**
@@ -40,13 +40,16 @@ final class ExtractAll {
         NAME, CelFunctionBinding.from(OVERLOAD, String.class, String.class, ExtractAll::apply));
   }
 
-  private static List<String> apply(String text, String regex) {
+  private static Object apply(String text, String regex) {
+    return Values.toCel(TreePacker.list(found -> search(text, regex, found)));
+  }
+
+  private static void search(String text, String regex, ArrayNode found) {
     Pattern pattern = compile(regex);
     int group = pattern.groupCount();
     if (group > 1) {
       throw new ExpressionException("its regular expression has more than one capturing group");
     }
-    var found = new ArrayList<String>();
     Matcher next = pattern.matcher(new MeteredText(text, Regexes.instructions(regex)));
     while (next.find()) {
       String match = next.group(group);
@@ -55,7 +58,6 @@ final class ExtractAll {
         Budget.CURRENT.get().foresee((long) WorkCosts.ELEMENT * found.size());
       }
     }
-    return found;
   }
 
   private static Pattern compile(String regex) {
@@ -81,7 +83,7 @@ final class ExtractAll {
     @Override
     public char charAt(int index) {
       if (--prepaidReads < 0) {
-        budget.spend(pricePerRead);
+        budget.spendOnSearch(pricePerRead);
       }
       return text.charAt(index);
     }

@@ -95,9 +95,13 @@ final class Functions {
 
     unary(REVISED + "join", items -> Texts.join(list("join", items), ""));
     binary(REVISED + "join", (items, glue) -> Texts.join(list("join", items), glue));
+    bind("charAt", 2, TextPieces::charAt);
     for (int operands = 2; operands <= 3; operands++) {
       bind(REVISED + "indexOf", operands, Texts::indexOf);
       bind(REVISED + "lastIndexOf", operands, Texts::lastIndexOf);
+      bind("substring", operands, TextPieces::substring);
+      bind("split", operands, TextPieces::split);
+      bind("replace", operands + 1, TextPieces::replace);
     }
     extreme("math.@max", "math.greatest", 1);
     extreme("math.@min", "math.least", -1);

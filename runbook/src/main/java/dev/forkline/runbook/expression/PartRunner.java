@@ -58,6 +58,8 @@ final class PartRunner {
           .call(() -> program.trace(names, tariff.new Meter(budget)));
     } catch (CelEvaluationException e) {
       throw new ExpressionException(Expression.cause(e));
+    } catch (NodeFailure e) {
+      throw e.failure;
     }
   }
 

@@ -22,6 +22,11 @@ final class SizeEstimate {
         && operands.get(1) instanceof Collection<?> values) {
       return formatted(format, values.iterator());
     }
+    if (function.equals("join")
+        && operands.get(0) instanceof Collection<?> items
+        && operands.get(1) instanceof String glue) {
+      return Math.max(0, items.size() - 1L) * glue.length();
+    }
     if (function.equals("split")
         && operands.get(0) instanceof String text
         && operands.get(1) instanceof String separator) {

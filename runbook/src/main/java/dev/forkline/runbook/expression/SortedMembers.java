@@ -3,6 +3,7 @@ package dev.forkline.runbook.expression;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterators;
 import dev.forkline.runbook.json.Masks;
+import dev.forkline.runbook.json.PackedMembers;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.ArrayList;
@@ -63,6 +64,10 @@ final class SortedMembers extends AbstractMap<Object, Object> {
   }
 
   private List<Entry<String, JsonNode>> sorted() {
+    var packed = PackedMembers.sortedIn(object);
+    if (packed != null) {
+      return packed; // To keep them would undo the packing.
+    }
     if (sorted == null) {
       sorted = new ArrayList<>(object.properties());
       sorted.sort(Entry.comparingByKey());

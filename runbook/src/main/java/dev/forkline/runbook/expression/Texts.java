@@ -15,6 +15,7 @@ final class Texts {
     for (Object item : items) {
       Budget.CURRENT.get().foresee(joined.add(shown(item)).length());
     }
+    Budget.CURRENT.get().handleText(joined.length());
     return joined.toString();
   }
 

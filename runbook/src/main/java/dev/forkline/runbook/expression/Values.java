@@ -9,6 +9,8 @@ import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
 import dev.forkline.runbook.json.Masks;
 import dev.forkline.runbook.json.TimeNode;
+import dev.forkline.runbook.json.TreeMaker;
+import dev.forkline.runbook.json.TreePacker;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.util.AbstractList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,6 +28,7 @@ import java.util.RandomAccess;
 /** Converts between JSON and CEL's values, losing no integer's digits. */
 final class Values {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+  private static final int MAX_UNPACKED_VALUES = 64;
 
   private static final class Items extends AbstractList<Object> implements RandomAccess {
     private final JsonNode array;
@@ -90,6 +94,30 @@ final class Values {
   }
 
   static JsonNode toJson(Object value, Dialect dialect) {
+    return valuesLeft(value, MAX_UNPACKED_VALUES) >= 0
+        ? toJson(value, dialect, TreeMaker.PLAIN)
+        : TreePacker.make(maker -> toJson(value, dialect, maker));
+  }
+
+  /** What is left of {@code most} after those in the value. It stops once that is negative. */
+  private static int valuesLeft(Object value, int most) {
+    Collection<?> parts =
+        switch (value) {
+          case Collection<?> items -> items;
+          case Map<?, ?> map -> map.values();
+          case Optional<?> optional -> optional.stream().toList();
+          default -> List.of();
+        };
+    int left = most - parts.size();
+    if (left >= 0 && !parts.isEmpty()) {
+      for (var part = parts.iterator(); left >= 0 && part.hasNext(); ) {
+        left = valuesLeft(part.next(), left);
+      }
+    }
+    return left;
+  }
+
+  private static JsonNode toJson(Object value, Dialect dialect, TreeMaker maker) {
     return switch (value) {
       case String text -> NODES.textNode(text);
       case Boolean truth -> NODES.booleanNode(truth);
@@ -110,19 +138,19 @@ final class Values {
       case CelByteString bytes ->
           NODES.textNode(Base64.getEncoder().encodeToString(bytes.toByteArray()));
       case Optional<?> optional ->
-          optional.isPresent() ? toJson(optional.get(), dialect) : NODES.missingNode();
+          optional.isPresent() ? toJson(optional.get(), dialect, maker) : NODES.missingNode();
       case Collection<?> items -> {
-        ArrayNode array = NODES.arrayNode(items.size());
-        items.forEach(item -> array.add(toJson(item, dialect)));
-        yield array;
+        ArrayNode array = maker.newList();
+        items.forEach(item -> array.add(toJson(item, dialect, maker)));
+        yield maker.finish(array);
       }
       case SortedMembers sorted when dialect != Dialect.ORIGINAL -> sorted.object;
-      case Map<?, ?> map -> object(map, dialect);
+      case Map<?, ?> map -> maker.finish(object(map, dialect, maker));
       default -> throw new ExpressionException("its value has no JSON form");
     };
   }
 
-  private static JsonNode object(Map<?, ?> map, Dialect dialect) {
+  private static JsonNode object(Map<?, ?> map, Dialect dialect, TreeMaker maker) {
     ObjectNode object = NODES.objectNode();
     var masked = new HashSet<String>();
     map.forEach(
@@ -133,7 +161,7 @@ final class Values {
           if (!((key instanceof Masked(String text) ? text : key) instanceof String name)) {
             throw new ExpressionException("a JSON object's keys must be strings");
           }
-          JsonNode member = toJson(value, dialect);
+          JsonNode member = toJson(value, dialect, maker);
           if (!member.isMissingNode()) {
             object.set(name, member);
           }

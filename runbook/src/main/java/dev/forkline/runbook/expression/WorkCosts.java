@@ -33,6 +33,14 @@ final class WorkCosts {
       Set.of(
           "replace", "join", "split", "contains", "indexOf", "lastIndexOf", "duration", "format");
 
+  /** Of a text or of bytes, these make a value that is no shorter. */
+  private static final Set<String> COPYING =
+      Set.of("reverse", "lowerAscii", "upperAscii", "strings.quote", "bytes", "base64.encode");
+
+  /** These make an object of each item of a list, all at once. */
+  private static final Set<String> UNPACKING =
+      Set.of("_+_", "sort", "distinct", "reverse", "slice");
+
   /** No value this deep can be kept, and a much deeper one would overflow a stack that walks it. */
   private static final int MAX_DEPTH = 2 * Limits.MAX_JSON_DEPTH;
 
@@ -41,6 +49,12 @@ final class WorkCosts {
    * objects of which {@code has} looks at one key.
    */
   private final Set<Long> free = new HashSet<>();
+
+  /** The operands of the functions that are {@link #COPYING}. */
+  private final Set<Long> copied = new HashSet<>();
+
+  /** Those of the functions that are {@link #UNPACKING}. */
+  private final Set<Long> unpacked = new HashSet<>();
 
   /** The call that each operand of one of the {@link #PRODUCTS} or {@link #REGEXES} belongs to. */
   private final Map<Long, Product> products = new HashMap<>();
@@ -59,7 +73,15 @@ final class WorkCosts {
         .forEach(this::classify);
   }
 
+  private static void noteOperands(CelExpr node, Set<String> functions, Set<Long> operands) {
+    if (node.getKind() == Kind.CALL && functions.contains(node.call().function())) {
+      PartRunner.operandsOf(node.call()).forEach(operand -> operands.add(operand.id()));
+    }
+  }
+
   private void classify(CelExpr node) {
+    noteOperands(node, COPYING, copied);
+    noteOperands(node, UNPACKING, unpacked);
     if (node.getKind() == Kind.COMPREHENSION) {
       isAccumulator(node.comprehension().loopStep(), node.comprehension().accuVar());
       free.add(LoopOrder.callOf(node.id()));
@@ -123,6 +145,7 @@ final class WorkCosts {
         return;
       }
       charge(value, 0);
+      takeRoomToUse(node.id(), value);
       Product product = products.get(node.id());
       if (product != null) {
         operands.put(node.id(), value);
@@ -131,9 +154,21 @@ final class WorkCosts {
               product.operands().stream()
                   .map(id -> Objects.requireNonNullElse(operands.remove(id), ""))
                   .toList();
-          budget.spend(cost(product, values));
-          budget.foresee(SizeEstimate.leastCostOf(product.function(), values));
+          budget.spendOnSearch(cost(product, values));
+          long least = SizeEstimate.leastCostOf(product.function(), values);
+          budget.foresee(least);
+          budget.handleText(product.function().equals("split") ? 0 : least);
         }
+      }
+    }
+
+    private void takeRoomToUse(long node, Object value) {
+      if (value instanceof Collection<?> items) {
+        budget.unpack(unpacked.contains(node) ? items.size() : 0);
+      } else if (copied.contains(node)) {
+        budget.foreseeText(length(value));
+      } else {
+        budget.handleText(length(value));
       }
     }
 

@@ -55,6 +55,15 @@ public final class Masks {
       setAll(members);
       this.masked = masked;
     }
+
+    Keyed(PackedMembers members, Set<String> masked) {
+      super(JsonNodeFactory.instance, members);
+      this.masked = masked;
+    }
+
+    Map<String, JsonNode> members() {
+      return _children;
+    }
   }
 
   /** The masked keys of a value, which are none unless it is an object. */

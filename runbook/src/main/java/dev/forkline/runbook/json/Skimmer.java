@@ -10,6 +10,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,18 +33,25 @@ final class Skimmer {
   private static final int MAX_PART_BYTES = 16 << 10;
 
   private final byte[] text;
+  private final BiFunction<Usage, byte[], JsonNode> parser;
   private int at;
 
-  private Skimmer(byte[] text) {
+  private Skimmer(byte[] text, BiFunction<Usage, byte[], JsonNode> parser) {
+    this.parser = parser;
     this.text = text;
   }
 
   /** What {@link Usage#read} gives, or null if it gives up. */
   static @Nullable JsonNode read(Usage usage, byte[] text) {
+    return read(usage, text, Usage::parse);
+  }
+
+  static @Nullable JsonNode read(
+      Usage usage, byte[] text, BiFunction<Usage, byte[], JsonNode> parser) {
     try {
       return usage.isWhole() || (text[0] != '{' && text[0] != '[')
           ? null
-          : new Skimmer(text).value(usage);
+          : new Skimmer(text, parser).value(usage);
     } catch (IndexOutOfBoundsException cutOff) {
       return null; // The parser says what is wrong.
     }
@@ -58,7 +66,9 @@ final class Skimmer {
       return null;
     }
     JsonNode plain = plainScalar(start);
-    return plain != null ? usage.cut(plain) : usage.parse(Arrays.copyOfRange(text, start, at));
+    return plain != null
+        ? usage.cut(plain)
+        : parser.apply(usage, Arrays.copyOfRange(text, start, at));
   }
 
   private @Nullable JsonNode object(Usage usage) {

@@ -8,13 +8,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -98,17 +96,24 @@ public final class Usage {
     return skimmed != null ? skimmed : parse(text);
   }
 
-  /** The same as a read-only tree, which takes about a third of the heap. */
+  /** The same as a read-only tree, which takes a few times the heap of its text at most. */
   public JsonNode readCompact(byte[] text) {
-    JsonNode skimmed = Skimmer.read(this, text);
-    return skimmed != null
-        ? skimmed
-        : requireNonNull(parse(text, new Reading(Long.MAX_VALUE, true)));
+    JsonNode skimmed = Skimmer.read(this, text, Usage::pack);
+    return skimmed != null ? skimmed : pack(text);
+  }
+
+  private JsonNode pack(byte[] text) {
+    return TreePacker.make(maker -> parse(text, maker));
+  }
+
+  /** The same as a part of the tree that is being made. */
+  public JsonNode parse(byte[] text, TreeMaker maker) {
+    return requireNonNull(parse(text, new Reading(Long.MAX_VALUE, maker)));
   }
 
   /** As {@link #read}, by the parser alone. */
   JsonNode parse(byte[] text) {
-    return requireNonNull(parse(text, new Reading(Long.MAX_VALUE, false)));
+    return parse(text, TreeMaker.PLAIN);
   }
 
   /** The same for a tree with no masks. The result may share nodes with it. */
@@ -163,7 +168,7 @@ public final class Usage {
     // Skimming does not stop early, so it is for texts that cannot hold much.
     JsonNode skimmed = text.length > MAX_SKIMMED_BYTES ? null : Skimmer.read(this, text);
     if (skimmed == null) {
-      return parse(text, new Reading(size, false));
+      return parse(text, new Reading(size, TreeMaker.PLAIN));
     }
     return TreeSize.isWithin(skimmed, size) ? skimmed : null;
   }
@@ -180,12 +185,12 @@ public final class Usage {
   }
 
   private static final class Reading {
-    final boolean compact;
+    final TreeMaker maker;
     long sizeLeft;
 
-    Reading(long size, boolean compact) {
+    Reading(long size, TreeMaker maker) {
       sizeLeft = size;
-      this.compact = compact;
+      this.maker = maker;
     }
 
     boolean isSpent() {
@@ -247,17 +252,12 @@ public final class Usage {
         break;
       }
     }
-    if (masked != null) {
-      return new Masks.Keyed(object, masked);
-    }
-    return reading.compact && object.size() <= FewMembers.MAX
-        ? new ObjectNode(NODES, new FewMembers(object))
-        : object;
+    return reading.maker.finish(masked == null ? object : new Masks.Keyed(object, masked));
   }
 
   /** Unused items become nulls that hold the used ones' places, and its size if that is read. */
   private JsonNode array(JsonParser parser, byte[] text, Reading reading) throws IOException {
-    ArrayNode array = NODES.arrayNode();
+    ArrayNode array = reading.maker.newList();
     for (int i = 0; !reading.isSpent() && parser.nextToken() != JsonToken.END_ARRAY; i++) {
       Usage part = whole ? WHOLE : parts.get(Integer.toString(i));
       if (part == null) {
@@ -274,8 +274,6 @@ public final class Usage {
       }
       array.add(part.value(parser, text, reading));
     }
-    return reading.compact
-        ? new ArrayNode(NODES, List.of(Iterators.toArray(array.elements(), JsonNode.class)))
-        : array;
+    return reading.maker.finish(array);
   }
 }

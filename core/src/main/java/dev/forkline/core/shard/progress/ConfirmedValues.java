@@ -15,7 +15,9 @@ import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.LazyView;
+import dev.forkline.runbook.json.TreeSize;
 import dev.forkline.runbook.json.Usage;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * only until the store does, and can drop even the small ones.
  */
 public final class ConfirmedValues {
+  /** The trees that it keeps, together, as {@link TreeSize} measures them. */
+  private static final int MAX_KEPT_SIZE = 16 << 10;
+
+  /** A tree this small is not counted. To fetch it again would save little. */
+  private static final int TINY_SIZE = 64;
+
   final StoredValues stored;
   private final Runbook runbook;
   private final Submission.Origin origin;
@@ -33,6 +41,7 @@ public final class ConfirmedValues {
   /** By step; 0 if the output reads as null. */
   private final int[] outputBytes;
 
+  private final AtomicLong keptSize = new AtomicLong();
   private int length;
 
   /** Null while the store has every value, and none has been asked for. */
@@ -55,9 +64,18 @@ public final class ConfirmedValues {
   boolean add(Step step, @Nullable Json output, @Nullable JsonNode known) {
     JsonNode view =
         output == null ? NullNode.getInstance() : known != null ? known : step.view(output);
+    Usage usage = step.usage();
+    if (output != null && usage != null && !mayKeep(view)) {
+      view = LazyView.of(usage, output.size(), output::bytes, this::mayKeep);
+    }
     scope = scope().with(length, view);
     note(output);
     return LazyView.in(view) != null;
+  }
+
+  private boolean mayKeep(JsonNode tree) {
+    int size = MAX_KEPT_SIZE - TreeSize.roomAfter(tree, MAX_KEPT_SIZE);
+    return size <= TINY_SIZE || keptSize.addAndGet(size) <= MAX_KEPT_SIZE;
   }
 
   /** Adds an output that the store has, without reading it. It may be a stand-in. */
@@ -72,6 +90,7 @@ public final class ConfirmedValues {
 
   Scope scope() {
     if (scope == null) {
+      keptSize.set(0);
       Scope fresh = start(LazyView.of(Usage.whole(), inputBytes, this::inputText));
       scope = fresh.withFirst(length, this::storedView);
     }
@@ -131,7 +150,7 @@ public final class ConfirmedValues {
     Usage usage = runbook.steps().get(step).usage();
     return usage == null || outputBytes[step] == 0
         ? NullNode.getInstance()
-        : LazyView.of(usage, outputBytes[step], outputText(step));
+        : LazyView.of(usage, outputBytes[step], outputText(step), this::mayKeep);
   }
 
   private byte[] inputText() {

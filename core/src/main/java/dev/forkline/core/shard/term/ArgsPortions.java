@@ -1,5 +1,6 @@
 package dev.forkline.core.shard.term;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.room.ByteBudget;
@@ -43,7 +44,12 @@ public final class ArgsPortions {
   /** All that a tool's limits read of a call's arguments. */
   public static Json bucketOf(Tool tool, Supplier<Json> args) {
     String name = tool.maxRatePer();
-    return name == null ? Json.NULL : Json.of(((ObjectNode) args.get().tree()).retain(name));
+    if (name == null) {
+      return Json.NULL;
+    }
+    ObjectNode bucket = JsonNodeFactory.instance.objectNode();
+    args.get().view().optional(name).ifPresent(value -> bucket.set(name, value));
+    return Json.of(bucket);
   }
 
   /** Takes room for so many bytes, or queues for it. In that case {@code onGrant} follows. */

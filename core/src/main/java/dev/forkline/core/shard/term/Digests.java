@@ -3,6 +3,9 @@ package dev.forkline.core.shard.term;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.json.Masks;
+import dev.forkline.runbook.json.TreeMaker;
+import dev.forkline.runbook.json.TreePacker;
 
 /** Names things by their content. */
 public final class Digests {
@@ -18,10 +21,15 @@ public final class Digests {
 
   /** The same for equal JSON values, however they are spelled: 1.0 is 1. */
   public static String ofValue(Json value) {
-    return Json.of(normalised(value.tree())).digest();
+    JsonNode view = value.view();
+    JsonNode spelt =
+        value.isPackedInView()
+            ? TreePacker.make(maker -> normalised(view, maker))
+            : normalised(view, TreeMaker.PLAIN);
+    return Json.of(spelt).digest();
   }
 
-  private static JsonNode normalised(JsonNode node) {
+  private static JsonNode normalised(JsonNode node, TreeMaker maker) {
     JsonNodeFactory make = JsonNodeFactory.instance;
     if (node.isNumber()) {
       return make.textNode("number " + node.decimalValue().stripTrailingZeros());
@@ -30,10 +38,15 @@ public final class Digests {
       return make.textNode("text " + node.textValue());
     }
     if (node.isArray()) {
-      return make.arrayNode().addAll(node.valueStream().map(Digests::normalised).toList());
+      var items = maker.newList();
+      node.forEach(item -> items.add(normalised(item, maker)));
+      return maker.finish(items);
     }
     if (node.isObject()) {
-      node.properties().forEach(field -> field.setValue(normalised(field.getValue())));
+      var members = make.objectNode();
+      node.forEachEntry((key, member) -> members.set(key, normalised(member, maker)));
+      return maker.finish(
+          node instanceof Masks.Keyed ? new Masks.Keyed(members, Masks.keysOf(node)) : members);
     }
     return node;
   }

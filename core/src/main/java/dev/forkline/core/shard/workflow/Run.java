@@ -583,7 +583,7 @@ public final class Run implements ReadsOwner, TurnHost {
   private void endDryRun(Step step, Json args) {
     var write =
         JsonNodeFactory.instance.objectNode().put("step", step.id()).put("tool", step.tool());
-    end(Status.CANCELLED, Json.of(write.set("args", args.tree())), null);
+    end(Status.CANCELLED, Json.of(write.set("args", args.view())), null);
   }
 
   private void fail(String step, String error) {

@@ -50,6 +50,11 @@ final class KeptOrder {
     return tool;
   }
 
+  /** The size of the arguments that it keeps between attempts. */
+  long restingBytes() {
+    return isLarge() ? 0 : order.args().size();
+  }
+
   Write.Order whole() {
     if (order.args().standIn() == null) {
       return order;

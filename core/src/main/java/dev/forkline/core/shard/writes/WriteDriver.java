@@ -54,6 +54,9 @@ public final class WriteDriver {
   /** A shorter wait in a queue is no trouble. */
   private static final long BRIEF_WAIT_MILLIS = 1000;
 
+  /** About what it takes with its state and its key's lock, beside its order's values. */
+  private static final int OWN_BYTES = 3 << 10;
+
   private final WriteParts parts;
   private final Context context;
   private final KeptOrder kept;
@@ -92,6 +95,10 @@ public final class WriteDriver {
   private long workerlessMillis;
 
   private long workerlessAt = Alarms.NEVER;
+
+  /** What the node counts for it, since no step waits for it. */
+  private long leftBytes;
+
   private boolean reported;
   private boolean held;
   private boolean recorded;
@@ -353,6 +360,9 @@ public final class WriteDriver {
     }
     if (isSpent()) {
       forget();
+    } else if (state.detached() && leftBytes == 0) {
+      leftBytes = OWN_BYTES + kept.restingBytes();
+      context.node.timeshare().leftWrites(namespace(), leftBytes);
     }
   }
 
@@ -793,6 +803,9 @@ public final class WriteDriver {
 
   private void forget() {
     forgotten = true;
+    if (leftBytes > 0) {
+      context.node.timeshare().leftWrites(namespace(), -leftBytes);
+    }
     leaveQueue();
     kept.putDown();
     alarm.clear();
