@@ -159,7 +159,10 @@ final class Term {
       world.tell(this, () -> "hears " + Narrator.of(event));
     }
     for (Effect effect : decide(event)) {
-      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _, _)) && call.speculative()) {
+      // An order that has always been expired only asks what became of an earlier one.
+      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _, long deadline))
+          && call.speculative()
+          && deadline != Long.MIN_VALUE) {
         require(node.mayGuess(), "nothing is guessed once guessing is switched off", call);
       }
       if (effect instanceof Effect.Send(_, ToWorker.Release release)) {
