@@ -6,6 +6,7 @@ import dev.forkline.core.state.Mode;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,6 +90,22 @@ class CachedGuessesTest {
     assertThat(drill.answers("a", "{'culprit':'db'}").run().of("page")).isEmpty();
   }
 
+  @Test
+  void norDoesAToolThatHasBecomeAGetWhileItsWorkflowWasOpen() {
+    Drill drill =
+        drill(CHECKED.replace("steps:", "steps:\n  - {id: first, tool: scale}"), "'method':'POST'");
+    drill.answers("a", "{'culprit':'db'}").train(10);
+    assertThat(drill.run().guessed()).hasSize(1);
+    drill.answers(
+        "first",
+        _ -> {
+          define(drill, GET);
+          return "{}";
+        });
+
+    assertThat(drill.run().guessed()).isEmpty();
+  }
+
   private String throughTheCache(String args) {
     return cache.computeIfAbsent(args, _ -> "{'sick':" + sick + "}");
   }
@@ -104,9 +121,13 @@ class CachedGuessesTest {
 
   private static Drill drill(String runbook, String fields) {
     var drill = new Drill(runbook);
+    define(drill, fields);
+    return drill;
+  }
+
+  private static void define(Drill drill, String fields) {
     drill.redefine(
         "{'kind':'tool','name':'logs','effect':'read','fresh_for':'10s','url':'http://a/',%s,'path':'/${{ args.of }}'}"
             .formatted(fields));
-    return drill;
   }
 }

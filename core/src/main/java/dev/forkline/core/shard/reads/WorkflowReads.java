@@ -31,6 +31,7 @@ import dev.forkline.core.state.RequestPause;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
@@ -190,8 +191,7 @@ public final class WorkflowReads {
         effect == ToolEffect.READ || (effect == ToolEffect.LIVE_READ && !early),
         "only a plain read starts early",
         want.version());
-    // The third format cannot log the pause that a tool asks of an early read.
-    if (!isCurrent(want.version()) || (early && !context.hasFormat(Formats.FOURTH))) {
+    if (!isCurrent(want.version()) || (early && !mayStartEarly(step))) {
       return;
     }
     ReadCall call = call(step, want.version());
@@ -203,6 +203,14 @@ public final class WorkflowReads {
     if (bid != null && (bid.hedge() || !want.sure())) {
       call.speculate(bid, !want.sure(), want.watcher());
     }
+  }
+
+  /**
+   * The planner may go by an older definition of the tool. The third format cannot log the pause
+   * that a tool asks of an early read.
+   */
+  private boolean mayStartEarly(Step step) {
+    return Ordering.mayStartEarly(prefix::tool, step) && context.hasFormat(Formats.FOURTH);
   }
 
   void watchPaused(Version version) {
