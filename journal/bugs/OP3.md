@@ -4,7 +4,7 @@ Found by a tester of the operator's tools.
 
 - **How it showed.** The dead node could not be removed, 16 of 24 workflows could not be read, and `recover` said that no shard was waiting.
 - **Cause.** Groups grow one member at a time, and two replicas need each other. The metadata group got its second first and its third last. `recover` looked only at replicas that had restarted.
-- **Fix.** The metadata group gets all its replicas first. One of two drops the other, by itself once that is removed and silent, or on `recover`. Each commit and each change of members needs both, so a replica that has not restarted has them all. `recover` also reports each group that lacks a majority.
+- **Fix.** The metadata group gets all its replicas first. One of two drops the other on `recover`. At first it also did so by itself, which caused [OT1](OT1.md) and [ND1](ND1.md). Each commit and each change of members needs both, so a replica that has not restarted has them all. `recover` also reports each group that lacks a majority.
 - **Not chosen.** Adding the first two peers in one change. Ratis can skip the joint step after an election, which is safe only for one member at a time.
 - **Tests.** `PairTest`, and `PlacementTest#theMetadataGroupHasAllItsReplicasBeforeAShardLeavesItsFounder`. The models do not have this step.
 - **Missed at first.** Three cases still needed an empty node with the dead one's address. Each has a test in `PairTest` that failed before.

@@ -36,8 +36,8 @@ class PairTest extends ClusterStory {
 
   @Test
   void notIfTheOtherHasDoneSoFirst() throws Exception {
-    cluster.witnesses = new String[] {"a", "b", "c"};
     cluster.found("a", "b");
+    cluster.witnesses = new String[] {"a", "b", "c"};
     var cut = cluster.wires.isolate("a");
     cluster.unheard.add("a");
     cluster.await(
@@ -52,6 +52,27 @@ class PairTest extends ClusterStory {
     cluster.wires.remove(cut);
 
     assertThatThrownBy(this::goesOnAlone).hasMessageContaining("silent");
+  }
+
+  @Test
+  void oneThatWasWrittenOffDoesNotRefillItsWipedPartner() throws Exception {
+    cluster.found("a", "b");
+    cluster.witnesses = new String[] {"a", "b", "c"};
+    cluster.kill("b");
+    recover("a");
+    cluster.start("c");
+    cluster.changeMembers("a", "c");
+    cluster.commit("without b");
+
+    var pause = cluster.wires.isolate("c");
+    cluster.kill("a");
+    cluster.wipe("a");
+    cluster.start("a", "b");
+    cluster.awaitWaiting("a", "an answer from c");
+    cluster.assertStays("a waits", () -> !cluster.isPastSuspicion("a"));
+
+    cluster.wires.remove(pause);
+    cluster.assertNothingLost("a", "c");
   }
 
   @Test
@@ -80,8 +101,8 @@ class PairTest extends ClusterStory {
 
   @Test
   void notFromAnOldDiskWhileANodeThatMayHaveJoinedSinceIsSilent() throws Exception {
-    cluster.witnesses = new String[] {"a", "b", "c"};
     cluster.found("a", "b");
+    cluster.witnesses = new String[] {"a", "b", "c"};
     cluster.kill("a");
     Path old = cluster.copyDisk("a");
     cluster.start("a", "c");

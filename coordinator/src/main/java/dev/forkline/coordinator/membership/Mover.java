@@ -56,7 +56,6 @@ public final class Mover implements AutoCloseable {
   private final LeadRequests leadRequests;
   private final HealthMonitor health;
   private final StrayReplicas strays;
-  private final LostPartners partners;
   private final BooleanSupplier mayLead;
   private final ScheduledExecutorService thread = Threads.pool("mover", 1);
   private final Map<Integer, CompletableFuture<?>> steps = new HashMap<>();
@@ -84,7 +83,6 @@ public final class Mover implements AutoCloseable {
     this.host = host;
     this.mesh = mesh;
     this.metadata = metadata;
-    partners = new LostPartners(mesh, metadata);
     strays =
         new StrayReplicas(
             mesh.self(),
@@ -125,10 +123,6 @@ public final class Mover implements AutoCloseable {
         GroupStatus status = log.status();
         if (status.role() == GroupStatus.Role.LEADER) {
           advance(log, status, topology, current);
-        } else if (current && !steps.containsKey(log.group())) {
-          partners
-              .of(status, topology)
-              .ifPresent(lost -> step(log.group(), partners.goOnWithout(lost, log)));
         }
         if (current) {
           strays.check(status, topology, ClusterClock.monotonicMillis());

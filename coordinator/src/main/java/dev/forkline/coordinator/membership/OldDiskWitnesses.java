@@ -71,7 +71,21 @@ public final class OldDiskWitnesses implements Witnesses {
   @Override
   public Answer afterALoss(int group) {
     if (group != Topology.METADATA) {
-      return ofShard(group);
+      Answer holders = ofShard(group);
+      // One that is silent and on its way out is what has left the group with two.
+      return holders instanceof Ask(var nodes)
+          ? new Ask(
+              nodes.stream()
+                  .filter(
+                      node ->
+                          hears(node.id())
+                              || metadata
+                                  .requireTopology()
+                                  .group(group)
+                                  .members()
+                                  .contains(node.id()))
+                  .toList())
+          : holders;
     }
     List<Contact> live = mesh.contacts();
     List<String> silent = silentSeeds(live);

@@ -40,12 +40,6 @@ record Decision(@Nullable Update update, Verdict verdict) {
       case Proposal.Readmit(var id, var command) ->
           reshape(now, topology.readmitting(id)).unlessAnswered(command, now);
       case Proposal.Arrive(int group, long move) -> reshape(now, topology.arrived(group, move));
-      case Proposal.Survive(int group, var survivor, var lost) ->
-          topology.group(group).mayGoOnWith(survivor)
-              ? reshape(now, topology.writingOff(group, lost))
-              : new Decision(
-                  null,
-                  new Verdict.Refused(Verdict.Cause.CONFLICT, "The group has gone on without it."));
       case Proposal.Grow(int shards, var command) ->
           grow(shards, now, seeds.mesh().live(), clock).unlessAnswered(command, now);
       case Proposal.AdvanceGrowth(var before, var after) ->

@@ -20,10 +20,6 @@ public sealed interface Proposal {
   /** From a group's leader: the members are now those of {@link Assignment#moves} {@code move}. */
   record Arrive(int group, long move) implements Proposal {}
 
-  /** Asks whether one of a group's two replicas may go on without the other. */
-  @Since(Formats.FIFTH)
-  record Survive(int group, String survivor, String lost) implements Proposal {}
-
   /** Every node has been seen to read this format. */
   @Since(Formats.SECOND)
   record RaiseFormat(int format) implements Proposal {}

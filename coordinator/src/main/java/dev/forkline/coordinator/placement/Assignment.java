@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param leader the member that should lead while it is healthy
  * @param moves counts the changes of members, so that the report of one cannot end another
  * @param generation how often the group was placed anew before it was founded; null for never
- * @param writtenOff those without which another replica was allowed to go on, until a move ends
  */
 public record Assignment(
     List<String> members,
@@ -22,11 +21,10 @@ public record Assignment(
     String leader,
     long moves,
     boolean moving,
-    @Since(Formats.FIFTH) @Nullable Integer generation,
-    @Since(Formats.FIFTH) @Nullable List<String> writtenOff) {
+    @Since(Formats.FIFTH) @Nullable Integer generation) {
 
   static Assignment first(List<String> members, String leader, @Nullable Integer generation) {
-    return new Assignment(members, List.of(), leader, 0, false, generation, null);
+    return new Assignment(members, List.of(), leader, 0, false, generation);
   }
 
   /** Whether a coordinator may have a replica that the group still needs. */
@@ -50,42 +48,27 @@ public record Assignment(
         next.contains(leader) ? leader : next.getFirst(),
         moves + 1,
         true,
-        generation,
-        writtenOff);
+        generation);
   }
 
   Assignment arrived() {
-    return new Assignment(members, List.of(), leader, moves, false, generation, null);
+    return new Assignment(members, List.of(), leader, moves, false, generation);
   }
 
   Assignment ledBy(String next) {
-    return new Assignment(members, outgoing, next, moves, moving, generation, writtenOff);
-  }
-
-  /** Of two that cannot hear each other, only the first to ask may go on alone. */
-  public boolean mayGoOnWith(String survivor) {
-    return isHeldBy(survivor) && (writtenOff == null || !writtenOff.contains(survivor));
-  }
-
-  Assignment writingOff(String lost) {
-    List<String> all =
-        Stream.concat(Stream.ofNullable(writtenOff).flatMap(List::stream), Stream.of(lost))
-            .distinct()
-            .toList();
-    return new Assignment(members, outgoing, leader, moves, moving, generation, all);
+    return new Assignment(members, outgoing, next, moves, moving, generation);
   }
 
   /** The metadata's lineage is a digest of this text, which must stay that of earlier releases. */
   @Override
   public String toString() {
-    return "Assignment[members=%s, outgoing=%s, leader=%s, moves=%s, moving=%s%s%s]"
+    return "Assignment[members=%s, outgoing=%s, leader=%s, moves=%s, moving=%s%s]"
         .formatted(
             members,
             outgoing,
             leader,
             moves,
             moving,
-            generation == null ? "" : ", generation=" + generation,
-            writtenOff == null ? "" : ", writtenOff=" + writtenOff);
+            generation == null ? "" : ", generation=" + generation);
   }
 }

@@ -258,10 +258,6 @@ public record Topology(
     return group(group).moves() == move ? assign(group, group(group).arrived()) : this;
   }
 
-  public Topology writingOff(int group, String lost) {
-    return assign(group, group(group).writingOff(lost));
-  }
-
   /** As it will be once every open move has ended. */
   public Topology settled() {
     var next = new TreeMap<>(groups);

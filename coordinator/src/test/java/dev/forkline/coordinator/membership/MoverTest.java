@@ -4,14 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.catalog.CatalogState;
-import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.health.HealthMonitor;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.MetadataReplica;
-import dev.forkline.coordinator.metadata.Proposal;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.peers.Trio;
@@ -31,9 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,34 +56,7 @@ class MoverTest {
     assertThat(host.notes).containsExactly("change to [a, b, d]", "hand over to b");
   }
 
-  /** Both of a pair are removed, and cut off from each other. */
-  @Test
-  @Timeout(60)
-  void aReplicaThatGoesOnAloneHasFirstBarredItsPartnerFromThat() throws Exception {
-    Topology both =
-        Topology.found("test", 1, 3, Stream.of("a", "x").map(MoverTest::contact).toList())
-            .removing("a")
-            .removing("x");
-    host.hold(
-        new GroupStatus(
-            0, GroupStatus.Role.FOLLOWER, null, 1, 1, both.members(0), false, null, Map.of()));
-
-    move(
-        both,
-        0,
-        () -> true,
-        copy -> {
-          while (host.notes.isEmpty()) { // No pulse starts the rounds that outlast x's lease.
-            var _ = copy.propose(new Proposal.RaiseFormat(Formats.NEWEST));
-            Thread.sleep(10);
-          }
-
-          assertThat(host.notes).containsExactly("go on alone");
-          assertThat(copy.propose(new Proposal.Survive(0, "x", "a")).join())
-              .isInstanceOf(Verdict.Refused.class);
-        });
-  }
-
+  @SuppressWarnings("NullAway") // Nothing is busy or measured, so no shard and no door is asked.
   private void mustGoAfter(int pulses) throws Exception {
     Topology three =
         Topology.found("test", 1, 3, Stream.of("a", "b", "c").map(MoverTest::contact).toList());
@@ -105,31 +74,13 @@ class MoverTest {
             null,
             Map.of("b", 0L, "c", 0L)));
     var mayLead = new AtomicBoolean(true);
-    move(
-        moving,
-        pulses,
-        mayLead::get,
-        _ -> {
-          awaitNotes(1);
-          mayLead.set(false);
-          awaitNotes(2);
-        });
-  }
-
-  @SuppressWarnings("NullAway") // Nothing is busy or measured, so no shard and no door is asked.
-  private void move(
-      Topology topology,
-      int pulses,
-      BooleanSupplier mayLead,
-      ThrowingConsumer<MetadataCopy> meanwhile)
-      throws Exception {
     Stores.open(root.resolve("stores"), Retention.DEFAULT, () -> 0).close(); // Loads the library.
     try (var trio = new Trio();
         var archive = Archive.keepingAll(root.resolve("shelf"))) {
       trio.pulse(pulses);
       Mesh mesh = trio.mesh("a");
       var shelf = new VolumeStore(archive);
-      var founding = Metadata.founding(topology, CatalogState.initial());
+      var founding = Metadata.founding(moving, CatalogState.initial());
       try (var group =
               new MetadataReplica(
                   mesh, shelf, new Seeds(mesh, List.of()), new ClusterClock(0, () -> 0), 0);
@@ -137,11 +88,21 @@ class MoverTest {
           var health = new HealthMonitor(mesh, copy, null);
           var mover =
               new Mover(
-                  host, mesh, copy, _ -> 0, new LeadRequests(mesh, copy, null), health, mayLead)) {
+                  host,
+                  mesh,
+                  copy,
+                  _ -> 0,
+                  new LeadRequests(mesh, copy, null),
+                  health,
+                  mayLead::get)) {
         leadAlone(group);
         copy.start();
         mover.start();
-        meanwhile.accept(copy);
+        awaitNotes(1);
+
+        mayLead.set(false);
+
+        awaitNotes(2);
       }
     }
   }

@@ -121,7 +121,7 @@ final class NotingHost implements Host {
 
     @Override
     public CompletableFuture<Boolean> goOnAlone() {
-      return begin("go on alone");
+      return CompletableFuture.completedFuture(false);
     }
 
     @Override

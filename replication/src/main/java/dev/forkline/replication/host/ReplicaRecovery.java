@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation's way back to being trusted: it asks the questions that {@link RecoveryPoll}
@@ -39,6 +40,7 @@ final class ReplicaRecovery {
   private final Witnesses witnesses;
 
   private volatile RecoveryPoll lastPoll = new RecoveryPoll(List.of());
+  private volatile @Nullable String awaitedBystander;
   private volatile Past past = Past.NONE;
 
   ReplicaRecovery(GroupCalls peers, Witnesses witnesses, Mark mark) {
@@ -118,9 +120,19 @@ final class ReplicaRecovery {
     lastPoll = ask(own.get());
     RecoveryPoll steady = lastPoll.steadySince(earlier);
     Optional<Trust.Bound> bound = steady.bound().filter(found -> past.allows(found.owed()));
-    if (bound.isPresent()) {
+    if (bound.isEmpty() || !steady.mayHaveSplit()) {
+      awaitedBystander = null;
+    }
+    if (bound.isPresent() && (!steady.mayHaveSplit() || isStillTheGroup(steady))) {
       polled(bound.get());
     }
+  }
+
+  private boolean isStillTheGroup(RecoveryPoll poll) throws InterruptedException {
+    var others = Bystanders.of(poll, peers, witnesses);
+    hearOf(others.ahead());
+    awaitedBystander = others.waitingFor();
+    return others.ahead().isEmpty() && others.waitingFor() == null;
   }
 
   private void showMark(Standing own) throws InterruptedException {
@@ -197,6 +209,10 @@ final class ReplicaRecovery {
               ? "a leader"
               : String.join(" or ", poll.silent());
       return "entries through " + bound.owed().index() + ", from " + from;
+    }
+    String bystander = awaitedBystander;
+    if (bystander != null) {
+      return bystander;
     }
     if (!poll.answers().isEmpty()
         && (!poll.roster().known()

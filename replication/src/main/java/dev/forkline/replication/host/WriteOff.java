@@ -3,13 +3,11 @@ package dev.forkline.replication.host;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.forkline.replication.Member;
 import dev.forkline.replication.Witnesses;
 import dev.forkline.replication.recovery.RecoveryPoll;
 import dev.forkline.replication.recovery.Roster;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.recovery.Trust;
-import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +25,12 @@ record WriteOff(TrustFilter replica, GroupCalls peers, Witnesses witnesses) {
     RecoveryPoll poll = recovery.pollToForce(replica::standing);
     Optional<String> partner = poll.lostPartner().filter(id -> !witnesses.hears(id));
     if (partner.isPresent()) {
-      recovery.hearOf(bystanders(partner.get()));
+      var others = Bystanders.of(poll, peers, witnesses);
+      if (others.waitingFor() != null) {
+        throw new IOException(
+            partner.get() + " is silent, and it waits for " + others.waitingFor());
+      }
+      recovery.hearOf(others.ahead());
       poll = recovery.pollToForce(replica::standing);
     }
     List<String> silent = poll.silent();
@@ -38,24 +41,6 @@ record WriteOff(TrustFilter replica, GroupCalls peers, Witnesses witnesses) {
       awaitWhole();
       var _ = goOnAlone();
     }
-  }
-
-  /** Files that name two members may be old, and then one of these nodes has a later log. */
-  private List<Member> bystanders(String partner) throws IOException, InterruptedException {
-    List<Member> nodes =
-        switch (witnesses.afterALoss(peers.group())) {
-          case Witnesses.Ask(var all) ->
-              all.stream().filter(node -> !node.id().equals(partner)).toList();
-          case Witnesses.Unknown(var waitingFor) ->
-              throw new IOException("it waits for " + waitingFor);
-          case Witnesses.Grown() -> throw tooFew(List.of(partner));
-        };
-    for (Member node : nodes) {
-      if (peers.callAll(List.of(node), new Message.Probe(replica.standing(), false)).isEmpty()) {
-        throw tooFew(List.of(partner, node.id()));
-      }
-    }
-    return nodes;
   }
 
   private void awaitWhole() throws InterruptedException {
@@ -80,7 +65,7 @@ record WriteOff(TrustFilter replica, GroupCalls peers, Witnesses witnesses) {
     Optional<String> partner = poll.lostPartner().filter(id -> !witnesses.hears(id));
     if (partner.isEmpty()
         || !poll.answers().stream().allMatch(it -> own.last().reaches(it.last()))
-        || hasGoneOnElsewhere(own)
+        || hasGoneOnElsewhere(poll)
         || !replica.goOnWithout(partner.get())) {
       throw tooFew(poll.silent());
     }
@@ -88,9 +73,10 @@ record WriteOff(TrustFilter replica, GroupCalls peers, Witnesses witnesses) {
   }
 
   /** No leader is elected without this replica's vote, unless its partner has written it off. */
-  private boolean hasGoneOnElsewhere(Standing own) throws InterruptedException {
-    return witnesses.afterALoss(peers.group()) instanceof Witnesses.Ask(var nodes)
-        && replica.ask(nodes).stream().anyMatch(it -> it.last().term() > own.last().term());
+  private boolean hasGoneOnElsewhere(RecoveryPoll poll) throws InterruptedException {
+    long term = poll.answers().getFirst().last().term();
+    return replica.ask(Bystanders.of(poll, peers, witnesses).ahead()).stream()
+        .anyMatch(it -> it.last().term() > term);
   }
 
   private static IOException tooFew(List<String> silent) {

@@ -41,6 +41,17 @@ public record RecoveryPoll(List<Standing> answers) {
         : Optional.empty();
   }
 
+  /** Whether one of these members may have gone on without another, whose log cannot show it. */
+  public boolean mayHaveSplit() {
+    return !witnessed() && roster().all().stream().map(Member::id).anyMatch(roster()::outlives);
+  }
+
+  public boolean isOutdatedBy(Standing other) {
+    Position last = best().last();
+    return other.last().term() > last.term()
+        || (!last.reaches(other.last()) && !other.roster().equals(roster()));
+  }
+
   /** The one silent member, if the group {@link Roster#outlives} it. */
   public Optional<String> lostPartner() {
     List<String> silent = silent();
