@@ -70,4 +70,4 @@ We blamed the cap for `storm`'s 1%, then idle clues, then memory. Undoing each c
 
 `PoolOrigins` gives each step the pool of its tool, and those of all steps that reach its arguments. A pool's call takes no argument from a guess at a step with another pool among those.
 Such a step is no clue either, since a guess may echo its clues. A topic's name holds its pools, so a tool that moves starts cold, and a workflow that sees one move stops guessing.
-A guessed condition carries no value, and is allowed. `PoolValuesTest` failed with each of the first three rules taken out. The last has no test, and the simulator's oracle checks none.
+A guessed condition carries no value, and is allowed. `PoolValuesTest` failed with each of the four rules taken out. The simulator's oracle checks none.

@@ -42,4 +42,30 @@ It covers `60528240` to `b873146f`, by a reader who wrote none of the changes. N
 
 A search of the added lines found no word or path that is foreign to the project.
 
-Of these, promise 4 now names `doubts`, and the README names ON1's cost. CO1 has a mark, as a race. The rest are still to be mended.
+Of these, promise 4 now names `doubts`, and the README names ON1's cost. CO1 has a mark, as a race.
+
+## How objections 1 to 3 were settled
+
+| What | Outcome |
+| --- | --- |
+| `MembershipTest` | Back at 150 ms. The wires keep b from answering a's probes, so a late c cannot be removed first, and the cut begins with the joint entry. It passed 20 of 20 runs at a load average of up to 280, and still catches its planted bug. |
+| `FullDiskTest` | Back at 150 ms, with no order forced: no wire can keep a starved leader from stepping down. [A leader now outlasts slow answers](bugs/slow-answers.md). It passed 20 of 20 runs there, and 5 of 5 on a shared single core. **Its one failure was not reproduced**, so it now prints the leader's term. |
+| `AnswerRules` | `PostscriptRules` judges all four fields. A doubt must be a notice's, an open shared key's, or that of a step that carried on. A late resolution must have been asked for, and stays. Five kept records of real runs pass it. |
+| `StepRules`, `Report` | An outage counts from the step's turn, and a pool's run must have run commands. |
+
+Nobody else has read those changes.
+
+## Later changes, by a reader who wrote none of them
+
+| Change | Verdict |
+| --- | --- |
+| `ClockJumpTest`'s sleep of 3 s | Too wide: it also gave the cluster 2 s to follow, so a leader that decided by its old time would have passed. No node tells its wall clock, so there is no condition to wait for. libfaketime's cache is now off and the sleep is gone, which is stricter than before. That shows no bug. |
+| `WorkerTokenTest` | Stricter. It waits for what it did, and for the new token. |
+| `MemoryStore` sweeps no half-filled child | Right. `Expiry` sweeps only a store that serves, so the simulator still sweeps more than a disk does. |
+| KN28, `PaceRules` | As strict as the manual, which excepts a hedge's `Retry-After` in a poll or under a deadline, and promises a pause only once it is logged. Unchanged. |
+| KN29, `HoldRules` | 4 s is the promise, and `ExcusesTest` pins it to the microsecond. Unchanged. |
+| KN30, V89 | **Still looser.** Any coordinator's stop excuses a backoff, since the record does not say who led. |
+| KN31 | `retriedFrom` goes by a real call, so it is sound. `patienceMillis` and `PoolRules`' date of a later item are **still looser** than the promise. |
+| KN32 | Judged now, by `PostscriptRules`. A notice's `status` and `error` are not. |
+| KN33 | The case reaches its start again if its workers hold the cluster's token, and held in 1 run of 1. |
+| KN44 | A workflow that sees a tool move has a test, which fails without its rule. With conditions negated by PIT, each of the 40 tests of `LabellingTest`, `PositionalTest`, `GrowthStagesTest` and core's `PreparationTest` failed at least once. **The planner's and the ticks' were not tried.** |
