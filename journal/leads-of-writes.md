@@ -16,3 +16,11 @@
 | A pair pages twice if Alertmanager restarts before a repeat has covered the second server's start. | True, and no rule can help. The webhook gets one start, seen at that time, and then a later one. So it does if the service recovers and breaks again while Alertmanager is down. |
 | `cancel --all -A -n other` acts in every namespace. | As the manual says, so to refuse it would break scripts that always pass `-n`. |
 | `apply DIR DIR/a.yaml` is refused; `HEAD /healthz` gets 405; advice omits `-n`. | No promise covers them, and nothing was changed. |
+
+Three seeds of the simulator failed after these fixes.
+
+| Seed | Cause |
+| --- | --- |
+| 2611 | The oracle did not know that a write may fail for its tool's move. It now allows that if the tool has had another pool. |
+| 32186 | That error said "not sent", which marks a member that was stopped. It now says "not tried again". |
+| 6845 | A resume inherited an applied item whose reply was unusable. The oracle looked for its attempts only in the resume, and took it for failed. It now looks in the parent. |

@@ -46,7 +46,7 @@ public final class WriteDriver {
   private static final long SILENT_SENDER_MILLIS = 24 * 3_600_000L;
 
   private static final String MOVED =
-      "it was not applied, and its tool has since moved to another pool, so it was not sent again";
+      "it was not applied, and its tool has since moved to another pool, so it was not tried again";
 
   /** Long enough for a link to be dialled again. */
   private static final long BOUND_WORKER_MILLIS = 10_000;

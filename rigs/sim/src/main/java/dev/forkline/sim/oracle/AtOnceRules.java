@@ -73,6 +73,9 @@ record AtOnceRules(World world, History history) {
     Deed deed =
         history.deeds.get(
             new WriteId(course.submission.key(), course.submission.nonce(), record.id(), item));
+    if (deed == null && WriteStepRules.inherits(course, ScriptStep.indexOf(record.id()), item)) {
+      return isHarmless(requireNonNull(course.parent), record, item);
+    }
     return deed == null || deed.standing().allMatch(Exchange::isKnownHarmless);
   }
 }

@@ -112,7 +112,7 @@ record WriteStepRules(World world, History history) {
         course);
   }
 
-  private static boolean inherits(Course course, int step, int item) {
+  static boolean inherits(Course course, int step, int item) {
     Course parent = course.parent;
     if (parent != null && course.script.groups().has(step)) {
       return parent.states.getLast().items().stream()
