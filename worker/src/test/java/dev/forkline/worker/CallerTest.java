@@ -224,7 +224,12 @@ class CallerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"PUT, 400, Server: nginx", "DELETE, 403, Server: any", "GET, 403, Server: ATS/9.2"})
+  @CsvSource({
+    "PUT, 400, Server: nginx",
+    "DELETE, 403, Server: any",
+    "GET, 403, Server: ATS/9.2",
+    "GET, 403, " + SQUID
+  })
   void anyOtherProxyIsNotHandedAWriteThatItMightRepeat(String method, int status, String header)
       throws Exception {
     proxyHeader = header;

@@ -42,8 +42,9 @@ enum TunnelRefusal {
       return write;
     }
     return switch (this) {
-      case SQUID, KEEPS_NO_BODY -> write.withSomeBody();
-      case REPEATS_ONLY_GETS ->
+      case KEEPS_NO_BODY -> write.withSomeBody();
+      // Squid refuses those if they have a body.
+      case SQUID, REPEATS_ONLY_GETS ->
           write.request().method().matches("GET|HEAD") ? null : write.withSomeBody();
       case UNREACHED, OTHER -> null;
     };
