@@ -33,8 +33,8 @@ final class Database implements AutoCloseable {
   private final Map<Family, ColumnFamilyHandle> handles = new EnumMap<>(Family.class);
   private final RocksDB rocks;
 
-  /** Of what is put from now on. Only the writer uses it. */
-  int format = Formats.THIRD;
+  /** Of what is put from now on. Only the writer changes it. */
+  volatile int format = Formats.THIRD;
 
   Database(RocksOptions engine, Path directory) throws RocksDBException {
     this.engine = engine;

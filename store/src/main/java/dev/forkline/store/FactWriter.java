@@ -66,7 +66,9 @@ final class FactWriter {
   static void apply(Tables tables, Batch batch, int format) throws RocksDBException {
     tables.writer.lock();
     try (Change change = tables.database.change()) {
-      tables.database.format = Math.max(tables.database.format, format);
+      if (format > tables.database.format) {
+        tables.database.format = format;
+      }
       var applier = new FactWriter(tables, change);
       for (Fact fact :
           batch.withItems(key -> requireNonNull(tables.live.get(key)).last().progress()).facts()) {

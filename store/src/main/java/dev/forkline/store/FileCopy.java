@@ -33,7 +33,7 @@ final class FileCopy {
   /**
    * @param needed the sources' records by address, which it uses up. Without them, any damage fails
    *     the copy. With them, each that is lost gets a {@link RecordHeader#standInFor stand-in}.
-   * @param troubles hears of each such loss, which fails the copy too if the store can be replaced
+   * @param troubles hears of each such loss, and says whether that fails the copy too
    */
   static HistoryFile of(
       HistoryFiles files,

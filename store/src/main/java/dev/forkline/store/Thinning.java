@@ -1,5 +1,6 @@
 package dev.forkline.store;
 
+import dev.forkline.core.codec.Formats;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -122,6 +123,10 @@ final class Thinning {
     return copy != null && files.replace(sources, copy.size(), List.of(copy));
   }
 
+  private boolean barsAStandIn(CorruptStoreException loss) {
+    return troubles.damaged(loss) || tables.database.format < Formats.FIFTH;
+  }
+
   /** Empty if it must be tried again. */
   private Optional<HistoryFile> copy(List<HistoryFile> sources)
       throws IOException, RocksDBException {
@@ -132,7 +137,7 @@ final class Thinning {
       hasPassedDamage |= needed != null;
       return needed == null
           ? Optional.empty()
-          : Optional.of(FileCopy.of(files, sources, needed, troubles));
+          : Optional.of(FileCopy.of(files, sources, needed, this::barsAStandIn));
     }
   }
 }

@@ -162,6 +162,24 @@ class ErasedValuesTest extends StoreFixture {
   }
 
   @Test
+  void noStandInIsWrittenWhileTheLastReleaseMayHaveToReadIt() throws Exception {
+    Facts old = Facts.of("old", 0);
+    for (Batch batch :
+        List.of(
+            old.start(),
+            old.step(0, secret),
+            old.end(1, Status.COMPLETED, 0),
+            Facts.of("live", 0).start())) {
+      store.apply(batch, Formats.FOURTH);
+    }
+    damageTheLast(10);
+
+    expireAt(8 * DAY);
+
+    assertThat(isOnDisk(secret)).isTrue();
+  }
+
+  @Test
   void aReplicaThatCanBeRefilledDoesNotPaperOverSuchARecord() throws Exception {
     Facts.of("old", 0).run(store, secret, 0);
     start("default", "live", Json.NULL);

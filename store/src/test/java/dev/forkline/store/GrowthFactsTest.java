@@ -26,6 +26,7 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -281,7 +282,14 @@ class GrowthFactsTest extends StoreFixture {
   }
 
   @Test
-  void theBudgetIsWholeAgainOnceTheCopiesOfSuchReceiptsHaveExpired() throws Exception {
+  @KnownBug("FD2")
+  void theCopiesOfOlderReceiptsFitTheAdvisedDisk() throws Exception {
+    growWithOlderReceipts();
+
+    assertThat(store.diskBytes() + child.diskBytes()).isLessThan(BUDGET_BYTES * 5 / 4);
+  }
+
+  private void growWithOlderReceipts() throws Exception {
     for (int i = 0; i < 32; i++) {
       Facts each = Facts.of("w" + i, i);
       Json output = Facts.noise(random, (int) BUDGET_BYTES / 40);
@@ -294,6 +302,11 @@ class GrowthFactsTest extends StoreFixture {
     snapshot("flushed");
     child.snapshot(directory.resolve("child"));
     expireAt(HOUR);
+  }
+
+  @Test
+  void theBudgetIsWholeAgainOnceTheCopiesOfSuchReceiptsHaveExpired() throws Exception {
+    growWithOlderReceipts();
     expireAt(2 * DAY);
 
     for (int i = 0; i < 80; i++) {
