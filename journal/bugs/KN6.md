@@ -31,5 +31,5 @@ Then we ran 100 such seeds from 91001 on, which nothing was chosen by.
 | Before | 27 | 14 | 7.48 |
 | The fix | 13 | 6 | 7.68 |
 
-**Still open.** Those six runs have seven doubts. Four writes had waited their 30 s, three of them at a server that had shrunk. Two met a burst with no guess open. One saw 14 of 18 places taken, by a count that was 43 ms old: `SmallServerTest.noGuessTakesTheRoomThatAWriteHasJustFound`.
+**Still open.** Those six runs have seven doubts. Four writes had waited their 30 s, three of them at a server that had shrunk. Two met a burst with no guess open. One saw 14 of 18 places taken, by a count that was 43 ms old. The last test of `SmallServerTest` has all six, and is marked.
 Twice the margin cost 1 to 6% more wait, and did no better than chance. To make no guess at a server that also takes writes would end them all, and with them every gain where one gateway serves all tools.

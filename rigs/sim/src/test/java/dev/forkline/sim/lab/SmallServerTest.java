@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.testkit.KnownBug;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,10 +34,14 @@ class SmallServerTest {
   }
 
   @Test
-  @KnownBug(value = "KN6", race = true)
-  void noGuessTakesTheRoomThatAWriteHasJustFound() {
-    Comparison run = Comparison.of(Scenario.of(92415, Map.of()), 3, false);
+  @KnownBug("KN6")
+  void guessesAddNoDoubtInABurstAtAShrunkServerOrByALateCount() {
+    int added =
+        LongStream.of(91516, 91517, 92360, 92415, 92806, 92919)
+            .mapToObj(seed -> Comparison.of(Scenario.of(seed, Map.of()), 3, false))
+            .mapToInt(run -> run.guessing().doubts() - run.parallel().doubts())
+            .sum();
 
-    assertThat(run.guessing().doubts()).isLessThanOrEqualTo(run.parallel().doubts());
+    assertThat(added).isNotPositive();
   }
 }
