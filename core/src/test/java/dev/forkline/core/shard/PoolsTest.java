@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.NextStep;
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
@@ -72,6 +73,21 @@ class PoolsTest {
 
     story.pass(2_000);
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteIsNotResentIfAnOlderWorkerWouldOrderItsLoopOtherwise(boolean overAnObject) {
+    Story story = story(WRITE);
+    String range = overAnObject ? "{'b': 1, 'a': 2}" : "['b', 'a']";
+    story.stage.redefine("page", "deduplicates", "1h");
+    story.stage.redefine("page", "body", "${{ " + range + ".map(k, k) }}");
+    story.submit("a");
+
+    story.endWrite(new Outcome.Unknown("500", 0));
+    story.pass(1_000);
+
+    assertThat(story.writes).hasSize(overAnObject ? 1 : 2);
   }
 
   @Test

@@ -60,7 +60,7 @@ public final class Expression {
           sorting,
           Suppliers.memoize(
               () ->
-                  LoopOrder.mattersIn(hoisting.rewritten())
+                  LoopOrder.mattersIn(hoisting.rewritten().getExpr())
                       ? plan(hoisting, Dialect.REVISED)
                       : sorting),
           Suppliers.memoize(() -> plan(hoisting, Dialect.ORIGINAL)));
@@ -127,6 +127,11 @@ public final class Expression {
     return isPath()
         && !accesses.getFirst().isOptional()
         && accesses.getFirst().purpose() == AccessPath.Purpose.VALUE;
+  }
+
+  /** Whether {@link Dialect#SORTING} may give another value than the dialect before it. */
+  public boolean mayLoopOverItsOwnObject() {
+    return program != null && LoopOrder.mattersIn(program.tree());
   }
 
   boolean isPath() {

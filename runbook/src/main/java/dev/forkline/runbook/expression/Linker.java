@@ -74,7 +74,7 @@ final class Linker {
     List<CelMutableExpr> nodes =
         CelNavigableMutableAst.fromAst(ast).getRoot().allNodes().map(node -> node.expr()).toList();
     lastId = nodes.stream().mapToLong(CelMutableExpr::id).max().orElseThrow();
-    boolean sorts = dialect == Dialect.SORTING && LoopOrder.mattersIn(checked);
+    boolean sorts = dialect == Dialect.SORTING && LoopOrder.mattersIn(checked.getExpr());
     for (CelMutableExpr node : nodes) {
       if (node.getKind() == Kind.SELECT) {
         linkSelection(node);

@@ -1,8 +1,8 @@
 package dev.forkline.runbook.expression;
 
-import dev.cel.common.CelAbstractSyntaxTree;
+import dev.cel.common.ast.CelExpr;
 import dev.cel.common.ast.CelExpr.ExprKind.Kind;
-import dev.cel.common.navigation.CelNavigableAst;
+import dev.cel.common.navigation.CelNavigableExpr;
 import java.util.List;
 import java.util.Map;
 
@@ -14,9 +14,8 @@ final class LoopOrder {
   private LoopOrder() {}
 
   /** Objects from elsewhere are {@link SortedMembers} already. */
-  static boolean mattersIn(CelAbstractSyntaxTree ast) {
-    return CelNavigableAst.fromAst(ast)
-        .getRoot()
+  static boolean mattersIn(CelExpr tree) {
+    return CelNavigableExpr.fromExpr(tree)
         .allNodes()
         .map(node -> node.getKind())
         .toList()

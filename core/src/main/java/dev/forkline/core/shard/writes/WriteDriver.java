@@ -306,7 +306,8 @@ public final class WriteDriver {
     // A worker reads a secret anew for each attempt, and old rules allow a worker of any release.
     return tool().deduplicatesMillis() > 0
         && (!tool().hasSecretInBytes() || state.original() != null)
-        && !(order().rules() == null && tool().isSentDifferentlyByOlderWorkers());
+        && !(order().rules() == null && tool().isSentDifferentlyByOlderWorkers())
+        && !(Dialect.of(order().rules()) == Dialect.SORTING && tool().maySendALoopUnsorted());
   }
 
   private void change(Consumer<WriteMachine> move) {
