@@ -3,6 +3,7 @@ package dev.forkline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.lang.module.ModuleDescriptor.Version;
 import java.nio.file.Files;
@@ -12,11 +13,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIf;
+import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of a command when its worker's process is killed or stopped. */
 @Tag("long")
@@ -69,9 +70,31 @@ class SignalledWorkerTest {
     Rig.until(() -> !site.runs("script"));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void whatItLeavesGoesOnOnlyIfItSucceeds(int code) throws IOException {
+  @Test
+  void whatItLeavesGoesOnIfItSucceeds() throws IOException {
+    assertThat(childOutlivesAnExitWith(0)).isTrue();
+  }
+
+  @Test
+  @EnabledIf("linuxTellsExitCodes")
+  void andIsKilledIfItFails() throws IOException {
+    assertThat(childOutlivesAnExitWith(1)).isFalse();
+  }
+
+  @Test
+  @DisabledIf("linuxTellsExitCodes")
+  @KnownBug(value = "SI1", race = true) // A process that is reaped late still shows its code.
+  void alsoOnAnOlderLinux() throws IOException {
+    andIsKilledIfItFails();
+  }
+
+  static boolean linuxTellsExitCodes() {
+    return Version.parse(System.getProperty("os.version").split("[^0-9.]", 2)[0])
+            .compareTo(Version.parse("6.15"))
+        >= 0;
+  }
+
+  private boolean childOutlivesAnExitWith(int code) throws IOException {
     Process worker =
         site.startApart(
             "sleep 600 & echo $! >child; " + AWAIT_GO + KILL_WORKER + "exit " + code,
@@ -79,16 +102,15 @@ class SignalledWorkerTest {
     site.submit("effect: write, timeout: 5m");
     assertThat(site.runs("child")).isTrue();
     ProcessHandle keeper = keepersOf(worker).findFirst().orElseThrow();
-    assumeTrue(
-        Version.parse(System.getProperty("os.version").split("[^0-9.]", 2)[0])
-                .compareTo(Version.parse("6.15"))
-            >= 0);
-    Rig.until(() -> Files.isSymbolicLink(Path.of("/proc/" + keeper.pid() + "/fd/6")));
+    Rig.until(
+        () ->
+            !linuxTellsExitCodes()
+                || Files.isSymbolicLink(Path.of("/proc/" + keeper.pid() + "/fd/6")));
 
     Files.createFile(directory.resolve("go"));
 
     Rig.until(() -> !isKeeper(keeper));
-    assertThat(site.runs("child")).isEqualTo(code == 0);
+    return site.runs("child");
   }
 
   @Test

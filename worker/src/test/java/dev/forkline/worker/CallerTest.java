@@ -9,6 +9,7 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
@@ -182,6 +183,12 @@ class CallerTest {
     proxyHeader = SQUID;
     assertThat(writeThroughProxy(method, 403, status)).asString().startsWith(outcome);
     assertThat(server.seen).filteredOn(seen -> seen.line().startsWith(method)).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("tunnel-204")
+  void anySuccessOpensATunnel() throws Exception {
+    assertThat(writeThroughProxy("PUT", 204, 200)).isInstanceOf(Outcome.Succeeded.class);
   }
 
   @Test

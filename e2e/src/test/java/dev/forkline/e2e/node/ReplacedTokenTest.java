@@ -2,6 +2,7 @@ package dev.forkline.e2e.node;
 
 import static dev.forkline.e2e.rig.Patience.await;
 import static dev.forkline.e2e.rig.Terse.json;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.e2e.rig.Command;
 import dev.forkline.e2e.rig.LocalCluster;
@@ -9,11 +10,14 @@ import dev.forkline.e2e.rig.Node;
 import dev.forkline.e2e.rig.Reply;
 import dev.forkline.e2e.rig.Tool;
 import dev.forkline.e2e.rig.ToolServer;
+import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +30,16 @@ class ReplacedTokenTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aWriteWithASecretInItsBytesIsStillResent(boolean inPool) throws IOException {
+    assertThat(endAfterANewToken(inPool, false)).contains("completed");
+  }
+
+  @Test
+  @KnownBug("KN36")
+  void alsoIfItsPoolIsMadeAnew() throws IOException {
+    assertThat(endAfterANewToken(true, true)).contains("completed");
+  }
+
+  private String endAfterANewToken(boolean inPool, boolean ofPool) throws IOException {
     Path config = directory.resolve("config");
     var replaced = new AtomicBoolean();
     try (var tools = new ToolServer(0);
@@ -48,23 +62,29 @@ class ReplacedTokenTest {
       cluster.api().put("/workflows/w", json("{runbook: 'r'}")).isCreated();
       await("an attempt").until(() -> !page.calls().isEmpty());
 
-      cluster.nodes().forEach(Node::kill);
-      Files.writeString(config.resolve("token"), "the-new-token-".repeat(3));
-      replaced.set(true);
-      cluster.nodes().forEach(Node::start);
+      if (ofPool) {
+        var _ = cluster.api().ask("DELETE", "/v1/namespaces/default/pools/site", "");
+        moveWorkerToPool(cluster);
+        replaced.set(true);
+      } else {
+        cluster.nodes().forEach(Node::kill);
+        Files.writeString(config.resolve("token"), "the-new-token-".repeat(3));
+        replaced.set(true);
+        cluster.nodes().forEach(Node::start);
+      }
 
-      await("the resend")
-          .until(
-              () ->
-                  Command.forkline(
-                          "get",
-                          "w",
-                          "--address",
-                          cluster.coordinators().getFirst().api(),
-                          "--token-file",
-                          config.resolve("token"))
-                      .printed()
-                      .contains("completed"));
+      Supplier<String> state =
+          () ->
+              Command.forkline(
+                      "get",
+                      "w",
+                      "--address",
+                      cluster.coordinators().getFirst().api(),
+                      "--token-file",
+                      config.resolve("token"))
+                  .printed();
+      await("the resend").until(() -> state.get().matches("(?s).*(completed|in.doubt).*"));
+      return state.get();
     }
   }
 
