@@ -96,7 +96,7 @@ final class Values {
   static JsonNode toJson(Object value, Dialect dialect) {
     return valuesLeft(value, MAX_UNPACKED_VALUES) >= 0
         ? toJson(value, dialect, TreeMaker.PLAIN)
-        : TreePacker.make(maker -> toJson(value, dialect, maker));
+        : TreePacker.detached(TreePacker.make(maker -> toJson(value, dialect, maker)));
   }
 
   /** What is left of {@code most} after those in the value. It stops once that is negative. */
@@ -144,7 +144,8 @@ final class Values {
         items.forEach(item -> array.add(toJson(item, dialect, maker)));
         yield maker.finish(array);
       }
-      case SortedMembers sorted when dialect != Dialect.ORIGINAL -> sorted.object;
+      case SortedMembers sorted when dialect != Dialect.ORIGINAL ->
+          maker instanceof TreePacker ? sorted.object : TreePacker.detached(sorted.object);
       case Map<?, ?> map -> maker.finish(object(map, dialect, maker));
       default -> throw new ExpressionException("its value has no JSON form");
     };

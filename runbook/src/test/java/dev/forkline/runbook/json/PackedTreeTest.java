@@ -1,10 +1,14 @@
 package dev.forkline.runbook.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.expression.Expression;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -32,6 +36,19 @@ class PackedTreeTest {
         assertAlike(packed, usage.parse(text));
         assertAlike(TreePacker.make(maker -> maker.finish(packed)), usage.parse(text));
       }
+    }
+  }
+
+  /** A planner keeps such results for as long as their workflow lives. */
+  @Test
+  void aSmallResultKeepsNoLargeTree() {
+    String rows = "[" + "{\"a\":1},".repeat(10_000) + "{\"a\":2}]";
+    JsonNode large = Usage.whole().readCompact(rows.getBytes(UTF_8));
+
+    for (String source : List.of("input[10000]", "input.filter(row, row.a == 2)[0]")) {
+      JsonNode row = Expression.compile(source).evaluate(Bindings.of(Dialect.SORTING, _ -> large));
+      assertThat(row).hasToString("{\"a\":2}");
+      assertThat(requireNonNull(PackedTree.Part.of(row)).tree().heapBytes).isLessThan(1_000);
     }
   }
 

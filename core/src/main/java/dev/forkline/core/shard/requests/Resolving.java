@@ -30,6 +30,7 @@ import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.OutputCheck;
 import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.expression.HeapTooSmall;
 import dev.forkline.runbook.expression.WorkRation;
 import java.util.List;
 import java.util.Optional;
@@ -270,6 +271,8 @@ final class Resolving {
             return new Finding(readers.flawOf(output).orElse(null));
           } catch (ExpressionException e) {
             return new Finding(e.getMessage()); // The ration has run out, so this is thrown away.
+          } catch (HeapTooSmall e) {
+            return new Finding("cannot be checked within this coordinator's heap");
           }
         });
   }
