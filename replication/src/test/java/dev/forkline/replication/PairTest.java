@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.replication.GroupStatus.Role;
 import dev.forkline.replication.wire.Message;
+import dev.forkline.testkit.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,10 +35,10 @@ class PairTest extends ClusterStory {
     cluster.assertNothingLost("a", "b", "c");
   }
 
-  @Test
-  void notIfTheOtherHasDoneSoFirst() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void notIfTheOtherHasDoneSoFirst(boolean newcomerAnswers) throws Exception {
     cluster.found("a", "b");
-    cluster.witnesses = new String[] {"a", "b", "c"};
     var cut = cluster.wires.isolate("a");
     cluster.unheard.add("a");
     cluster.await(
@@ -48,8 +49,11 @@ class PairTest extends ClusterStory {
     awaitLeaderless();
     cluster.start("c");
     cluster.changeMembers("b", "c");
+    cluster.witnesses = new String[] {"a", "b", "c"};
     cluster.wires.isolate("b");
-    cluster.wires.remove(cut);
+    if (newcomerAnswers) {
+      cluster.wires.remove(cut);
+    }
 
     assertThatThrownBy(this::goesOnAlone).hasMessageContaining("silent");
   }
@@ -57,12 +61,12 @@ class PairTest extends ClusterStory {
   @Test
   void oneThatWasWrittenOffDoesNotRefillItsWipedPartner() throws Exception {
     cluster.found("a", "b");
-    cluster.witnesses = new String[] {"a", "b", "c"};
     cluster.kill("b");
     recover("a");
     cluster.start("c");
     cluster.changeMembers("a", "c");
     cluster.commit("without b");
+    cluster.witnesses = new String[] {"a", "b", "c"};
 
     var pause = cluster.wires.isolate("c");
     cluster.kill("a");
@@ -73,6 +77,21 @@ class PairTest extends ClusterStory {
 
     cluster.wires.remove(pause);
     cluster.assertNothingLost("a", "c");
+  }
+
+  @Test
+  @KnownBug("OP3")
+  void itNeedsNoOperatorOnceTheOtherIsKnownToHaveLeft() throws Exception {
+    cluster.found("a", "b");
+    cluster.kill("b");
+    awaitLeaderless();
+
+    cluster.unheard.add("b");
+    cluster.replaced.add("b");
+
+    assertThatThrownBy(
+            () -> cluster.assertStays("it waits", () -> cluster.status("a").members().size() == 2))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -58,14 +58,16 @@ record WriteOff(TrustFilter replica, GroupCalls peers, Witnesses witnesses) {
       return false;
     }
     var poll = new RecoveryPoll(replica.ask(roster.all()));
-    if (roster.quorum(id -> poll.answers().stream().anyMatch(it -> it.id().equals(id)))) {
+    boolean isOnlyBehind = poll.forcedBound().isPresent();
+    if (isOnlyBehind
+        || roster.quorum(id -> poll.answers().stream().anyMatch(it -> it.id().equals(id)))) {
       return false;
     }
     // A partner that runs could go on too, and nobody votes for a log that is behind its own.
     Optional<String> partner = poll.lostPartner().filter(id -> !witnesses.hears(id));
     if (partner.isEmpty()
         || !poll.answers().stream().allMatch(it -> own.last().reaches(it.last()))
-        || hasGoneOnElsewhere(poll)
+        || mayHaveGoneOnElsewhere(poll)
         || !replica.goOnWithout(partner.get())) {
       throw tooFew(poll.silent());
     }
@@ -73,10 +75,11 @@ record WriteOff(TrustFilter replica, GroupCalls peers, Witnesses witnesses) {
   }
 
   /** No leader is elected without this replica's vote, unless its partner has written it off. */
-  private boolean hasGoneOnElsewhere(RecoveryPoll poll) throws InterruptedException {
+  private boolean mayHaveGoneOnElsewhere(RecoveryPoll poll) throws InterruptedException {
     long term = poll.answers().getFirst().last().term();
-    return replica.ask(Bystanders.of(poll, peers, witnesses).ahead()).stream()
-        .anyMatch(it -> it.last().term() > term);
+    var others = Bystanders.of(poll, peers, witnesses);
+    return others.waitingFor() != null
+        || replica.ask(others.ahead()).stream().anyMatch(it -> it.last().term() > term);
   }
 
   private static IOException tooFew(List<String> silent) {
