@@ -220,4 +220,18 @@ class CrowdedServerTest {
 
     assertThat(read.wasCrowdedOut()).isEqualTo(was);
   }
+
+  @Test
+  void oneGuessHoldsNoWriteAtAServerWhoseCallsWereTooQuickForProof() {
+    site.latency = _ -> 40;
+    site.run(10);
+    for (int call = 0; call < 8; call++) {
+      site.confirmed(0, "cart");
+    }
+    site.run(200);
+
+    slowDownAndGuess(2);
+
+    assertThat(ask("'effect':'write'").isGranted()).isTrue();
+  }
 }

@@ -283,4 +283,33 @@ class ConflictTest {
 
     assertThat(twice.get("a").steps().getFirst().output()).hasToString("1");
   }
+
+  @Test
+  void aCopyThatWasCancelledAtItsToolExcusesARejection() {
+    Story refuted = besideARefutedGuess(false);
+    var guess = refuted.readsOf("look").getFirst().call().id();
+
+    refuted.end(refuted.readsOf("look").get(1), new Outcome.Rejected("HTTP 400", false));
+    refuted.report(new FromWorker.ReadDropped(guess, new Outcome.Rejected("not wanted", false), 0));
+    refuted.pass(1_000);
+
+    assertThat(refuted.readsOf("look")).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"timeout: 3s", "until: output == 1, every: 1s, for: 5s"})
+  void theWaitForAnothersGuessTakesNoneOfAStepsOwnTime(String fields) {
+    var brief = new Story("steps: [{id: look, tool: logs, %s}]".formatted(fields));
+    brief.permits.guessed = true;
+    brief.submit("a");
+    for (int second = 0; second < 12; second++) {
+      brief.end(brief.reads.getLast(), CONFLICT);
+      brief.pass(1_000);
+    }
+    brief.pass(10_000);
+
+    brief.end(brief.reads.getLast(), Story.success("0"));
+
+    assertThat(brief.status("a")).isNotEqualTo(Status.FAILED);
+  }
 }

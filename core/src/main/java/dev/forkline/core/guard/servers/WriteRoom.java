@@ -13,9 +13,9 @@ record WriteRoom(int sure, int likely) {
     int brim = view.capacity().brim();
     int shown = Math.min(view.shown(), brim == 0 ? Integer.MAX_VALUE : brim - 1);
     int proved = view.proved() == null ? shown : Math.min(shown, view.proved());
-    return new WriteRoom(
-        Math.max(Math.min(proved, Capacity.FIRST_WINDOW), near(proved)),
-        Math.max(Capacity.FIRST_WINDOW, near(shown)));
+    // A few quick calls can all fall between the ticks, and so prove nothing.
+    int few = Math.min(Math.max(proved, shown / 2), Capacity.FIRST_WINDOW);
+    return new WriteRoom(Math.max(few, near(proved)), Math.max(Capacity.FIRST_WINDOW, near(shown)));
   }
 
   /** A write leaves only once its intent is replicated, and the others' count is a moment old. */

@@ -126,7 +126,8 @@ public final class OpenReadAttempts {
     }
   }
 
-  private static void deliver(ReadAttempt attempt, Outcome outcome) {
+  private void deliver(ReadAttempt attempt, Outcome outcome) {
+    copies.remove(attempt, outcome);
     tellSharers(attempt, outcome);
     attempt.call.guarded(() -> attempt.call.onEnded(attempt, outcome));
   }
@@ -181,7 +182,6 @@ public final class OpenReadAttempts {
     attempt.repliedAt = context.now();
     attempt.pausedAt = context.now();
     attempt.tookMillis = tookMillis;
-    copies.remove(attempt, outcome);
     attempt.call.guarded(() -> learn(attempt, outcome));
     return attempt;
   }

@@ -232,8 +232,21 @@ public final class ReadCall implements Outlook.Call {
   private ReadPauses.Hold hold(boolean confirmed) {
     long now = context.now();
     return confirmed && inTurn
-        ? reads.pauses.ofNeeded(version, tool, retries.endsAt(now), isPressed(), now)
+        ? reads.pauses.ofNeeded(version, tool, retries.endsAt(now), isPressed(), spareMillis(), now)
         : reads.pauses.ofOptional(version, tool);
+  }
+
+  /** The time that it gets for being crowded out. The steps after it must still meet a deadline. */
+  private long spareMillis() {
+    long turnAt = reads.turnAt();
+    return isOptional()
+        ? Math.clamp(reads.patientUntil(turnAt) - turnAt, 0, ReadRetries.CROWDED_MILLIS)
+        : ReadRetries.CROWDED_MILLIS;
+  }
+
+  /** Whether its workflow goes on if it fails. */
+  private boolean isOptional() {
+    return step.continuesOnError() || step.continuesPerItem();
   }
 
   boolean isPaused(boolean confirmed) {
@@ -374,7 +387,9 @@ public final class ReadCall implements Outlook.Call {
     }
     long lastNewsAt = rejected.sentAt - NEWS_OF_GUESSES_MILLIS;
     if (conflict && context.node.gate().hadGuessesSince(target(), lastNewsAt)) {
-      attempts.mayHaveGuessedCopyUntil(awaitsCopyUntil(now));
+      // That guess runs for the tool's own time, which only an optional step need not wait out.
+      long millis = isOptional() ? limits.timeoutMillis() : limits.tool().timeoutMillis();
+      attempts.mayHaveGuessedCopyUntil(Math.min(now + millis, reads.patientUntil(now)));
     }
     return attempts.mayBeForACopy(rejected, conflict);
   }
@@ -481,7 +496,8 @@ public final class ReadCall implements Outlook.Call {
       retries.failedEarly(failed, reason, pause, now);
     } else if (failed.kind != ReadAttempt.Kind.CONFIRMED || failed.lost || open() > 0) {
       retries.noteFailure(reason);
-    } else if (!retries.failedInTurn(failed, reason, pause, () -> hold(true).until(), now)) {
+    } else if (!retries.failedInTurn(
+        failed, reason, pause, () -> hold(true).until(), spareMillis(), now)) {
       end(ReadResult.of(failed, null, gaveUp(pause == null ? reason : pause.reason())));
     }
   }

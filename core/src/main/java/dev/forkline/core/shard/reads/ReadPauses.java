@@ -105,8 +105,10 @@ public final class ReadPauses {
    *
    * @param allowed when the step's retries end
    * @param pressed whether any wait could change the workflow's result
+   * @param spareMillis how much longer it may wait for a pause that guesses may have caused
    */
-  Hold ofNeeded(Version version, Tool tool, long allowed, boolean pressed, long now) {
+  Hold ofNeeded(
+      Version version, Tool tool, long allowed, boolean pressed, long spareMillis, long now) {
     if (byRequest.isEmpty()) {
       return Hold.NONE;
     }
@@ -114,7 +116,7 @@ public final class ReadPauses {
     for (RequestPause pause : byRequest.getOrDefault(request(version, tool), List.of())) {
       boolean extra = pause.origin() == Origin.EXTRA;
       boolean mayFail = !extra && pause.after() == version.after();
-      long grace = mayFail && pause.origin() == Origin.SERIAL ? 0 : ReadRetries.CROWDED_MILLIS;
+      long grace = mayFail && pause.origin() == Origin.SERIAL ? 0 : spareMillis;
       if (pause.endsBy() <= now || (extra && pressed)) {
         continue;
       }

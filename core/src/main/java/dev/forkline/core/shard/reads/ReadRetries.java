@@ -99,6 +99,7 @@ final class ReadRetries {
    */
   void awaitCopy(CallId rejected, long latest, long now) {
     waitUntil(Backoff.retryAt(rejected, ++failures, 0, now, latest));
+    excuse(now, retryAt);
   }
 
   /** Another workflow's call has taken the step's turn since then, and brought nothing. */
@@ -121,13 +122,19 @@ final class ReadRetries {
    * An attempt of the serial run's has failed. Returns whether another follows.
    *
    * @param heldUntil when the pauses end that the tool has asked of any attempt
+   * @param spareMillis for how long failures that guesses may have caused are not charged
    */
   boolean failedInTurn(
-      ReadAttempt failed, String reason, @Nullable Pause pause, LongSupplier heldUntil, long now) {
+      ReadAttempt failed,
+      String reason,
+      @Nullable Pause pause,
+      LongSupplier heldUntil,
+      long spareMillis,
+      long now) {
     noteFailure(reason);
     if (failed.wasCrowdedOut()) {
       crowdedSince = Math.min(crowdedSince, now);
-      if (now - crowdedSince < CROWDED_MILLIS) {
+      if (now - crowdedSince < spareMillis) {
         waitUntil(Backoff.retryAt(failed.id, failures, 0, now, Alarms.NEVER));
         return true;
       }

@@ -1,0 +1,9 @@
+# NR1. A throttled optional read used up its deadline
+
+Found by a tester of the fixes of reads.
+
+- **Showed.** A read with `on_error: continue` got a `Retry-After` of 45 s, after another runbook's guesses. It waited past a deadline of 30 s, and its page was lost.
+- **Cause.** [CR6](CR6.md)'s fix gave it a minute more, whatever the deadline.
+- **Fix.** Such a step gets a tenth of the time to the deadline at most.
+- **Test.** `ThrottledByGuessesTest`.
+- **Cost.** Under a short deadline, guesses that spend a rate can still fail an optional read. Its workflow goes on.
