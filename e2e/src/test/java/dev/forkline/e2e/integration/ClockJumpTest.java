@@ -61,7 +61,7 @@ class ClockJumpTest {
       assertThat(pager.calls).as("the key's window has passed").hasSize(2);
 
       setClocks(machine, Duration.ZERO);
-      Thread.sleep(3000); // The most that the cluster may take to follow.
+      Thread.sleep(2000); // No answer shows when every node has heard of it.
 
       assertStartsAt(site.run("back", "wake", "{}"), Instant.now());
       assertThat(pager.calls).as("a window's length is as before").hasSize(2);
