@@ -49,17 +49,17 @@ Of these, promise 4 now names `doubts`, and the README names ON1's cost. CO1 has
 | What | Outcome |
 | --- | --- |
 | `MembershipTest` | Back at 150 ms. The wires keep b from answering a's probes, so a late c cannot be removed first, and the cut begins with the joint entry. It passed 20 of 20 runs at a load average of up to 280, and still catches its planted bug. |
-| `FullDiskTest` | Back at 150 ms, with no order forced: no wire can keep a starved leader from stepping down. [A leader now outlasts slow answers](bugs/slow-answers.md). It passed 20 of 20 runs there, and 5 of 5 on a shared single core. **Its one failure was not reproduced**, so it now prints the leader's term. |
+| `FullDiskTest` | Back at 150 ms. No wire can keep a starved leader from stepping down. It passed 25 of 25 runs on busy cores, but eight forced elections gave its old failure, 3 times of 3: their entries take the log past the cap of 80. The story is about room, so it now lifts that cap. It then passed with 8 and 22 forced elections, and in 20 of 20 plain runs, and it fails with the check for room taken out. |
 | `AnswerRules` | `PostscriptRules` judges all four fields. A doubt must be a notice's, an open shared key's, or that of a step that carried on. A late resolution must have been asked for, and stays. Five kept records of real runs pass it. |
 | `StepRules`, `Report` | An outage counts from the step's turn, and a pool's run must have run commands. |
 
-Nobody else has read those changes.
+Another reader accepted them, but has not seen the lifting of that cap.
 
 ## Later changes, by a reader who wrote none of them
 
 | Change | Verdict |
 | --- | --- |
-| `ClockJumpTest`'s sleep of 3 s | Too wide: it also gave the cluster 2 s to follow, so a leader that decided by its old time would have passed. No node tells its wall clock, so there is no condition to wait for. libfaketime's cache is now off and the sleep is gone, which is stricter than before. That shows no bug. |
+| `ClockJumpTest`'s sleep of 3 s | Too wide: it also gave the cluster 2 s to follow, so a leader that decided by its old time would have passed. No node tells its wall clock, so there is no condition to wait for. libfaketime's cache is now off and the sleep is gone, which is stricter than before. The way back keeps the 2 s that it had beyond the cache. That shows no bug. |
 | `WorkerTokenTest` | Stricter. It waits for what it did, and for the new token. |
 | `MemoryStore` sweeps no half-filled child | Right. `Expiry` sweeps only a store that serves, so the simulator still sweeps more than a disk does. |
 | KN28, `PaceRules` | As strict as the manual, which excepts a hedge's `Retry-After` in a poll or under a deadline, and promises a pause only once it is logged. Unchanged. |

@@ -37,7 +37,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | `SmallHeapTest`, 7 of 41 | [HE6's first fix](bugs/HE6.md) | Mended |
 | The checker, by the tester of the core | Six rules on time with five replicas, and V89 with three | **Not traced** |
 | That tester's own load, twice | Its harness, by its own account | It held in three later runs. |
-| `faults --pool`, twice | `JOB_IS_FOLLOWED` | One was [late-job-clock](bugs/late-job-clock.md). KN46's command was not run again. |
+| `faults --pool`, twice | `JOB_IS_FOLLOWED` | One was [late-job-clock](bugs/late-job-clock.md). KN46's command has passed only [under a lighter load](bugs/KN46.md). |
 | The three tests with a real Alertmanager, twice; RE4's case, twice | The cluster did not start, or the run timed out. | **Not traced** |
 
 CI now starts 12 JVMs at once on 32 cores, not 16, and plants its bugs after the tests. That gives the fault tests more CPU, and mends no stall.
@@ -52,7 +52,7 @@ Those about writes are [followed up](leads-of-writes.md).
 - Seen once, on starved tools: `GUESS_IS_MARKED`. A read that follows a failed optional step was sent unmarked, and that step was then committed as completed. A leader that lost its term before it had committed the failure would explain it.
 - Seen in that run: `CANCEL_STOPS_WRITES`. Three copies of a notice were noted within 2 s of a cancel's answer, and each got 200. They look like earlier attempts that waited in the starved tool, but the record cannot show when they were released.
 - Seen in a unit test: a workflow guesses again after a `wait`, though it has seen a tool change pool. By reading, a guess could then echo the old pool's value to the new one.
-- Read: `Engine.trimLog` takes the whole log for held if its leader steps down between two lines. An absent replica then needs a snapshot. That could be `FullDiskTest`'s failure.
+- Read: `Engine.trimLog` takes the whole log for held if its leader steps down between two lines. An absent replica then needs a snapshot.
 - Read: OP2's guard counts a node's own `coordinators`, so a joiner that names one address has none.
 - Read: the audit notes of bulk requests and of `recover` are not awaited.
 - A fix of HE2 was withdrawn, since it broke `GatewayTest`. KN6, CR5, CR6 and the rest of CR4 have had no attempt.

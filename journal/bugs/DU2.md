@@ -10,4 +10,4 @@ Found by the tester of disks and history, from a hang of `FullDiskTest` in 4 of 
 - **Cost.** One more reach into Ratis's private parts. Its main branch has since mended the applier, so this can go with an upgrade.
 
 `FullDiskTest#aLogThatIsKeptForAnAbsentReplicaLeavesTheReserveFree` had also failed once, for a fault of its own. No snapshot begins while one is being published, and the log since the last but one always stays, so it counted on quick snapshots.
-It now slows them, and has its last two entries wait for the snapshot before. Its entries and bounds are the same. That form failed 1 of 20 runs, in which the leader gave up its log. Elections on busy cores would explain it, but it was [not reproduced](../second-reading.md).
+It now slows them, and has its last two entries wait for the snapshot before. Its entries and bounds are the same. That form failed 1 of 20 runs, in which the leader gave up its log. Eight elections [reproduce that](../second-reading.md), through a cap on entries that the story now lifts.

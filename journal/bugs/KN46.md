@@ -6,3 +6,4 @@
 - **Fix.** `PoolWatch` records when a coordinator runs and no worker of the pool has begun to dial. A step may fail for want of one only if such a time covers its `retry_for`. The cut takes the API's ports, as in the set-aside work.
 - **Test.** `ExcusesTest.aStepThatFailsForWantOfAWorker`. The first run's record was not at hand, so its 122 failures were not judged again.
 - **On the way.** Two runs on full cores abandoned 7 and 1 jobs. A trace showed one job's clock standing still for 5.9 of 8.9 s, which is the bug `late-job-clock`.
+- **Run again**, on four shared cores. At the default 110 workflows a second, and at 20, the cluster fell ever further behind, and those runs were stopped unjudged. With `--rate 6 --workers 3 --shards 6` and no optimizing compiler it passed: 600 s, 46 faults, 29,639 steps, and every rule exercised. The run at the full rate is still due.

@@ -53,6 +53,7 @@ final class Cluster implements AutoCloseable {
   final List<String> unheard = new CopyOnWriteArrayList<>();
   volatile int format = 2;
   volatile long snapshotEvery = 1_000_000;
+  volatile boolean countsEntries = true;
   volatile long electionMillis = ELECTION_MILLIS;
   volatile String[] witnesses = {};
   volatile boolean isKnownToHaveGrown;
@@ -92,7 +93,8 @@ final class Cluster implements AutoCloseable {
               null,
               witnessesOf(node),
               () -> format,
-              new HostConfig.Tuning(electionMillis, snapshotEvery, snapshotEvery * 100));
+              new HostConfig.Tuning(
+                  electionMillis, countsEntries ? snapshotEvery : 1_000_000, snapshotEvery * 100));
       hosts.put(
           node,
           new LocalHost(

@@ -112,6 +112,8 @@ class FullDiskTest {
   @Test
   void aLogThatIsKeptForAnAbsentReplicaLeavesTheReserveFree() throws Exception {
     try (var cluster = new Cluster(roomy)) {
+      // Each election adds an entry, and past 80 of them a log is purged whatever the room.
+      cluster.countsEntries = false;
       foundWithALargeStore(cluster);
       // Followers keep only what their leader keeps.
       cluster.wires.drop(call -> call.from().equals("c") && call.request() instanceof Message.Vote);
