@@ -21,6 +21,6 @@ Three seeds of the simulator failed after these fixes.
 
 | Seed | Cause |
 | --- | --- |
-| 2611 | The oracle did not know that a write may fail for its tool's move. It now allows that if the tool has had another pool. |
+| 2611 | The oracle did not know that a write may fail for its tool's move. It now allows that for a released write whose tool has had another pool. |
 | 32186 | That error said "not sent", which marks a member that was stopped. It now says "not tried again". |
 | 6845 | A resume inherited an applied item whose reply was unusable. The oracle looked for its attempts only in the resume, and took it for failed. It now looks in the parent. |

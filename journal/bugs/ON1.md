@@ -26,7 +26,10 @@ These include the fix of [ON3](ON3.md). Each row is 4,000 outages in `Monitoring
 | 15 s, 60 s | 20 s | Yes | Yes | 942 / 477 | 204 / 204 |
 
 We read the nine traces of the fourth and last rows in which an outage had no page, and had one before or was delivered for a minute. In each, one server fired without a break through the recovery, and that firing had paged under 100 s before.
-Seven are the very deliveries of this bug, so no rule can page for them and not for it. In the other two the firing had only one start time.
+Seven are the very deliveries of this bug, so no rule can page for them and not for it. In the other two the firing had only one start time, and no resolved notice parted the two outages.
+The 4 and 11 repeats without faults are open. In one, the peer's start followed no old end, just as a relapse's does, and `FiringsTest` marks that. The others were not traced to their cause.
+
+The present rule has not been counted on a real pair.
 
 ## Cost
 

@@ -27,4 +27,4 @@ The cost is that a silenced alert which recovers and relapses wholly within an o
 ## KN43 has no fix
 
 It is the rule with no annotation. We looked for a way to add a time for all rules at once: external labels and `alert_relabel_configs` hold only constants and other labels, and a changing label would change the fingerprint. Alertmanager 0.25 has no template for a webhook's body.
-Its marked test is the last of `FiringsTest`.
+Its marked tests, one for each missing annotation, are the last of `FiringsTest`.

@@ -471,6 +471,15 @@ class FiringsTest {
   }
 
   @Test
+  @KnownBug("ON1")
+  void aPeersLaterStartThatFollowsNoOldEndDoesNotPageAgain() {
+    fires(START, START);
+    story.pass(65_000);
+
+    assertThat(fires(START + 65_000, START + 65_000)).isNotEqualTo(Answer.PAGE);
+  }
+
+  @Test
   @KnownBug("KN43")
   void aFiringWithoutTheAnnotationsThatWasDeliveredThroughTheRestartsDoesNotPageAgain() {
     fires(START - 10 * MINUTE, null);
@@ -478,5 +487,14 @@ class FiringsTest {
     fires(START - 10 * MINUTE, null);
 
     assertThat(fires(START + 2_000, null)).isEqualTo(Answer.REPEAT);
+  }
+
+  @Test
+  @KnownBug("KN43")
+  void norDoesOneThatWasSilencedAndTellsOnlyWhenItWasSeen() {
+    fires(START, START);
+    story.pass(10 * MINUTE);
+
+    assertThat(fires(START + 5 * MINUTE, START + 10 * MINUTE)).isEqualTo(Answer.REPEAT);
   }
 }

@@ -23,9 +23,6 @@ record PoolRules(World world, History history) {
         Stream.concat(Stream.of(pinned), history.redefinitions.stream().map(it -> it.tool()))
             .filter(tool -> tool.name().equals(use.tool()))
             .toList();
-    if (error.contains("has since moved to another pool")) {
-      return definitions.stream().anyMatch(tool -> !Objects.equals(tool.pool(), pinned.pool()));
-    }
     long allowed =
         definitions.stream()
             .mapToLong(Tool::retryForMillis)
@@ -43,5 +40,18 @@ record PoolRules(World world, History history) {
             .anyMatch(pool -> history.emptyAt.getOrDefault(pool, Long.MIN_VALUE) >= overAt);
     world.reachedIf(explained, Race.POOL_STAYS_EMPTY);
     return explained;
+  }
+
+  boolean explainsMove(Deed deed, ScriptStep.Use use, String error) {
+    if (!error.contains("has since moved to another pool")
+        || (deed.intents.isEmpty() && !deed.restored)) {
+      return false;
+    }
+    Tool pinned = Tool.of(requireNonNull(deed.course.program.tools().get(use.tool())));
+    // A released attempt may have died with its worker, unsent.
+    Tool used = deed.sent.isEmpty() ? pinned : deed.sent.getLast().tool;
+    return history.redefinitions.stream()
+        .map(it -> it.tool())
+        .anyMatch(it -> it.name().equals(use.tool()) && !Objects.equals(it.pool(), used.pool()));
   }
 }

@@ -165,6 +165,7 @@ record WriteStepRules(World world, History history) {
     var use = (ScriptStep.Use) course.script.steps().get(ScriptStep.indexOf(record.id())).action();
     // One that fails unsent can begin and be forgotten within one batch.
     return (deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error)))
+        || (deed != null && new PoolRules(world, history).explainsMove(deed, use, error))
         || new PoolRules(world, history)
             .explains(course, ScriptStep.indexOf(record.id()), use, error);
   }
