@@ -30,7 +30,7 @@ That left one evaluation free to take hundreds of MiB. A probe of 40 expressions
 | A text of 30 million characters is within the budget, and each error that quotes it copies 60 MB. Sorting three million pieces makes an object of each. | One value may need half the heap. Past that its workflow is set aside with `HeapTooSmall`. By the budget's arithmetic, nothing reaches that with 1 GiB. |
 
 - **Not chosen.** To fail such a step would make its result depend on which node leads, and an `||` or `on_error` could act on that. To set aside by the room that an evaluation has taken would stop long loops, which are charged for much that they never keep.
-- **Wrong guesses.** I took packing to be enough, but eight of the first 23 expressions still ran out of 160 MiB on long texts. And `SortedMembers` kept its sorted entries, which undid the packing of a wide object.
+- **Wrong guesses.** I took packing to be enough, but nine of the first 23 expressions still ran out of 160 MiB on long texts. And `SortedMembers` kept its sorted entries, which undid the packing of a wide object.
 - **Tests.** `SmallValuesTest`, now in 160 MiB. `PackedTreeTest` and `TextPiecesTest` compare with the plain tree and with the library.
 - **Cost.** A short text in a large value is copied each time that it is read. That was not timed on a quiet machine. A join that both passes the budget and has a bad item now fails for the budget.
 - **The floor.** 64 million characters outside Latin-1 are 128 MiB, so a coordinator needs 256 MiB to be safe from every expression. [The list of what it holds](../memory-of-coordinators.md) has the runs.

@@ -6,3 +6,4 @@
 - **Fix.** A namespace gets room only while it leaves twice its holding free. Waiters take what comes free, and namespaces take turns to go beyond the room. A leader's own thread goes first. A search takes no room, and a parse takes it by the values that its text has.
 - **Cost.** One namespace gets a third of the room, where it got all. An evaluation that finds no room still waits for the one that is beyond it, which cannot be interrupted.
 - **Test.** `EvaluationRoomTest`.
+- **The case again.** In one run the quiet namespace ended 70 workflows, the longest in 0.8 s, against 17 and 21 before.
