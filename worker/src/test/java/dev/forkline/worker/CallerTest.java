@@ -369,10 +369,29 @@ class CallerTest {
 
   @Test
   void theWaitForATokenIsNotTheToolsTime() throws Exception {
+    assertThat(writeAfterSlowToken(200, timedRoom())).isInstanceOf(Outcome.Succeeded.class);
+  }
+
+  @Test
+  @KnownBug("NR2")
+  void aWaitForATokenThatNeverComesIsNotExcused() throws Exception {
+    ReplyRoom room = timedRoom();
+
+    writeAfterSlowToken(503, room);
+
+    assertThat(room.waitedMillis()).isLessThan(60_000);
+  }
+
+  private ReplyRoom timedRoom() {
+    var portion = ByteBudget.unlimited().portion(new ByteBudget.Line("", ""));
+    return new ReplyRoom(portion, clock::get, () -> 0, _ -> {});
+  }
+
+  private Outcome writeAfterSlowToken(int status, ReplyRoom room) throws Exception {
     server.script =
         request -> {
           clock.set(3_600_000);
-          request.reply(200, "{\"access_token\":\"a-long-token\"}");
+          request.reply(status, "{\"access_token\":\"a-long-token\"}");
         };
     Json tool =
         StandInLeader.tool(
@@ -380,18 +399,10 @@ class CallerTest {
             server.url(),
             "timeout: 10m",
             "oauth: {token_url: '" + server.url() + "', client_id: a, client_secret: KEY}");
-    var portion = ByteBudget.unlimited().portion(new ByteBudget.Line("", ""));
     var ended = new CompletableFuture<Outcome>();
-
     caller(Map.of())
-        .write(
-            call(tool, "k"),
-            Long.MAX_VALUE,
-            new ReplyRoom(portion, clock::get, () -> 0, _ -> {}),
-            new Sending(null),
-            ended::complete);
-
-    assertThat(ended.get()).isInstanceOf(Outcome.Succeeded.class);
+        .write(call(tool, "k"), Long.MAX_VALUE, room, new Sending(null), ended::complete);
+    return ended.get();
   }
 
   @Test
