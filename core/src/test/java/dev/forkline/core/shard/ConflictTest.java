@@ -312,4 +312,18 @@ class ConflictTest {
 
     assertThat(brief.status("a")).isNotEqualTo(Status.FAILED);
   }
+
+  @Test
+  @KnownBug("NR6")
+  void aRejectionStandsAtOnceIfNoEarlierLeaderCanHaveSentTheRead() {
+    var later = new Story("steps: [{id: rest, wait: 5s}, {id: look, tool: health}]");
+    later.submit("a");
+    later.pass(1_000);
+    later.failOver();
+    later.pass(6_000);
+
+    later.end(later.reads.getLast(), new Outcome.Rejected("HTTP 404", false));
+
+    assertThat(later.status("a")).isEqualTo(Status.FAILED);
+  }
 }
