@@ -21,6 +21,13 @@ final class CallTimer {
     waits.end(clock.at(now));
   }
 
+  /**
+   * What it waited for has failed, such as a token or a server's start. That is the tool's time.
+   */
+  void waitFailed() {
+    waits.dropOpen();
+  }
+
   boolean isWaiting() {
     return waits.isWaiting();
   }

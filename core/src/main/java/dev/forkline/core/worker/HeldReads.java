@@ -175,6 +175,9 @@ final class HeldReads {
     }
     jobs.ended(call);
     read.endedAt = now;
+    if (outcome instanceof Outcome.NotApplied) {
+      read.timer.waitFailed();
+    }
     read.tookMillis = read.timer.toolMillis(now);
     read.tool = null;
     if (read.forgotten) {

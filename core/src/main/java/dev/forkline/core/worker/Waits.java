@@ -18,6 +18,11 @@ public final class Waits {
     }
   }
 
+  /** The time since the open waits began does not count as waiting. */
+  public void dropOpen() {
+    open = 0;
+  }
+
   public boolean isWaiting() {
     return open > 0;
   }

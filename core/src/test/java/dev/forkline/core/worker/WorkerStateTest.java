@@ -86,6 +86,16 @@ class WorkerStateTest {
   }
 
   @Test
+  void aWaitInWhichAReadFailsIsTheToolsTime() {
+    var noToken = new Outcome.NotApplied("no token in time", 0, false);
+    from("c0", new ToWorker.Read(call(CALL), VERSION), 0);
+    state.on(new WorkerEvent.WaitBegan(CALL), 100);
+
+    assertThat(end(CALL, noToken, 900))
+        .containsExactly(new Tell("c0", new ReadEnded(CALL, noToken, 900)));
+  }
+
+  @Test
   void aLargeOrderIsObeyedAlthoughLaterOnesHaveOvertakenIt() {
     from("c0", new ToWorker.Forget(List.of(new CallId(3, 1, 2))), 0);
     assertThat(

@@ -115,15 +115,12 @@ final class StdioServers {
   private static @Nullable Outcome shakeHands(
       StdioServer server, CommandOrder order, CommandTime time) throws InterruptedException {
     Verdicts verdicts = order.verdicts();
-    StdioWire.Ending ending;
     time.serverStarts();
-    try {
-      ending = server.initialize(order, time);
-    } finally {
-      time.serverHasStarted();
-    }
-    return switch (ending) {
-      case StdioWire.Ending.Answered(var response) when response.error() == null -> null;
+    return switch (server.initialize(order, time)) {
+      case StdioWire.Ending.Answered(var response) when response.error() == null -> {
+        time.serverHasStarted();
+        yield null;
+      }
       case StdioWire.Ending.Answered(var response) ->
           new Outcome.NotApplied(
               "no MCP handshake: " + verdicts.quote(response.error().message()), 0, false);
