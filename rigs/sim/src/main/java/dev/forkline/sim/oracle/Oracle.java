@@ -225,7 +225,8 @@ public final class Oracle {
     deed.resolved = true;
     restores.resolving(deed, word);
     if (word.output() == null) {
-      deed.cleared = Math.max(deed.cleared, attempts);
+      // After a restore, the count includes an attempt that only the old cluster may have made.
+      deed.cleared = Math.max(deed.cleared, Math.min(attempts, deed.intents.size()));
       deed.writtenOff = Math.max(deed.writtenOff, word.force() ? attempts : 0);
     }
   }
