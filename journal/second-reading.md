@@ -69,3 +69,5 @@ Another reader accepted them, but has not seen the lifting of that cap.
 | KN32 | Judged now, by `PostscriptRules`. A notice's `status` and `error` are not. |
 | KN33 | The case reaches its start again if its workers hold the cluster's token, and held in 1 run of 1. |
 | KN44 | A workflow that sees a tool move has a test, which fails without its rule. With conditions negated by PIT, each of the 40 tests of `LabellingTest`, `PositionalTest`, `GrowthStagesTest` and core's `PreparationTest` failed at least once. **The planner's and the ticks' were not tried.** |
+
+[A later reading](format-5-reading.md) has checked and accepted these changes of tests, `FullDiskTest`'s too.

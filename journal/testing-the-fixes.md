@@ -10,8 +10,14 @@ Every tester was a model that wrote none of the code.
 | The fixes in workers | 30 min | FW1 to FW7. FW1 to FW4 came from our own fixes. |
 | The fixes of disks and writes | 30 min | FD1 to FD3 |
 | SE3, KN35 and OP2 | 13 min | None |
+| The core again, at a6b611f1 | An hour | RC1 to RC7. RC1 to RC3 came from our fixes. |
+| Pools and connectors, at a6b611f1 | An hour | PC1 to PC8 |
+| The operator's tools, at a6b611f1 | An hour | OT1 to OT5. OT1, which lost workflows, and OT5 came from our fixes. |
+| The keeper, proxies, caches and the third dialect | 30 min | NW1 to NW6, three from our fixes |
+| Format 5, pairs of replicas and deferred alerts | 30 min | ND1 to ND3. ND1, which lost workflows, and ND2 came from our fixes. |
+| Guesses that give way, retries and workers' memory | 30 min | NR1 to NR6, four from our fixes |
 
-No tester has run the fixes of DU1, DU2, RE1, RS3, LE10, HE6, HE1, SE1, ON1, ON3, ON4, SI2, SI5, SI7, PO1, RS1, WI1 and CA2, nor most of the smaller ones. RS2's try never reached a resume.
+No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW, ND or NR id.
 
 ## Failed runs
 
@@ -32,6 +38,11 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | CI, 409ebd38, on idle cores, stopped after its tests | `ClockJumpTest`: a workflow began at the time from before the jump. | By reading, its leader's libfaketime had not read the new time, and the leader had not yet heard its peers. No trace shows it. The test now runs [without that cache](second-reading.md). |
 | CI, 19c92ca4, on shared cores | `NO_STALL`, 5.9 s, in an upgrade | KN12: three hand-overs to a cold, starved node timed out. |
 | | `GenerationTest` | Its history took a new generation's first term for the old one's. Mended. |
+| | `ContractTest`, two rows | A fix made a doubt of every unreadable reply. Mended in the worker. |
+| | Seeds 5795, 29377, 6845 and 32186 | Three faults of the oracle, and one error's wording. Mended. |
+| CI, 343b76b7, on shared cores, stopped early | [Seed 22879](bugs/seed-22879.md) and [seed 24515](bugs/seed-24515.md) | Mended |
+| `RandomFaultsTest` on one starved core | 5 of 8 runs, and 7 of 8 before its fix | **Open** |
+| Testers' and developers' own runs | Two paused nodes had ended; a pool's worker did not link in 60 s; `CachedGuessesTest` failed whole until a rebuild | **Not traced** |
 | The cases of HE6 and ON4, 409ebd38 | The node died; the refusal did not name its field. | Mended, after the last run of CI |
 | The first upgrade from 76b0e516 | The rig demanded a higher format. | Mended |
 | `SmallHeapTest`, 7 of 41 | [HE6's first fix](bugs/HE6.md) | Mended |
@@ -43,7 +54,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 CI now starts 12 JVMs at once on 32 cores, not 16, and plants its bugs after the tests. That gives the fault tests more CPU, and mends no stall.
 Two election time-outs were raised after failures, which the rules for fault tests forbid. They are back. [The second reading](second-reading.md) has that and its other objections.
 
-On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each passed 500 of 500 runs, unchanged. Since HE6's second fix, `SmallHeapTest` has passed 6 of 6 there, of the 100 that are due.
+On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each passed 500 of 500 runs, unchanged. Since HE6's second fix, `SmallHeapTest` has passed 6 of 6 there, and 44 of 44 at 41f88471.
 
 ## Leads
 
@@ -53,7 +64,10 @@ Those about writes are [followed up](leads-of-writes.md).
 - Seen in that run: `CANCEL_STOPS_WRITES`. Three copies of a notice were noted within 2 s of a cancel's answer, and each got 200. They look like earlier attempts that waited in the starved tool, but the record cannot show when they were released.
 - Seen in a unit test: a workflow guesses again after a `wait`, though it has seen a tool change pool. By reading, a guess could then echo the old pool's value to the new one.
 - Read: `Engine.trimLog` takes the whole log for held if its leader steps down between two lines. An absent replica then needs a snapshot.
-- Read: OP2's guard counts a node's own `coordinators`, so a joiner that names one address has none.
-- Read: the audit notes of bulk requests and of `recover` are not awaited.
-- A fix of HE2 was withdrawn, since it broke `GatewayTest`. KN6, CR5, CR6 and the rest of CR4 have had no attempt.
-- These wait for format 5: WI14, KN18, KN36, KN37, FW6, and the rest of GR2 and CO5.
+- Read: a `never_guess` path cannot name a key with a dot, and then marks nothing. A shared key has only its sender's window, though a sharer declares a longer one.
+- Read: `PrivateTmp=yes` may take `/tmp` from scripts that outlive a worker's stop.
+- Read: `Expiry.clearIndex` may never get room if receipts fill most of the budget.
+- Read: CR6 may remain for a write with a short `retry_for`, and CR4 where the lost copy outlasts a step's own `timeout`. `DeadlineCare` sees only current versions of runbooks.
+- Seen on starved cores: with 600 workers, coordinators' handshakes with each other timed out after a restart. Keepers of 64 commands killed them 26 s late.
+- Seen once: a sign-in page in `br` completes a write if it is labelled JSON. A resolve with 1.8 MB of tiny objects takes 5 to 7 s.
+- Not followed yet: the reports' leads about reads, most of the failed runs KN10 to KN26, and the checker's whole run.

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.testkit.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -228,6 +229,12 @@ class ExpressionsTest {
         runbook("steps: [{id: a, tool: logs}]\noutput: \"${{ {2: 0, 1: 0}.map(k, k) }}\"");
     assertThat(runbook.output(scope(runbook, "{}", "{}").in(Dialect.REVISED)).value())
         .hasToString("[2,1]");
+  }
+
+  @Test
+  @KnownBug("split-limit")
+  void aNegativeLimitSplitsAtEverySeparator() {
+    assertThat(evaluate("${{ size(',,'.split(',', -1)) }}", "{}")).isEqualTo("3");
   }
 
   @Test
