@@ -53,7 +53,7 @@ Of these, promise 4 now names `doubts`, and the README names ON1's cost. CO1 has
 | `AnswerRules` | `PostscriptRules` judges all four fields. A doubt must be a notice's, an open shared key's, or that of a step that carried on. A late resolution must have been asked for, and stays. Five kept records of real runs pass it. |
 | `StepRules`, `Report` | An outage counts from the step's turn, and a pool's run must have run commands. |
 
-Another reader accepted them, but has not seen the lifting of that cap.
+[Another reader](format-5-reading.md) accepted them, and the lifting of that cap.
 
 ## Later changes, by a reader who wrote none of them
 
@@ -69,5 +69,3 @@ Another reader accepted them, but has not seen the lifting of that cap.
 | KN32 | Judged now, by `PostscriptRules`. A notice's `status` and `error` are not. |
 | KN33 | The case reaches its start again if its workers hold the cluster's token, and held in 1 run of 1. |
 | KN44 | A workflow that sees a tool move has a test, which fails without its rule. With conditions negated by PIT, each of the 40 tests of `LabellingTest`, `PositionalTest`, `GrowthStagesTest` and core's `PreparationTest` failed at least once. **The planner's and the ticks' were not tried.** |
-
-[A later reading](format-5-reading.md) has checked and accepted these changes of tests, `FullDiskTest`'s too.
