@@ -11,6 +11,7 @@ import dev.forkline.core.shard.permits.Allowances;
 import dev.forkline.core.shard.permits.AttemptPermit;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.term.PendingFacts;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
@@ -43,6 +44,9 @@ public final class OpenReadAttempts {
 
   /** The open reads and strays whose workers were told to drop them, and may not have heard. */
   private final Map<CallId, WorkerId> unwanted = new LinkedHashMap<>();
+
+  /** Those that have left a read unsent since the log last showed that this leader leads. */
+  private final Set<WorkerId> doubters = new HashSet<>();
 
   final RequestCopies copies = new RequestCopies();
   private final JobRenewals renewals;
@@ -114,8 +118,19 @@ public final class OpenReadAttempts {
   public void onEnded(CallId id, Outcome outcome, long tookMillis) {
     ReadAttempt attempt = close(id, outcome, tookMillis);
     if (attempt != null) {
+      if (outcome instanceof Outcome.NotSent && doubters.add(attempt.worker)) {
+        context.pendingFacts.eventually(PendingFacts.SHARD, () -> doubters.remove(attempt.worker));
+      }
       deliver(attempt, outcome);
     }
+  }
+
+  /**
+   * Whether it may know of a later term, so that an order must wait for a commit. A worker goes
+   * back to an earlier term that keeps asking, and a deposed leader knows no later pause or limit.
+   */
+  boolean isDoubtedBy(WorkerId worker) {
+    return doubters.contains(worker);
   }
 
   /** Some leader, maybe a deposed one, told the worker to drop it. */

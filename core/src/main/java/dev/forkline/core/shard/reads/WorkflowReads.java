@@ -292,7 +292,7 @@ public final class WorkflowReads {
             submission.rules());
     boolean early = step.index() > prefix.length();
     var order = new ToWorker.Read(early ? call.wantingAge() : call, version, deadline);
-    if (parts.allowances().allow(place, within)) {
+    if (parts.allowances().allow(place, within) && !attempts.isDoubtedBy(attempt.worker)) {
       send(attempt, order, tool);
     } else {
       context.pendingFacts.then(
@@ -305,7 +305,8 @@ public final class WorkflowReads {
    */
   private void sendLate(ReadAttempt attempt, ToWorker.Read order, Tool tool) {
     boolean confirmed = attempt.kind == ReadAttempt.Kind.CONFIRMED;
-    if (usesLatest(order.version())
+    if (attempts.isOpen(attempt.id)
+        && usesLatest(order.version())
         && (confirmed || mayGuess(tool))
         && !attempt.call.isPaused(confirmed)) {
       send(attempt, order, tool);
