@@ -13,6 +13,7 @@ import dev.forkline.runbook.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -52,10 +53,22 @@ class ManyNamespacesTest {
 
       // As if the node that was deleting it had stopped here.
       node.change(Command.of("root", node.now() - 15_000, new Change.CloseNamespace("t8"))).join();
-      assertThat(node.ask(submission("t8")).join()).isInstanceOf(Reply.Refused.class);
+      assertThat(verdictOn(node, submission("t8"))).isInstanceOf(Reply.Refused.class);
       TestCluster.await(
           "the closing to be lifted",
-          () -> node.ask(submission("t8")).join() instanceof Reply.Refused still ? still : null);
+          () -> verdictOn(node, submission("t8")) instanceof Reply.Refused still ? still : null);
+    }
+  }
+
+  /**
+   * The restarted node takes its shards back, and a refusal that crosses that says to ask again.
+   */
+  private static Reply verdictOn(RunningCoordinator node, Request.Submit submission) {
+    try {
+      return node.ask(submission).join();
+    } catch (CompletionException e) {
+      assertThat(e).hasMessageContaining("Its leader was lost for a moment");
+      return verdictOn(node, submission);
     }
   }
 
