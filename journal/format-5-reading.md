@@ -46,4 +46,4 @@ Users meet four new names, each argued in its bug's page: the tool field `uncach
 6. **Marks.** The known issue about gaps between steps has none. KN39's is a race on a fixed seed in virtual time, so it passes either way. SI1's runs only before Linux 6.15.
 7. **Open bugs that fixes caused.** NR2 and NR6 are marked, but no fix of either was tried.
 
-Since then, the planted patch applies again, NR2 is mended for reads, and the known issues name the remainders of NR1 and NR5 and both items of 5. Nobody else has read the oracle's change for [seed 22879](bugs/seed-22879.md).
+Since then, the planted patch applies again, NR2 is mended for reads, and the known issues name the remainders of NR1 and NR5 and both items of 5. Another reader found the oracle's change for [seed 22879](bugs/seed-22879.md) stricter, and that `writtenOff` beside it still has the same looseness.

@@ -41,7 +41,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | | `ContractTest`, two rows | A fix made a doubt of every unreadable reply. Mended in the worker. |
 | | Seeds 5795, 29377, 6845 and 32186 | Three faults of the oracle, and one error's wording. Mended. |
 | CI, 343b76b7, on shared cores, stopped early | [Seed 22879](bugs/seed-22879.md) and [seed 24515](bugs/seed-24515.md) | Mended |
-| CI, df561258, on idle cores, stopped after its tests | `ManyNamespacesTest` | It polls for a refusal just after a restart, and got the 503 that the router must give if an earlier try is astray. We take the cause to be the node's taking its shards back, which the log does not show. It now asks again on that answer alone, as a client must. |
+| CI, df561258, on idle cores, stopped after its tests | `ManyNamespacesTest` | It polls for a refusal just after a restart, and got the 503 that the router must give if an earlier try is astray. We take the cause to be the node's taking its shards back, which the log does not show. It now asks up to twice more on that answer alone, as a client must. A second reader checked that, and asked for the cap. |
 | `RandomFaultsTest` on one starved core | 5 of 8 runs, and 7 of 8 before its fix | **Open** |
 | Testers' and developers' own runs | Two paused nodes had ended; a pool's worker did not link in 60 s; `CachedGuessesTest` failed whole until a rebuild | **Not traced** |
 | The cases of HE6 and ON4, 409ebd38 | The node died; the refusal did not name its field. | Mended, after the last run of CI |

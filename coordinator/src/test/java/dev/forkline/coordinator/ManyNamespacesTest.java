@@ -60,16 +60,16 @@ class ManyNamespacesTest {
     }
   }
 
-  /**
-   * The restarted node takes its shards back, and a refusal that crosses that says to ask again.
-   */
+  /** A refusal says to ask again if an earlier try is astray, as when a shard is handed back. */
   private static Reply verdictOn(RunningCoordinator node, Request.Submit submission) {
-    try {
-      return node.ask(submission).join();
-    } catch (CompletionException e) {
-      assertThat(e).hasMessageContaining("Its leader was lost for a moment");
-      return verdictOn(node, submission);
+    for (int tries = 1; tries < 3; tries++) {
+      try {
+        return node.ask(submission).join();
+      } catch (CompletionException e) {
+        assertThat(e).hasMessageContaining("Its leader was lost for a moment");
+      }
     }
+    return node.ask(submission).join();
   }
 
   private static void forEach(TestCluster cluster, IntFunction<Change> change) {
