@@ -1,18 +1,20 @@
 package dev.forkline.runbook;
 
-import com.fasterxml.jackson.core.JsonPointer;
 import dev.forkline.runbook.json.Usage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** What a tool keeps away from guessing: some of its arguments, and parts of its output. */
-record NeverGuess(Set<String> args, List<JsonPointer> outputs) {
+record NeverGuess(Set<String> args, List<List<String>> outputs) {
   private static final Pattern OUTPUT_PATH =
       Pattern.compile("(?:[^.\\[\\]]++|\\[\\d++])(?:\\.[^.\\[\\]]++|\\[\\d++])*+");
+  private static final Pattern WORD = Pattern.compile("[^.\\[\\]\"'\\\\]+");
+  private static final String ANY = "*";
 
   static NeverGuess read(Field field) {
     field.object(List.of("args", "output"));
@@ -20,25 +22,26 @@ record NeverGuess(Set<String> args, List<JsonPointer> outputs) {
         field.get("args").setOf(Field::text), readOutputPaths(field.get("output")));
   }
 
-  private static List<JsonPointer> readOutputPaths(Field field) {
+  private static List<List<String>> readOutputPaths(Field field) {
     if (field.node().isBoolean()) {
-      return field.node().booleanValue() ? List.of(JsonPointer.empty()) : List.of();
+      return field.node().booleanValue() ? List.of(List.of()) : List.of();
     }
-    var paths = new ArrayList<JsonPointer>();
+    var paths = new ArrayList<List<String>>();
     for (Field item : field.items()) {
       String path = item.node().asText();
       if (item.expect(
           item.node().isTextual() && OUTPUT_PATH.matcher(path).matches(),
           "a path",
           "Write it like data.items[0].id.")) {
-        JsonPointer pointer = JsonPointer.empty();
-        for (String key : path.split("[.\\[\\]]+")) {
-          pointer = key.isEmpty() ? pointer : pointer.appendProperty(key);
-        }
-        paths.add(pointer);
+        paths.add(words(path));
       }
     }
     return List.copyOf(paths);
+  }
+
+  /** A path into an argument marks all of it. */
+  boolean marksArgument(String name) {
+    return args.stream().anyMatch(marked -> startsWith(words(marked), words(name)));
   }
 
   /** For one reply, or a list of them. */
@@ -50,14 +53,28 @@ record NeverGuess(Set<String> args, List<JsonPointer> outputs) {
     return outputs.stream().anyMatch(marked -> reaches(ofReply, marked));
   }
 
-  private static boolean reaches(Usage usage, JsonPointer path) {
-    return path.matches()
-        || isLeaf(usage)
-        || parts(usage, path.getMatchingProperty()).anyMatch(part -> reaches(part, path.tail()));
+  /** A key that holds dots takes up several words of the path. */
+  private static boolean reaches(Usage usage, List<String> path) {
+    if (path.isEmpty() || isLeaf(usage)) {
+      return true;
+    }
+    for (var part : usage.parts().entrySet()) {
+      List<String> key = path.getFirst().equals(ANY) ? List.of(ANY) : words(part.getKey());
+      if (startsWith(path, key)
+          && reaches(part.getValue(), path.subList(key.size(), path.size()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  private static Stream<Usage> parts(Usage usage, String key) {
-    return key.equals("*") ? usage.parts().values().stream() : Stream.ofNullable(usage.part(key));
+  /** Those of a path or a key, however its author has tried to quote it. */
+  private static List<String> words(String text) {
+    return WORD.matcher(text).results().map(MatchResult::group).toList();
+  }
+
+  private static boolean startsWith(List<String> path, List<String> words) {
+    return path.size() >= words.size() && path.subList(0, words.size()).equals(words);
   }
 
   private static boolean isLeaf(Usage usage) {

@@ -124,7 +124,7 @@ public final class Use {
   public boolean feedsMarkedArgument(Tool tool) {
     Set<String> marked = tool.neverGuessArgs();
     // Any argument may take its value from the for_each list.
-    return !inCondition && (argument == null ? !marked.isEmpty() : marked.contains(argument));
+    return !inCondition && (argument == null ? !marked.isEmpty() : tool.marksArgument(argument));
   }
 
   /** What it reads of the output. */

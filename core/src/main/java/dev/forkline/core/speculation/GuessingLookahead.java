@@ -45,7 +45,7 @@ final class GuessingLookahead implements Planner.Lookahead {
       Catalog catalog,
       Tactics tactics,
       boolean guesses) {
-    this.guesses = guesses;
+    this.guesses = guesses && !PoolOrigins.haveMoved(outlook);
     this.outlook = outlook;
     this.learning = learning;
     this.record = record;

@@ -105,6 +105,11 @@ final class GuessingRules {
         && (origins.isEmpty() || pools.get(guessed.step).containsAll(origins));
   }
 
+  /** Whether a step's output may hold a value from some pool. */
+  boolean isFromAPool(int step) {
+    return !pools.get(step).isEmpty();
+  }
+
   /** Whether a marked value may be among a step's arguments. */
   boolean hideArguments(int step) {
     return hidesArguments[step];

@@ -24,6 +24,9 @@ public interface Outlook {
   /** The definition that a call of this step would use now. */
   Tool tool(Step step);
 
+  /** The definition with which the workflow began. */
+  Tool pinnedTool(Step step);
+
   /** The {@link dev.forkline.core.port.Catalog#edition} of the definitions. */
   long toolsEdition();
 

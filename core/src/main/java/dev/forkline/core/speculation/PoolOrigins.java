@@ -5,6 +5,7 @@ import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.Use;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -33,6 +34,14 @@ final class PoolOrigins {
       origins.add(pools.isEmpty() ? Set.of() : pools);
     }
     return origins;
+  }
+
+  /** Whether the tool of a confirmed step has changed its pool since the workflow began. */
+  static boolean haveMoved(Outlook outlook) {
+    return outlook.runbook().steps().subList(0, outlook.turn()).stream()
+        .filter(step -> step.tool() != null)
+        .anyMatch(
+            step -> !Objects.equals(outlook.tool(step).pool(), outlook.pinnedTool(step).pool()));
   }
 
   /** A step that is read by a computed id may have no use listed. */

@@ -104,4 +104,59 @@ class PoolValuesTest {
         .extracting(Sent::args)
         .noneMatch(args -> args.contains("private"));
   }
+
+  /** What {@code b} says is always what {@code a} has said, so a guess at it is an echo. */
+  private static Drill echoAcrossAWait(String pool) {
+    var drill =
+        new Drill(
+            """
+            steps:
+              - {id: start, tool: scale}
+              - {id: a, tool: acme}
+              - {id: use, tool: logs, args: {of: "${{ steps.a.name }}"}}
+              - {id: act, tool: scale}
+              - {id: pause, wait: 5s}
+              - {id: b, tool: %1$s, args: {later: true}}
+              - {id: c, tool: %1$s, args: {of: "${{ steps.b.name }}"}}
+            """
+                .formatted(pool));
+    moveAcme(drill, pool);
+    for (int run = 0; run < 20; run++) {
+      String reply = "{'name':'both%d'}".formatted(run);
+      drill.answers("a", reply).answers("b", reply).run();
+    }
+    moveAcme(drill, "acme");
+    return drill.answers("a", "{'name':'private'}");
+  }
+
+  private static String moveAcme(Drill drill, String pool) {
+    drill.redefine(
+        "{'kind':'tool','name':'acme','effect':'read','url':'http://127.0.0.1/','pool':'%s'}"
+            .formatted(pool));
+    return "{}";
+  }
+
+  @ParameterizedTest
+  @CsvSource({"acme, zeta", "zeta, acme"})
+  void norAfterAWaitOfAPoolThatTheToolHasLeft(String readAt, String movedTo) {
+    Drill drill = echoAcrossAWait(movedTo);
+    drill.answers("start", _ -> moveAcme(drill, readAt));
+    drill.answers("act", _ -> moveAcme(drill, movedTo));
+
+    assertThat(drill.run().of("c"))
+        .extracting(Sent::args)
+        .isNotEmpty()
+        .noneMatch(args -> args.contains("private"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"acme, true", "zeta, false"})
+  void onlyAMoveEndsTheGuessesAfterAWait(String beganAt, boolean guesses) {
+    Drill drill = echoAcrossAWait("acme").train(30);
+    moveAcme(drill, beganAt);
+    drill.answers("act", _ -> moveAcme(drill, "acme"));
+
+    assertThat(drill.run().guessed().stream().anyMatch(call -> call.step().equals("c")))
+        .isEqualTo(guesses);
+  }
 }

@@ -79,6 +79,11 @@ public final class RunOutlook implements Outlook {
   }
 
   @Override
+  public Tool pinnedTool(Step step) {
+    return prefix.pinnedTool(step);
+  }
+
+  @Override
   public long toolsEdition() {
     return context.node.catalog().edition();
   }
