@@ -1,7 +1,8 @@
-# `split` with a negative limit gives too few parts (open)
+# `split` with a negative limit gave too few parts
 
 - **Found by** a tester of the fixes. 76b0e516 has it too.
-- **Shows.** `',,'.split(',', -1)` gives `["", ","]`, and an empty text fails its step.
+- **Showed.** `',,'.split(',', -1)` gave `["", ","]`, and an empty text failed its step.
 - **Cause.** The library turns a negative limit into the text's length, and a text of separators has one part more.
-- **No fix has been tried.** It belongs in the third dialect, since an open workflow must keep its values.
-- **Test.** `ExpressionsTest.aNegativeLimitSplitsAtEverySeparator` is marked.
+- **Fix.** In the third dialect a negative limit is none. Open workflows, their resumes and all keys keep the library's answer.
+- **Tests.** `ExpressionsTest.aNegativeLimitSplitsAtEverySeparator`, which failed before, and the next. `TextPiecesTest` holds the second dialect to the library, and the third too but for this.
+- **Cost.** A pool may have older workers. So an unknown write is not resent if its pool's tool builds its request with such a `split`, as for [a sorted loop](WI14.md).

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.expression.Dialect;
-import dev.forkline.testkit.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -232,9 +231,21 @@ class ExpressionsTest {
   }
 
   @Test
-  @KnownBug("split-limit")
   void aNegativeLimitSplitsAtEverySeparator() {
     assertThat(evaluate("${{ size(',,'.split(',', -1)) }}", "{}")).isEqualTo("3");
+    assertThat(evaluate("${{ size(''.split(',', steps.a)) }}", "-2")).isEqualTo("1");
+    assertThat(evaluate("${{ size(',,'.split(',', steps.a)) }}", "2")).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-1", "steps.a"})
+  void aWorkflowFromBeforeTheFifthFormatKeepsItsParts(String limit) {
+    Runbook runbook =
+        runbook(
+            "steps: [{id: a, tool: logs}]\noutput: \"${{ size(',,'.split(',', %s)) }}\""
+                .formatted(limit));
+    assertThat(runbook.output(scope(runbook, "{}", "-1").in(Dialect.REVISED)).value())
+        .hasToString("2");
   }
 
   @Test

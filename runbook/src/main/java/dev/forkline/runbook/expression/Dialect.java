@@ -12,7 +12,10 @@ public enum Dialect {
   /** Gives the right value, or an error, where the original gives a wrong one. */
   REVISED,
 
-  /** From format 5 on. As the revised, but a loop sorts an object that its expression builds. */
+  /**
+   * From format 5 on. As the revised, but a loop sorts an object that its expression builds, and a
+   * negative limit is none to {@code split}.
+   */
   SORTING;
 
   /** The dialect that a submission or a call names. */

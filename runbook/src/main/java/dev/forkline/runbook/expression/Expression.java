@@ -60,7 +60,7 @@ public final class Expression {
           sorting,
           Suppliers.memoize(
               () ->
-                  LoopOrder.mattersIn(hoisting.rewritten().getExpr())
+                  differsWhenSorting(hoisting.rewritten().getExpr())
                       ? plan(hoisting, Dialect.REVISED)
                       : sorting),
           Suppliers.memoize(() -> plan(hoisting, Dialect.ORIGINAL)));
@@ -130,8 +130,12 @@ public final class Expression {
   }
 
   /** Whether {@link Dialect#SORTING} may give another value than the dialect before it. */
-  public boolean mayLoopOverItsOwnObject() {
-    return program != null && LoopOrder.mattersIn(program.tree());
+  public boolean differsWhenSorting() {
+    return program != null && differsWhenSorting(program.tree());
+  }
+
+  private static boolean differsWhenSorting(CelExpr tree) {
+    return LoopOrder.mattersIn(tree) || TextPieces.maySplitFully(tree);
   }
 
   boolean isPath() {

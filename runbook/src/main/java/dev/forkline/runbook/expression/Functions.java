@@ -62,6 +62,9 @@ final class Functions {
   /** Marks a function that takes another's place in the revised dialect. */
   private static final String REVISED = "revised:";
 
+  /** The same for the dialect after it. */
+  private static final String SORTING = "sorting:";
+
   private static final Map<String, CelFunctionBinding> BINDINGS = new LinkedHashMap<>();
   private static final List<CelFunctionDecl> DECLARATIONS = new ArrayList<>();
 
@@ -103,6 +106,7 @@ final class Functions {
       bind("split", operands, TextPieces::split);
       bind("replace", operands + 1, TextPieces::replace);
     }
+    bind(SORTING + "split", 3, TextPieces::splitFully);
     extreme("math.@max", "math.greatest", 1);
     extreme("math.@min", "math.least", -1);
     rounding("math.ceil", RoundingMode.CEILING);
@@ -146,6 +150,10 @@ final class Functions {
 
   /** The name of our own code for a call, or null if the library's serves. */
   static @Nullable String find(String function, int operands, Dialect dialect) {
+    String sorting = overload(SORTING + function, operands);
+    if (dialect == Dialect.SORTING && BINDINGS.containsKey(sorting)) {
+      return sorting;
+    }
     String revised = overload(REVISED + function, operands);
     if (dialect != Dialect.ORIGINAL && BINDINGS.containsKey(revised)) {
       return revised;

@@ -2,7 +2,11 @@ package dev.forkline.runbook.expression;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.google.common.base.Splitter;
+import dev.cel.common.ast.CelConstant;
+import dev.cel.common.ast.CelExpr;
+import dev.cel.common.navigation.CelNavigableExpr;
 import dev.forkline.runbook.json.TreePacker;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -80,6 +84,24 @@ final class TextPieces {
     return at > 0
         && at < text.length()
         && Character.isSurrogatePair(text.charAt(at - 1), text.charAt(at));
+  }
+
+  /** The library takes a negative limit for the text's length, which can be a part too few. */
+  static Object splitFully(Object[] operands) {
+    checkTypes("split", operands, 2);
+    boolean limited = narrow("split failure: Limit", operands[2]) >= 0;
+    return split(limited ? operands : Arrays.copyOf(operands, 2));
+  }
+
+  /** Whether it has a {@code split} whose limit may be negative. */
+  static boolean maySplitFully(CelExpr tree) {
+    return CelNavigableExpr.fromExpr(tree)
+        .allNodes()
+        .map(node -> node.expr().callOrDefault())
+        .filter(call -> call.function().equals("split") && call.args().size() == 2)
+        .map(call -> call.args().getLast().constantOrDefault())
+        .anyMatch(
+            limit -> limit.getKind() != CelConstant.Kind.INT64_VALUE || limit.int64Value() < 0);
   }
 
   static Object split(Object[] operands) {

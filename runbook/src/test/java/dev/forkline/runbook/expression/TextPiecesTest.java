@@ -48,12 +48,17 @@ class TextPiecesTest {
                     .compile(source)
                     .getAst());
     Expression own = Expression.compile(source);
+    Expression unlimited = Expression.compile("input.text.split(input.a)");
 
     for (int round = 0; round < 5_000; round++) {
       var input = Map.of("text", text(7), "a", text(3), "b", text(3), "i", number(), "j", number());
-      assertThat(answer(own, Values.toJson(input)))
+      JsonNode json = Values.toJson(input);
+      Object expected = answer(library, input);
+      assertThat(answer(own, Dialect.REVISED, json)).as("%s", input).isEqualTo(expected);
+      boolean mended = call.startsWith("split") && input.get("i") instanceof Long i && i < 0;
+      assertThat(answer(own, Dialect.SORTING, json))
           .as("%s", input)
-          .isEqualTo(answer(library, input));
+          .isEqualTo(mended ? answer(unlimited, Dialect.REVISED, json) : expected);
     }
   }
 
@@ -74,9 +79,9 @@ class TextPiecesTest {
     };
   }
 
-  private static Object answer(Expression own, JsonNode input) {
+  private static Object answer(Expression own, Dialect dialect, JsonNode input) {
     try {
-      return own.evaluate(Bindings.of(Dialect.SORTING, _ -> input));
+      return own.evaluate(Bindings.of(dialect, _ -> input));
     } catch (ExpressionException e) {
       return e.getMessage().replace(own.failure("").getMessage(), "");
     }
