@@ -77,6 +77,10 @@ public final class Step {
     return action instanceof Action.Call call && call.continuesPerItem();
   }
 
+  public boolean hasCondition() {
+    return condition != null;
+  }
+
   public boolean isForEach() {
     return action instanceof Action.Call call && call.forEach() != null;
   }

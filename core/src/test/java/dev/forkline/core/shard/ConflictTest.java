@@ -7,8 +7,10 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Status;
 import dev.forkline.testkit.KnownBug;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tool's 409 to a copy of a request fails no step, whichever node is lost meanwhile. */
@@ -314,7 +316,6 @@ class ConflictTest {
   }
 
   @Test
-  @KnownBug("NR6")
   void aRejectionStandsAtOnceIfNoEarlierLeaderCanHaveSentTheRead() {
     var later = new Story("steps: [{id: rest, wait: 5s}, {id: look, tool: health}]");
     later.submit("a");
@@ -325,5 +326,49 @@ class ConflictTest {
     later.end(later.reads.getLast(), new Outcome.Rejected("HTTP 404", false));
 
     assertThat(later.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          owners |                      | 1   | FAILED
+          owners | if: steps.first == 1 | 1   | RUNNING
+          owners | if: steps.first == 1 | 300 | FAILED
+          logs   |                      | 1   | RUNNING
+          logs   |                      | 300 | FAILED
+          """)
+  void behindABarrierOnlyARecentGuessOrAnEarlierStepCanHaveLeftACopy(
+      String first, @Nullable String condition, int seconds, Status status) {
+    var later =
+        new Story(
+            "steps: [{id: first, tool: %s}, {id: rest, wait: %ds, %s}, {id: look, tool: logs}]"
+                .formatted(first, seconds + 4, condition == null ? "" : condition));
+    later.submit("a");
+    later.reply("first", "1");
+    later.pass(seconds * 1_000L);
+    later.failOver();
+    later.pass(6_000);
+
+    later.end(later.reads.getLast(), new Outcome.Rejected("HTTP 404", false));
+
+    assertThat(later.status("a")).isEqualTo(status);
+  }
+
+  @Test
+  void aLostCopyThatOutlastsItsStepsTimeOutCostsOnlyTries() {
+    var hasty = new Story("steps: [{id: look, tool: owners, timeout: 1s}]");
+    hasty.submit("a");
+    hasty.on(new Event.WorkerLost(Story.WORKER));
+    for (int second = 0; second < 8; second++) {
+      hasty.end(hasty.reads.getLast(), new Outcome.Rejected("HTTP 400", false));
+      hasty.pass(1_000);
+    }
+    hasty.pass(10_000);
+
+    hasty.end(hasty.reads.getLast(), Story.success("1"));
+
+    assertThat(hasty.status("a")).isEqualTo(Status.COMPLETED);
   }
 }

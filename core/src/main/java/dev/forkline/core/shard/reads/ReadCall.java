@@ -382,8 +382,9 @@ public final class ReadCall implements Outlook.Call {
 
   private boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
     long now = context.now();
-    if (reads.lostTrackAt() > 0) {
-      attempts.mayHaveUnseenCopyUntil(awaitsCopyUntil(reads.lostTrackAt()));
+    long lostAt = reads.lostTrackAt(tool);
+    if (lostAt > 0) {
+      attempts.mayHaveUnseenCopyUntil(awaitsCopyUntil(lostAt));
     }
     long lastNewsAt = rejected.sentAt - NEWS_OF_GUESSES_MILLIS;
     if (conflict && context.node.gate().hadGuessesSince(target(), lastNewsAt)) {
@@ -392,6 +393,14 @@ public final class ReadCall implements Outlook.Call {
       attempts.mayHaveGuessedCopyUntil(Math.min(now + millis, reads.patientUntil(now)));
     }
     return attempts.mayBeForACopy(rejected, conflict);
+  }
+
+  /** A lost copy runs on past the step's own time-out, just as an abandoned attempt does. */
+  private boolean mayBeForAnOverdueCopy(ReadAttempt rejected) {
+    long lostAt = reads.lostTrackAt(tool);
+    return lostAt > 0
+        && rejected.sentAt
+            < Math.min(lostAt + limits.tool().timeoutMillis(), reads.patientUntil(lostAt));
   }
 
   /** The worker keeps this time, so that a lost order or a dead worker never fails the step. */
@@ -461,6 +470,8 @@ public final class ReadCall implements Outlook.Call {
           onFailed(attempt, reason, null);
       case Outcome.Rejected(_, boolean conflict) when mayBeForACopy(attempt, conflict) ->
           retries.awaitCopy(attempt.id, attempts.copyGoneBy(attempt, now), now);
+      case Outcome.Rejected(String reason, _) when mayBeForAnOverdueCopy(attempt) ->
+          onFailed(attempt, reason, null);
       case Outcome.Rejected rejection -> {
         suspect = new SuspectRejection(reads, attempt, rejection);
         judgeSuspect();

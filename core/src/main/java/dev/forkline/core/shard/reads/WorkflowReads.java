@@ -79,6 +79,7 @@ public final class WorkflowReads {
   /** In serial mode, the latest term whose reply a step has used. Older calls came before it. */
   private long serialTerm;
 
+  private final EarlierLeaders earlierLeaders;
   private long lostWorkerAt;
   private @Nullable PausedVersions paused;
   private ReadsOwner owner;
@@ -90,6 +91,7 @@ public final class WorkflowReads {
     this.context = parts.context();
     this.attempts = parts.attempts();
     this.prefix = prefix;
+    earlierLeaders = new EarlierLeaders(prefix, context.seatedAt());
     SharedReads sharedReads = context.node.sharedReads();
     precedents = sharedReads == null ? null : new SharingBarriers(context, sharedReads);
     offThreadEvals =
@@ -161,6 +163,7 @@ public final class WorkflowReads {
 
   /** A step that was not skipped has just been confirmed. */
   public void onStepRan(Step step) {
+    earlierLeaders.onStepRan(step);
     if (precedents != null) {
       precedents.confirmed(step, prefix);
     }
@@ -527,9 +530,9 @@ public final class WorkflowReads {
     lostWorkerAt = context.now();
   }
 
-  /** When a lost worker or leader may last have left a request of its own at a tool, or 0. */
-  long lostTrackAt() {
-    return Math.max(lostWorkerAt, startedAt() < context.seatedAt() ? context.seatedAt() : 0);
+  /** When a lost worker or leader may last have left a request of its own at this tool, or 0. */
+  long lostTrackAt(Tool tool) {
+    return Math.max(lostWorkerAt, earlierLeaders.lastCalled(tool, prefix));
   }
 
   boolean hasDeadline() {
