@@ -8,6 +8,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.runbook.Json;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,7 +149,10 @@ class CostlyRepliesTest {
     var outcomes = new FutureTask<>(() -> outcomes(tool, calls, args));
     try {
       Thread.startVirtualThread(outcomes);
-      Rig.until(() -> outcomes.isDone() || !worker.isAlive());
+      Rig.until(() -> outcomes.isDone() || !worker.isAlive() || leader.lostALink);
+      assertThat(leader.lostALink)
+          .as("a lost link: " + Files.readString(directory.resolve("w1.log")))
+          .isFalse();
       assertThat(worker.isAlive()).as("the worker lives").isTrue();
       return outcomes.get();
     } finally {

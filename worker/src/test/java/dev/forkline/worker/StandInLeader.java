@@ -53,6 +53,7 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
   WorkflowKey workflow = WORKFLOW;
   Map<String, String> environment = Map.of();
   volatile ByteBudget room = ByteBudget.unlimited();
+  volatile boolean lostALink;
   private final BlockingQueue<Uplink> heard = new LinkedBlockingQueue<>();
   private final Network network;
   private long calls;
@@ -224,7 +225,9 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
   }
 
   @Override
-  public void closed(Link closed) {}
+  public void closed(Link closed) {
+    lostALink = true;
+  }
 
   @Override
   public void close() {

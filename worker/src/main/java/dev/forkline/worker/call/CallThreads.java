@@ -2,18 +2,21 @@ package dev.forkline.worker.call;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.RoundRobin;
 import dev.forkline.worker.http.Codings;
 import dev.forkline.worker.http.RequestEnding;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where a call's work runs, so that none of it holds up a heartbeat. Lines take turns there. */
-final class CallThreads {
+public final class CallThreads {
   /** The worker's own thread, for what is quick. */
   static final Executor INLINE = Runnable::run;
 
@@ -22,6 +25,9 @@ final class CallThreads {
 
   /** For replies that are large, or may turn out to be: their values take many times their size. */
   private static final CallThreads ONE_BY_ONE = new CallThreads("large-replies", 1);
+
+  /** Its tasks hold room that those of the others may wait for. */
+  private static final CallThreads FOR_SESSIONS = new CallThreads("mcp-replies", 1);
 
   private static final ByteBudget.Line OF_NO_CALL = new ByteBudget.Line("", "");
   private static final int MAX_ASIDE_BYTES = 1 << 20;
@@ -47,6 +53,22 @@ final class CallThreads {
   /** Null if it was too much for the worker's own thread. So it must have no effect. */
   static <T> @Nullable T ifQuick(Supplier<T> work) {
     return QUICK.get().attempt(work);
+  }
+
+  /**
+   * Keeps work that only computes off the carrier of the virtual threads. While that is busy, one
+   * of them can be next in line for a lock, and the worker's own thread would wait behind it.
+   */
+  public static <T> T offTheCarrier(ByteBudget.Line line, Supplier<T> work) {
+    if (!Thread.currentThread().isVirtual()) {
+      return work.get();
+    }
+    try {
+      return CompletableFuture.supplyAsync(work, FOR_SESSIONS.of(line)).join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw e;
+    }
   }
 
   Executor ofNoCall() {

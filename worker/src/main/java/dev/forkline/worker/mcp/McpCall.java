@@ -5,6 +5,7 @@ import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.json.Usage;
 import dev.forkline.runbook.tool.ReplyReader;
 import dev.forkline.worker.auth.Signer;
+import dev.forkline.worker.call.CallThreads;
 import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
@@ -82,13 +83,14 @@ final class McpCall {
           CallToolRequest.builder(verdicts.tool().mcpTool()).arguments(Map.of()).build());
     } catch (IOException | RuntimeException e) {
       if (session.result() == null) {
-        return session.called() ? ofFailedCall(e) : ofFailedHandshake(e);
+        return CallThreads.offTheCarrier(
+            room.line(), () -> session.called() ? ofFailedCall(e) : ofFailedHandshake(e));
       }
     }
     Map<?, ?> result = session.result();
     return result == null
         ? new Outcome.Unknown("MCP: the result has no content", 0)
-        : new McpResults(verdicts).of(result);
+        : CallThreads.offTheCarrier(room.line(), () -> new McpResults(verdicts).of(result));
   }
 
   private void encodeArguments() throws IOException {

@@ -1,5 +1,6 @@
 package dev.forkline.worker.mcp;
 
+import dev.forkline.worker.call.CallThreads;
 import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.ValueRoom;
 import io.modelcontextprotocol.spec.McpSchema.JSONRPCMessage;
@@ -22,7 +23,7 @@ public final class ParsingTurn implements AutoCloseable {
     ValueRoom taken = ValueRoom.take(text.length, room);
     List<JSONRPCMessage> messages = List.of();
     try {
-      messages = McpJson.decode(text);
+      messages = CallThreads.offTheCarrier(room.line(), () -> McpJson.decode(text));
       return messages;
     } finally {
       giveBackUnless(messages.stream().anyMatch(isResult), taken);

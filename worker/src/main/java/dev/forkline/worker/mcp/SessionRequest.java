@@ -7,6 +7,7 @@ import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.worker.WorkerState;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.tool.MediaType;
+import dev.forkline.worker.call.CallThreads;
 import dev.forkline.worker.http.BodySink;
 import dev.forkline.worker.http.Codings;
 import dev.forkline.worker.http.Http;
@@ -94,24 +95,24 @@ final class SessionRequest implements BodySink, AutoCloseable {
   }
 
   /** It takes room before it lets a body grow large. */
-  private byte[] decoded(RequestEnding.Replied reply) throws IOException, InterruptedException {
+  private void read(RequestEnding.Replied reply) throws InterruptedException {
     if (!Codings.of(reply.headers()).isEmpty() && !Codings.fit(reply, ByteBudget.SMALL_BYTES)) {
       var granted = new CountDownLatch(1);
       if (!order.room().take(Limits.MAX_OUTPUT_BYTES, granted::countDown)) {
         granted.await();
       }
       if (order.room().isUnwanted()) {
-        throw new IOException("the reply is no longer wanted");
+        ending = new RequestEnding.Broken("the reply is no longer wanted");
+        return;
       }
     }
-    return Codings.decoded(reply, Limits.MAX_OUTPUT_BYTES);
+    ending = CallThreads.offTheCarrier(order.room().line(), () -> unpack(reply));
   }
 
   /** Servers also send a tool's own error under a status such as 400 or 404. */
-  private void read(RequestEnding.Replied reply) throws InterruptedException {
-    ending = reply;
+  private RequestEnding unpack(RequestEnding.Replied reply) {
     try {
-      byte[] body = decoded(reply);
+      byte[] body = Codings.decoded(reply, Limits.MAX_OUTPUT_BYTES);
       if (!reply.isSuccess()) {
         // A stray byte in an error's text must not hide whose error it is.
         body = new String(body, UTF_8).getBytes(UTF_8);
@@ -121,8 +122,9 @@ final class SessionRequest implements BodySink, AutoCloseable {
       } else {
         messages.add(body);
       }
+      return reply;
     } catch (IOException e) {
-      ending = new RequestEnding.Broken(String.valueOf(e.getMessage()));
+      return new RequestEnding.Broken(String.valueOf(e.getMessage()));
     }
   }
 
