@@ -10,6 +10,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -314,5 +315,40 @@ class UnusualRepliesTest extends Rig {
                 200, new byte[] {-1}, "Content-Encoding: br", "Content-Type: application/json");
 
     assertThat(leader.write(tool("write"), "{}")).isInstanceOf(Outcome.Succeeded.class);
+  }
+
+  /** Each page is a doctype and a title before 300,000 spaces. The others are short JSON. */
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          br,    application/json, Unknown,   WwSUhN84jGPIfy8lhjLt7KVBeKbcdCG8EPOYFsABFdYRrpPz2DhzkQAB
+          br,    text/plain,       Succeeded, GzwA+I3UVnkhHSgliMhe66y99Sk3ZIkgugw4AA==
+          zstd,  application/json, Unknown,   KLUv/QRYZAEABAI8IURPQ1RZUEUgaHRtbD48dGl0bGU+U2lnbiBpbjwvIAIA1/+4LBZsOgECABAgK6AEIFkM5FU=
+          zstd,  text/plain,       Succeeded, KLUv/QRYlQAAYHsib2siOnRydWV9IAEARiAJRLl0uQ==
+          x-new, application/json, Unknown,   WwSUhN84jGPIfy8lhjLt7KVBeKbcdCG8EPOYFsABFdYRrpPz2DhzkQAB
+          """)
+  void aBodyInAnotherCodingIsJudgedByWhatItHolds(
+      String coding, String type, String outcome, String base64) throws Exception {
+    byte[] body = Base64.getDecoder().decode(base64);
+    server.script =
+        request -> request.reply(200, body, "Content-Encoding: " + coding, "Content-Type: " + type);
+
+    assertThat(leader.write(tool("write"), "{}"))
+        .asString()
+        .startsWith(outcome)
+        .contains("coding " + coding);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip, br", "gzip, gzip, gzip, gzip"})
+  void noTypeVouchesForLayersThatAreNotLookedInto(String codings) throws Exception {
+    byte[] body = ScriptedTool.gzip("<html>");
+    server.script =
+        request ->
+            request.reply(
+                200, body, "Content-Encoding: " + codings, "Content-Type: application/json");
+
+    assertThat(leader.write(tool("write"), "{}")).isInstanceOf(Outcome.Unknown.class);
   }
 }

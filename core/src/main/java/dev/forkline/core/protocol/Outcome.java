@@ -10,6 +10,14 @@ public sealed interface Outcome {
     return new NotApplied("an early call does not follow a 303", 0, false);
   }
 
+  /**
+   * How the reason for an HTTP status begins. Leaders read these words, and pools keep workers of
+   * older releases, so they are part of the protocol.
+   */
+  static String naming(int status) {
+    return "HTTP " + status;
+  }
+
   /** The size of its output, if it has one. */
   default int bytes() {
     return this instanceof Succeeded success ? success.output().size() : 0;

@@ -59,6 +59,11 @@ public sealed interface Payload {
         : damaged(tool, type, start, why);
   }
 
+  /** For one of which nothing can be seen. Gateways send their pages under any type. */
+  static Payload hidden(Tool tool, String why) {
+    return new Unreadable(why, !tool.endpoint().textReplies());
+  }
+
   /** Reads a body from which any content coding has been taken off. */
   static Payload of(Tool tool, Dialect dialect, int status, MediaType type, byte[] body) {
     boolean asText = tool.endpoint().textReplies();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the compression off a reply. That is too slow for the thread that sends heartbeats. */
 public final class Codings {
@@ -60,7 +61,7 @@ public final class Codings {
     List<String> codings = body.length == 0 ? List.of() : of(reply.headers());
     if (codings.size() > MAX_LAYERS) {
       throw new UndecodedException(
-          "the reply has more than " + MAX_LAYERS + " content codings", new byte[0]);
+          "the reply has more than " + MAX_LAYERS + " content codings", null);
     }
     for (int layer = codings.size() - 1; layer >= 0; layer--) {
       try {
@@ -68,7 +69,7 @@ public final class Codings {
       } catch (UndecodedException e) {
         throw new UndecodedException(
             reply.tooLarge() ? ReplyReader.tooLarge(maxBytes) : String.valueOf(e.getMessage()),
-            layer == 0 ? e.start() : new byte[0]);
+            layer == 0 ? e.start() : null);
       }
     }
     if (reply.tooLarge() || body.length > maxBytes) {
@@ -96,12 +97,19 @@ public final class Codings {
     } catch (IOException e) {
       throw new UndecodedException(
           "the reply's coding " + coding + " cannot be decoded: " + e.getMessage(),
-          mayBePlain && body.length > 1 ? body : inflation.plain());
+          mayBePlain && body.length > 1 ? body : startOf(coding, body, inflation));
     }
     byte[] plain = inflation.plain();
     if (plain.length > maxBytes) {
       throw new UndecodedException(ReplyReader.tooLarge(maxBytes), plain);
     }
     return plain;
+  }
+
+  private static byte @Nullable [] startOf(String coding, byte[] body, Inflation failed) {
+    if (READ.contains(coding)) {
+      return failed.plain();
+    }
+    return Glimpses.CODINGS.contains(coding) ? Glimpses.of(coding, body) : null;
   }
 }
