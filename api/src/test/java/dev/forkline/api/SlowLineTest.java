@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -33,6 +34,8 @@ class SlowLineTest {
   @AutoClose private final ServerSocket line = new ServerSocket(0, 0, HERE);
   @AutoClose private final Site site;
   private final AtomicLong carried = new AtomicLong();
+  private final List<Socket> accepted = new CopyOnWriteArrayList<>();
+  private volatile long openingMillis;
 
   SlowLineTest(@TempDir Path directory) throws IOException {
     site = new Site(directory);
@@ -76,10 +79,24 @@ class SlowLineTest {
         .containsOnly("completed");
   }
 
+  @Test
+  void aWorkerWaitsAsLongForItsNextLinkAsItsLastOneTook() throws IOException {
+    openingMillis = 3_000;
+    site.start(site.configure(line.getLocalPort(), "commands: {c: {effect: read, run: [echo]}}"));
+    int dials = accepted.size();
+
+    openingMillis = 2_100;
+    accepted.getLast().close();
+
+    assertThat(site.run("effect: read").get("status").asText()).isEqualTo("completed");
+    assertThat(accepted).hasSizeLessThan(dials + 4);
+  }
+
   private void accept() {
     try {
       while (true) {
         Socket near = line.accept();
+        accepted.add(near);
         var far = new Socket(HERE, Rig.shared().port);
         Thread.ofPlatform().daemon().start(() -> carry(near, far));
         Thread.ofPlatform().daemon().start(() -> carry(far, near));
@@ -92,6 +109,7 @@ class SlowLineTest {
   private void carry(Socket from, Socket to) {
     try (InputStream in = from.getInputStream();
         OutputStream out = to.getOutputStream()) {
+      Thread.sleep(openingMillis);
       var chunk = new byte[4 << 10];
       for (int count = in.read(chunk); count >= 0; count = in.read(chunk)) {
         Thread.sleep(count / BYTES_A_MILLISECOND);

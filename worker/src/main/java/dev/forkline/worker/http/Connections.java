@@ -9,8 +9,6 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -146,12 +144,10 @@ final class Connections {
   }
 
   private ChannelFuture connectTunnel(Origin origin, InetSocketAddress address) {
-    var headers = new DefaultHttpHeaders();
-    requireNonNull(origin.proxy()).authorize(headers);
     return bootstrap
         .clone()
         .disableResolver()
-        .handler(new HttpProxyHandler(address, headers))
+        .handler(new Tunnel(requireNonNull(origin.proxy()), address))
         .connect(
             InetSocketAddress.createUnresolved(origin.address().host(), origin.address().port()));
   }

@@ -2,6 +2,7 @@ package dev.forkline.worker.pool;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Destination;
@@ -15,14 +16,13 @@ import dev.forkline.transport.ServerNames;
 import dev.forkline.transport.WorkerToken;
 import dev.forkline.transport.config.PoolConfig;
 import dev.forkline.worker.http.Proxies;
+import dev.forkline.worker.http.Tunnel;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -71,6 +71,10 @@ public final class GatewayDialer {
   private final Link.Handler handler;
   private int turn = ThreadLocalRandom.current().nextInt();
   private int failures;
+
+  /** How long the last dial took that got its WebSocket. */
+  private long lastDialMillis;
+
   private final Map<URI, String> lastTroubles = new HashMap<>();
   private final Map<URI, AddressTurns> turns = new HashMap<>();
   private final Map<URI, AddressTurns> tunnelTurns = new HashMap<>();
@@ -151,11 +155,7 @@ public final class GatewayDialer {
         api,
         "its proxy ",
         proxy.address(),
-        found -> {
-          var headers = new DefaultHttpHeaders();
-          proxy.authorize(headers);
-          connect(api, endOfTunnel(api), new HttpProxyHandler(found, headers));
-        });
+        found -> connect(api, endOfTunnel(api), new Tunnel(proxy, found)));
   }
 
   /**
@@ -199,11 +199,17 @@ public final class GatewayDialer {
         });
   }
 
-  private void connect(URI api, SocketAddress address, @Nullable HttpProxyHandler tunnel) {
+  private void connect(URI api, SocketAddress address, @Nullable Tunnel tunnel) {
     Destination to = Destination.of(api);
+    Stopwatch time = Stopwatch.createStarted();
     var request =
         new LinkRequest(
-            api, token.hash(), socket -> PoolSocket.greet(socket, self, token, handler));
+            api,
+            token.hash(),
+            socket -> {
+              lastDialMillis = time.elapsed().toMillis();
+              PoolSocket.greet(socket, self, token, handler);
+            });
     var setUp =
         new ChannelInitializer<>() {
           @Override
@@ -241,9 +247,10 @@ public final class GatewayDialer {
         });
   }
 
-  /** It grows, so that a slow proxy is waited for in the end. */
+  /** It grows, so that a slow proxy is waited for in the end, and at once the next time. */
   private long patienceMillis() {
-    return Math.min(FIRST_PATIENCE_MILLIS * (1 + failures / 4), LONGEST_PATIENCE_MILLIS);
+    long grown = FIRST_PATIENCE_MILLIS * (1 + failures / 4);
+    return Math.min(Math.max(grown, lastDialMillis * 3 / 2), LONGEST_PATIENCE_MILLIS);
   }
 
   private void ended(URI api, Channel channel, LinkRequest request) {
