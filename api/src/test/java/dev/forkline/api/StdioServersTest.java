@@ -200,6 +200,33 @@ class StdioServersTest {
     assertThat(site.run(FIRST).get("status").asText()).isEqualTo("completed");
   }
 
+  @ParameterizedTest
+  @CsvSource({"read", "write"})
+  void aStepsOwnTimeBoundsItsWaitForAServerThatNeverStarts(String effect) throws IOException {
+    site.start(server("cat >/dev/null", ":", ":"), COMMAND.replace("write", effect));
+
+    assertThat(runStep(effect, "timeout: 500ms, retry_for: 2s")).isEqualTo("failed");
+  }
+
+  @Test
+  void aStartThatOutlastsOneAttemptGoesOnForTheNext() throws IOException {
+    site.start(
+        server("echo >>starts; sleep 3", "answer", ":"),
+        COMMAND.replace("write", "read") + ", at_once: 1");
+
+    assertThat(runStep("read", "timeout: 1s, retry_for: 5m")).isEqualTo("completed");
+    assertThat(site.textOf("starts")).hasSize(1);
+  }
+
+  private String runStep(String effect, String limits) {
+    site.team.put(
+        "/tools/t",
+        "{pool: site, command: c, effect: %s, mcp: {tool: first}, timeout: 10m}".formatted(effect));
+    site.team.put("/runbooks/r", "steps: [{id: a, tool: t, %s}]".formatted(limits));
+    site.team.put("/workflows/w", "{'runbook': 'r', 'mode': 'serial'}").expect(201);
+    return site.team.settled("w").get("status").asText();
+  }
+
   @Test
   void aSlowStartTakesNothingOfAReadingStepsOwnTime() throws IOException {
     site.start(server("sleep 7", "answer", ":"), COMMAND.replace("write", "read"));

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param tool the tool's source
  * @param speculative whether the call rests on an unconfirmed guess
  * @param idempotencyKey set for writes
- * @param overdueMillis if a read is open for so long, say so with {@link FromWorker.ReadOverdue}
+ * @param overdueMillis if a read is open for so long, say so with {@link FromWorker.ReadOverdue}.
+ *     It is the step's own time-out, so it also bounds any call's wait for a token or a server's
+ *     start.
  * @param refusal if it is set, the worker sends nothing, and the call fails for this reason
  * @param wantsAge if it is set, each report of a write's outcome says how old that is. On a read,
  *     it says that the call {@linkplain #isEarly is early}, so that its reply may grow too old.

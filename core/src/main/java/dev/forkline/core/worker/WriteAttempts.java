@@ -159,6 +159,9 @@ final class WriteAttempts {
     }
     attempt.outcome = outcome;
     attempt.endedAt = now;
+    if (outcome instanceof Outcome.NotApplied) {
+      attempt.timer.waitFailed();
+    }
     attempt.tookMillis = attempt.openMillis(now);
     attempt.acknowledged = false;
     if (outcome instanceof Outcome.Unknown) {

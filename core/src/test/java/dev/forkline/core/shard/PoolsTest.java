@@ -9,6 +9,7 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Allowance;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Status;
@@ -77,7 +78,7 @@ class PoolsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aWriteIsNotResentIfAnOlderWorkerWouldOrderItsLoopOtherwise(boolean overAnObject) {
+  void aResendIsComparedIfAnOlderWorkerWouldOrderItsLoopOtherwise(boolean overAnObject) {
     Story story = story(WRITE);
     String range = overAnObject ? "{'b': 1, 'a': 2}" : "['b', 'a']";
     story.stage.redefine("page", "deduplicates", "1h");
@@ -87,7 +88,44 @@ class PoolsTest {
     story.endWrite(new Outcome.Unknown("500", 0));
     story.pass(1_000);
 
-    assertThat(story.writes).hasSize(overAnObject ? 1 : 2);
+    assertThat(story.writes).hasSize(2);
+    CallId original = overAnObject ? story.writes.getFirst().call().id() : null;
+    assertThat(story.writes).map(it -> it.call().original()).containsOnly(original);
+  }
+
+  @Test
+  void aWriteThatNeverCrossesItsLineInTimeFailsUnsent() {
+    Story story = story(WRITE);
+    story.submit("a");
+
+    for (int seconds : List.of(5, 9, 17, 33, 65)) {
+      assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+      ToWorker.Release crossing = story.writes.getLast();
+      for (int i = 0; i < seconds; i++) {
+        story.pass(1_000);
+        story.report(
+            story.writers.getLast(),
+            new FromWorker.WriteOpen(crossing.call().id(), crossing.write(), 0L));
+      }
+      story.endWrite(new Outcome.NotSent());
+    }
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(story.get("a").steps().getFirst().error()).contains("pool east", "in time");
+  }
+
+  @Test
+  void butNotOneThatDrainingWorkersGiveBackAtOnce() {
+    Story story = story("steps: [{id: one, tool: page, retry_for: 0s}]");
+    story.submit("a");
+
+    for (int i = 0; i < 10; i++) {
+      story.pass(100);
+      story.endWrite(new Outcome.NotSent());
+    }
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    assertThat(story.writes).hasSize(11);
   }
 
   @Test

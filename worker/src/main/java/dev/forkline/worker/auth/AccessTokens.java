@@ -53,6 +53,7 @@ public final class AccessTokens {
    * Gives one call's signer within {@code patienceMillis}, or fails with a {@link
    * NoTokenException}. The keyring learns the token, and masks it like any secret.
    *
+   * @param timeoutMillis for the request of a token, which a later attempt may use
    * @throws IOException if this worker lacks the client's secret
    */
   public CompletableFuture<Signer> signer(
@@ -61,6 +62,7 @@ public final class AccessTokens {
       Origin tokenOrigin,
       Keyring keyring,
       boolean write,
+      long timeoutMillis,
       long patienceMillis)
       throws IOException {
     if (holders.size() >= MAX_CLIENTS || keptBytes.get() > MAX_KEPT_BYTES) {
@@ -76,7 +78,7 @@ public final class AccessTokens {
       return CompletableFuture.completedFuture(new Bearer(holder, kept, Age.KEPT, keyring));
     }
     boolean serves = kept != null && isYoungerThan(kept, kept.lifeMillis());
-    CompletableFuture<AccessToken> next = holder.fetch(tokenOrigin, patienceMillis, serves);
+    CompletableFuture<AccessToken> next = holder.fetch(tokenOrigin, timeoutMillis, serves);
     long waitMillis =
         serves
             ? Math.min(patienceMillis, WRITE_PATIENCE_MILLIS - holder.askedMillisAgo())

@@ -9,12 +9,14 @@ import java.util.function.LongConsumer;
 /**
  * One request to make for a call, with its redirects and pages. Only a job has more than one.
  *
+ * @param isFirst false once a job may be running at its tool
  * @param askedToWait hears each {@code Retry-After} that a later page waits out
  * @param sendBy no byte leaves after this, on the worker's clock
  * @param timeoutAt as in an {@code Order}
  */
 record CallPart(
     ToolCall call,
+    boolean isFirst,
     ReplyRoom room,
     Sending sending,
     BarredReads.Pass pass,

@@ -64,6 +64,7 @@ final class JobCall implements JobMachine.Shell {
   private final String key = UUID.randomUUID().toString();
 
   private volatile JsonNode id = NullNode.getInstance();
+  private boolean hasAsked;
   private Future<?> timer = CompletableFuture.completedFuture(true);
 
   JobCall(
@@ -132,7 +133,9 @@ final class JobCall implements JobMachine.Shell {
     long deadline =
         sendBy == JobMachine.NEVER ? sendBy : clock.forRequest(sendBy) + clock.delayMillis();
     long dueAt = clock.forRequest(timeoutAt);
-    ASIDE.of(call.line()).execute(() -> new RoundTrip(request).send(deadline, dueAt));
+    boolean first = !hasAsked;
+    hasAsked = true;
+    ASIDE.of(call.line()).execute(() -> new RoundTrip(request).send(first, deadline, dueAt));
   }
 
   private Keyring newKeyring() {
@@ -149,7 +152,7 @@ final class JobCall implements JobMachine.Shell {
       this.request = request;
     }
 
-    void send(long sendBy, long timeoutAt) {
+    void send(boolean first, long sendBy, long timeoutAt) {
       Tool asked =
           switch (request) {
             case SUBMIT -> tool;
@@ -166,6 +169,7 @@ final class JobCall implements JobMachine.Shell {
           .accept(
               new CallPart(
                   call,
+                  first,
                   room,
                   new Sending(null),
                   pass,

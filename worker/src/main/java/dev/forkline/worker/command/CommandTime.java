@@ -24,9 +24,21 @@ final class CommandTime {
     begin();
   }
 
-  /** That has a time-out of its own. To the call and its leader, it is a wait. */
+  long now() {
+    return clock.getAsLong();
+  }
+
+  /**
+   * That has a time-out of its own. To the call and its leader, it is a wait. A step's own time-out
+   * is made for a server that runs, so a start gets it twice.
+   */
   void serverStarts() {
-    startDueAt = clock.getAsLong() + leftMillis();
+    Long ofStep = order.call().overdueMillis();
+    startDueAt =
+        now()
+            + Math.min(
+                order.verdicts().tool().timeoutMillis(),
+                ofStep == null ? Long.MAX_VALUE : 2 * ofStep);
     order.room().beginWait();
   }
 

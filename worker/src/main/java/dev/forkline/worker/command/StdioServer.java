@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -36,6 +37,10 @@ final class StdioServer {
 
   private boolean hasWritten;
   private int requests;
+  private long startDueAt;
+
+  /** The answer to a handshake that has outlasted its call. */
+  private @Nullable Future<Ending> greeting;
 
   /** {@code whenOver} hears that its output has ended. */
   StdioServer(ProcessSession session, Consumer<StdioServer> whenOver) {
@@ -50,18 +55,35 @@ final class StdioServer {
     return !wire.isOver() && session.isAlive();
   }
 
-  Ending initialize(CommandOrder order, CommandTime time) throws InterruptedException {
+  boolean needsHandshake() {
+    return requests == 0 || greeting != null;
+  }
+
+  boolean hasMissedItsStart(long now) {
+    return greeting != null && !greeting.isDone() && now >= startDueAt;
+  }
+
+  /** Null if the call can wait no longer, though the start may go on. */
+  @Nullable Ending initialize(CommandOrder order, CommandTime time) throws InterruptedException {
+    boolean first = requests == 0;
+    if (first) {
+      requests++;
+      startDueAt = time.now() + order.verdicts().tool().timeoutMillis();
+    }
+    time.serverStarts();
     var client = Map.of("name", "forkline", "version", "1");
     var hello = Map.of("protocolVersion", REVISION, "capabilities", Map.of(), "clientInfo", client);
-    Ending ending =
-        ask(
-            ++requests,
-            McpSchema.METHOD_INITIALIZE,
-            hello,
-            order,
-            time,
-            text -> new ParsingTurn(order.room()).decode(text, _ -> false),
-            () -> {});
+    var answer = expect(order, text -> new ParsingTurn(order.room()).decode(text, _ -> false));
+    if (first) {
+      ask(McpSchema.METHOD_INITIALIZE, hello);
+    }
+    Ending ending = await(answer, time, () -> {});
+    if (ending instanceof Ending.TimedOut && time.now() < startDueAt) {
+      greeting = wire.leaveOpen();
+      return null;
+    }
+    greeting = null;
+    wire.expectNothing();
     whole = whole.started();
     wire.send(Map.of("jsonrpc", "2.0", "method", McpSchema.METHOD_NOTIFICATION_INITIALIZED));
     return ending;
@@ -90,14 +112,13 @@ final class StdioServer {
     if (order.call().idempotencyKey() != null) {
       params.put("_meta", Map.of("forkline/idempotency-key", order.call().idempotencyKey()));
     }
-    return ask(
-        id,
-        McpSchema.METHOD_TOOLS_CALL,
-        params,
-        order,
-        time,
-        text -> parsing.decode(text, it -> StdioWire.answers(it, Integer.toString(id))),
-        tellKeeper);
+    var answer =
+        expect(
+            order, text -> parsing.decode(text, it -> StdioWire.answers(it, Integer.toString(id))));
+    ask(McpSchema.METHOD_TOOLS_CALL, params);
+    Ending ending = await(answer, time, tellKeeper);
+    wire.expectNothing();
+    return ending;
   }
 
   /** Its call is over, and it waits for another. */
@@ -139,15 +160,8 @@ final class StdioServer {
     return hasWritten ? whole.onlyOwn() : whole;
   }
 
-  private Ending ask(
-      int id,
-      String method,
-      Object params,
-      CommandOrder order,
-      CommandTime time,
-      Function<byte[], List<JSONRPCMessage>> decoder,
-      Runnable onMoved)
-      throws InterruptedException {
+  private CompletableFuture<Ending> expect(
+      CommandOrder order, Function<byte[], List<JSONRPCMessage>> decoder) {
     var taken = new AtomicInteger();
     IntConsumer takeRoom =
         bytes -> {
@@ -155,10 +169,17 @@ final class StdioServer {
             Commands.takeRoom(order, bytes - taken.getAndSet(bytes));
           }
         };
-    var ending = wire.expect(Integer.toString(id), takeRoom, decoder);
-    if (!ending.isDone()) {
-      wire.send(Map.of("jsonrpc", "2.0", "id", id, "method", method, "params", params));
+    return wire.expect(Integer.toString(requests), takeRoom, decoder);
+  }
+
+  private void ask(String method, Object params) {
+    if (!wire.isOver()) {
+      wire.send(Map.of("jsonrpc", "2.0", "id", requests, "method", method, "params", params));
     }
+  }
+
+  private static Ending await(CompletableFuture<Ending> ending, CommandTime time, Runnable onMoved)
+      throws InterruptedException {
     while (!ending.isDone() && time.leftMillis() > 0) {
       try {
         ending.get(time.lookMillis(), MILLISECONDS);
@@ -168,7 +189,6 @@ final class StdioServer {
         }
       }
     }
-    wire.expectNothing();
     return ending.getNow(new Ending.TimedOut());
   }
 }

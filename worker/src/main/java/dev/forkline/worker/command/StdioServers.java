@@ -49,7 +49,9 @@ final class StdioServers {
   /** Null if it will report the outcome itself, later. */
   @Nullable Outcome call(CommandOrder order, CommandTime time) throws InterruptedException {
     StdioServer kept = takeIdle();
-    for (; kept != null && !kept.isUsable(); kept = takeIdle()) {
+    for (;
+        kept != null && (!kept.isUsable() || kept.hasMissedItsStart(time.now()));
+        kept = takeIdle()) {
       kept.close();
     }
     StdioServer server;
@@ -61,8 +63,9 @@ final class StdioServers {
     boolean failed = true;
     Outcome outcome = new Outcome.NotSent();
     try (var parsing = new ParsingTurn(order.room())) {
-      Outcome refusal = kept != null ? null : shakeHands(server, order, time);
+      Outcome refusal = server.needsHandshake() ? shakeHands(server, order, time) : null;
       if (refusal != null) {
+        failed = !server.needsHandshake(); // Or else the next call goes on waiting for it.
         return refusal;
       }
       if (time.mayBegin()) {
@@ -115,8 +118,9 @@ final class StdioServers {
   private static @Nullable Outcome shakeHands(
       StdioServer server, CommandOrder order, CommandTime time) throws InterruptedException {
     Verdicts verdicts = order.verdicts();
-    time.serverStarts();
     return switch (server.initialize(order, time)) {
+      case null ->
+          new Outcome.NotApplied("no MCP handshake yet: the server is still starting", 0, false);
       case StdioWire.Ending.Answered(var response) when response.error() == null -> {
         time.serverHasStarted();
         yield null;
@@ -173,7 +177,11 @@ final class StdioServers {
   }
 
   private synchronized void keep(StdioServer server) {
-    idle.addLast(server);
+    if (server.needsHandshake()) {
+      idle.addFirst(server);
+    } else {
+      idle.addLast(server);
+    }
     if (unneeded < 0) {
       sweepLater();
     }

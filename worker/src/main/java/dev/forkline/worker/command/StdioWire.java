@@ -1,6 +1,7 @@
 package dev.forkline.worker.command;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +51,10 @@ final class StdioWire {
     record TimedOut() implements Ending {}
   }
 
+  /** {@code takeRoom} is null while no call waits for it. */
   private record Asked(
       String id,
-      IntConsumer takeRoom,
+      @Nullable IntConsumer takeRoom,
       Function<byte[], List<JSONRPCMessage>> decoder,
       CompletableFuture<Ending> ending) {}
 
@@ -88,11 +91,20 @@ final class StdioWire {
   /** {@code takeRoom} returns once a line of so many bytes may be held. */
   CompletableFuture<Ending> expect(
       String id, IntConsumer takeRoom, Function<byte[], List<JSONRPCMessage>> decoder) {
-    var open = new Asked(id, takeRoom, decoder, new CompletableFuture<>());
+    Asked left = asked;
+    var open =
+        new Asked(id, takeRoom, decoder, left == null ? new CompletableFuture<>() : left.ending);
     asked = open;
     if (over) {
       open.ending.complete(new Ending.Exited());
     }
+    return open.ending;
+  }
+
+  /** Keeps the open request's answer for the next call that expects it. */
+  Future<Ending> leaveOpen() {
+    Asked open = requireNonNull(asked);
+    asked = new Asked(open.id, null, McpJson::decode, open.ending);
     return open.ending;
   }
 
@@ -129,10 +141,11 @@ final class StdioWire {
             return new Ending.TooLarge();
           }
           // Between calls, nobody has room for a long line, and it answers nothing.
-          unwanted |= open == null && size > ByteBudget.SMALL_BYTES;
+          IntConsumer takeRoom = open == null ? null : open.takeRoom;
+          unwanted |= takeRoom == null && size > ByteBudget.SMALL_BYTES;
           if (!unwanted) {
-            if (open != null && size > ByteBudget.SMALL_BYTES) {
-              open.takeRoom.accept(size);
+            if (takeRoom != null && size > ByteBudget.SMALL_BYTES) {
+              takeRoom.accept(size);
             }
             line.add(part);
           }

@@ -89,6 +89,7 @@ public final class WriteDriver {
   private Supplier<Tool> currentTool = this::toolInCatalog;
   private long queuedAt;
   private int lateAttempts;
+  private long lastWithinMillis;
   private long boundWorkerDueBy = Alarms.NEVER;
 
   /** For how long its pool has had no worker for it, and when that was last seen. */
@@ -211,6 +212,19 @@ public final class WriteDriver {
       withhold(call);
       return;
     }
+    if (outcome instanceof Outcome.NotSent
+        && tool().pool() != null
+        && machine().hadLongestPatience(call, lateAttempts, lastWithinMillis, context.now())) {
+      // This delay is the site's, so it uses up the retry time.
+      senders.onEnded(call, outcome, tookMillis);
+      String why =
+          "no worker of pool "
+              + tool().pool()
+              + " could send it in time; their line may be too slow for its arguments";
+      var tooSlow = new Outcome.NotApplied(why, 0, false);
+      change(machine -> machine.onOutcome(call, tooSlow, context.now()));
+      return;
+    }
     if (state.senders().stream().anyMatch(sender -> sender.call().equals(call))) {
       lateAttempts = outcome instanceof Outcome.NotSent ? lateAttempts + 1 : 0;
     }
@@ -303,11 +317,16 @@ public final class WriteDriver {
 
   /** Only the same bytes may follow an attempt that may have been applied. */
   private boolean mayResend() {
-    // A worker reads a secret anew for each attempt, and old rules allow a worker of any release.
+    // Old rules allow a worker of any release.
     return tool().deduplicatesMillis() > 0
-        && (!tool().hasSecretInBytes() || state.original() != null)
-        && !(order().rules() == null && tool().isSentDifferentlyByOlderWorkers())
-        && !(Dialect.of(order().rules()) == Dialect.SORTING && tool().maySendALoopUnsorted());
+        && (!bytesMayVary() || state.original() != null)
+        && !(order().rules() == null && tool().isSentDifferentlyByOlderWorkers());
+  }
+
+  /** A worker reads a secret anew for each attempt, and a pool may have workers of two releases. */
+  private boolean bytesMayVary() {
+    return tool().hasSecretInBytes()
+        || (Dialect.of(order().rules()) == Dialect.SORTING && tool().maySendALoopUnsorted());
   }
 
   private void change(Consumer<WriteMachine> move) {
@@ -425,7 +444,7 @@ public final class WriteDriver {
   /** The worker waits on for the tool's own time-out, so a late reply still settles the write. */
   private void checkTimeout() {
     if (state.stage() instanceof Write.Stage.Released released) {
-      CallLimits limits = step == null ? limitsOfTool() : step.limits(tool());
+      CallLimits limits = limits();
       if (senders.isOverdue(released.attempt().call(), limits, alarm)) {
         change(
             machine -> {
@@ -541,6 +560,10 @@ public final class WriteDriver {
     }
   }
 
+  private CallLimits limits() {
+    return step == null ? limitsOfTool() : step.limits(tool());
+  }
+
   private CallLimits limitsOfTool() {
     return new CallLimits(tool(), tool().timeoutMillis(), tool().retryForMillis(), false);
   }
@@ -566,8 +589,7 @@ public final class WriteDriver {
     long lookAt = now + Backoff.POOL_RECHECK_MILLIS;
     if (!workers().isCutOff()) {
       workerlessMillis += Math.max(0, now - since);
-      long left =
-          (step == null ? limitsOfTool() : step.limits(tool())).retryForMillis() - workerlessMillis;
+      long left = limits().retryForMillis() - workerlessMillis;
       if (left <= 0) {
         workerlessMillis = 0;
         change(machine -> machine.onNoWorker(Backoff.noWorkerFor(tool())));
@@ -630,6 +652,7 @@ public final class WriteDriver {
   private void release(WorkerId worker, GateQueue.Ticket granted) {
     long now = context.now();
     long within = machine().sendWithinMillis(lateAttempts, now);
+    lastWithinMillis = within;
     // The reading is an old one, so the deadline can only fall earlier than intended.
     long reading = workers().clockMillis(worker);
     long deadline = Math.min(reading + within, workflowDeadlineAt(worker));
@@ -640,7 +663,7 @@ public final class WriteDriver {
     boolean limited = tool().maxConcurrency() > 0 || tool().maxRate() > 0;
     CallGate.Permit permit = granted.use();
     long limitedMillis = limited ? Math.max(0, now - queuedAt - permit.guessWaitMillis()) : 0;
-    change(machine -> machine.release(attempt, limitedMillis, now));
+    change(machine -> machine.release(attempt, bytesMayVary(), limitedMillis, now));
     ticket = null;
     senders.expect(attempt, within, permit);
     WriteId id = order().id();
@@ -654,8 +677,12 @@ public final class WriteDriver {
                 order().args(),
                 false,
                 order().idempotencyKey(),
-                order().traceParent())
-            .withRules(order().rules())
+                order().traceParent(),
+                limits().stopsWaitingFirst() ? Long.valueOf(limits().timeoutMillis()) : null,
+                null,
+                null,
+                null,
+                order().rules())
             .like(original == null ? null : original.call());
     ToolCall timed = (order().sharedKey() != null ? plain.wantingAge() : plain).wantingTimes();
     ToolCall marked = resend ? timed.asResend() : timed;

@@ -52,6 +52,8 @@ final class WriteMachine {
   /** How long a worker may take to get and send an attempt. It doubles if that was too short. */
   private static final long SEND_WITHIN_MILLIS = 4000;
 
+  private static final int MOST_DOUBLINGS = 4;
+
   private final Tool tool;
   private final boolean mayResend;
   private final long skewMillis;
@@ -223,7 +225,7 @@ final class WriteMachine {
   }
 
   private static long patienceMillis(int lateAttempts) {
-    return SEND_WITHIN_MILLIS << Math.min(lateAttempts, 4);
+    return SEND_WITHIN_MILLIS << Math.min(lateAttempts, MOST_DOUBLINGS);
   }
 
   /** The longest that any attempt so far can have been given to leave its worker. */
@@ -247,6 +249,15 @@ final class WriteMachine {
     // If its worker falls silent, a resend may be applied first, so this one too must leave within
     // the window. A shorter window than this is over before a worker counts as silent.
     return Math.min(patience, Math.max(usableWindowMillis(), SEND_WITHIN_MILLIS));
+  }
+
+  /** Whether this attempt came too late though no later one would get more time. */
+  boolean hadLongestPatience(CallId unsent, int lateBefore, long withinMillis, long now) {
+    // A worker that drains gives it back at once.
+    return lateBefore >= MOST_DOUBLINGS
+        && stage instanceof Write.Stage.Released(var attempt, long at)
+        && attempt.call().equals(unsent)
+        && now - at >= withinMillis / 2;
   }
 
   /** Whether no byte of it can have left: none was released, or only those that were not sent. */
@@ -282,8 +293,10 @@ final class WriteMachine {
   /**
    * Of the time since it was due, only {@code limitedMillis} at its tool's own limits use up its
    * retry time.
+   *
+   * @param bytesMayVary whether workers must compare a resend with this attempt
    */
-  void release(Write.Attempt attempt, long limitedMillis, long now) {
+  void release(Write.Attempt attempt, boolean bytesMayVary, long limitedMillis, long now) {
     invariant(stage instanceof Write.Stage.Due && !halted, "only a due write leaves", attempt);
     invariant(isCleared(), "after a restore, a person decides first", attempt);
     invariant(now < lastSafeAt(), "a write that may be applied is not sent again", attempt);
@@ -297,7 +310,7 @@ final class WriteMachine {
       retryUntil += Math.max(0, now - due.at() - limitedMillis);
     }
     if (!isUnsure()) {
-      original = tool.deduplicatesMillis() > 0 && tool.hasSecretInBytes() ? attempt : null;
+      original = tool.deduplicatesMillis() > 0 && bytesMayVary ? attempt : null;
       digest = original == null ? null : new Write.OriginalDigest.Awaited();
     }
     lastSentAt = now;
@@ -419,7 +432,7 @@ final class WriteMachine {
   private boolean mayBeAboutOtherBytes(String reason, boolean conflict) {
     return resolved != null
         && tool.hasSecretInBytes()
-        && (conflict || reason.startsWith("HTTP 422"));
+        && (conflict || reason.startsWith(Outcome.naming(422)));
   }
 
   /** Alone, one attempt's refusal would read as proof that the write was not applied. */
