@@ -116,6 +116,26 @@ class CostlyRepliesTest {
   }
 
   @Test
+  void largePagesWhoseLargeRequestsGrow() throws Exception {
+    String page = "{\"rows\":[\"" + "x".repeat(100_000) + "\"],\"after\":%s}";
+    server.script =
+        request -> {
+          server.seen.clear();
+          request.reply(
+              200, page.formatted(request.body().contains("further") ? null : "\"further\""));
+        };
+    String fields = "output: body.rows\npages: {max: 5, next: {after: '${{ body.after }}'}}";
+
+    assertThat(
+            read(
+                200,
+                fields
+                    + "\nbody: [%s'${{ args.after }}']".formatted("'${{ args.q }}', ".repeat(17)),
+                "{\"after\":\"a\",\"q\":\"%s\"}".formatted("x".repeat(3_000))))
+        .allMatch(it -> it instanceof Outcome.Succeeded && it.bytes() > 200_000);
+  }
+
+  @Test
   void aReplyOfMoreValuesThanTheHeapHolds() throws Exception {
     String body = "[" + ("[".repeat(50) + "]".repeat(50) + ",").repeat(39_000) + "1]";
     server.script = request -> request.reply(200, body);

@@ -17,6 +17,7 @@ final class RequestRoom {
 
   private final ReplyRoom call;
   private volatile ByteBudget.@Nullable Reservation portion;
+  private volatile boolean paidAsAReply;
 
   RequestRoom(ReplyRoom call) {
     this.call = call;
@@ -30,6 +31,19 @@ final class RequestRoom {
     }
     if (bytes <= ByteBudget.SMALL_BYTES) {
       return true;
+    }
+    if (paidAsAReply) {
+      paidAsAReply = false;
+      return true;
+    }
+    // Those who hold this room wait for the replies', so who holds that must never wait for this.
+    if (call.holdsAny()) {
+      return call.take(
+          bytes,
+          () -> {
+            paidAsAReply = true;
+            CallThreads.ASIDE.of(call.line()).execute(makeAgain);
+          });
     }
     ByteBudget.Reservation held = portion;
     if (held == null) {

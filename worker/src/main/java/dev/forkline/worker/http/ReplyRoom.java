@@ -113,6 +113,10 @@ public final class ReplyRoom implements AutoCloseable {
     return portion.isWithinShare();
   }
 
+  public synchronized boolean holdsAny() {
+    return bytes > 0;
+  }
+
   /** Says what the call really holds. */
   public void hold(long realBytes) {
     long counted = realBytes > ByteBudget.SMALL_BYTES ? realBytes : 0;
