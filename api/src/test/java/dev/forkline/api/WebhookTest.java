@@ -12,6 +12,7 @@ import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -157,6 +158,45 @@ class WebhookTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"-60, true", "60, false"})
+  void aRestartedPrometheusDoesNotHideThatAnAlertBeganBeforeARestore(long seconds, boolean before) {
+    long restoredAt = Instant.parse(MONDAY).minusSeconds(600).toEpochMilli();
+    RIG.restore = new Restore("restore", restoredAt);
+    AtomicBoolean possibleRepeat = watchForAPossibleRepeat();
+    String activeAt = "', 'forkline_active_at': '" + (restoredAt / 1000 + seconds);
+
+    assertThat(result(errors(MONDAY, activeAt))).isEqualTo("started");
+
+    assertThat(possibleRepeat.get()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-60, true", "60, false"})
+  void aRestoreThatWasDatedAheadCoversOnlyAlertsFromBeforeTheTimeWasSetBack(
+      long seconds, boolean before) {
+    long setBack = RIG.coordinator().now() - 600_000;
+    RIG.restore = new Restore("restore", setBack + 86_400_000).dated(setBack);
+    AtomicBoolean possibleRepeat = watchForAPossibleRepeat();
+
+    assertThat(result(errors(Instant.ofEpochMilli(setBack).plusSeconds(seconds).toString(), "")))
+        .isEqualTo("started");
+
+    assertThat(possibleRepeat.get()).isEqualTo(before);
+  }
+
+  private static AtomicBoolean watchForAPossibleRepeat() {
+    var possibleRepeat = new AtomicBoolean();
+    RIG.leader =
+        request -> {
+          if (request instanceof Request.Submit submit) {
+            possibleRepeat.set(submit.possibleRepeat() != null);
+          }
+          return null;
+        };
+    return possibleRepeat;
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"RUNNING", "FAILED"})
   void aFiringWhoseWorkflowABackupMissedRunsAsAPossibleRepeat(Status remembered) {
     String namespace = team.base().substring(team.base().lastIndexOf('/') + 1);
@@ -166,14 +206,7 @@ class WebhookTest {
     RIG.coordinator().ask(new Request.AlertFires(key, startsAt, null)).join();
     RIG.coordinator().ask(new Request.AlertAnswered(key, startsAt, missing)).join();
     RIG.restore = new Restore("restore", RIG.coordinator().now());
-    var possibleRepeat = new AtomicBoolean();
-    RIG.leader =
-        request -> {
-          if (request instanceof Request.Submit submit) {
-            possibleRepeat.set(submit.possibleRepeat() != null);
-          }
-          return null;
-        };
+    AtomicBoolean possibleRepeat = watchForAPossibleRepeat();
 
     assertThat(result(errors(MONDAY, ""))).isEqualTo("started");
 

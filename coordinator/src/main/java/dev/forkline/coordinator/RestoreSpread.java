@@ -43,7 +43,7 @@ final class RestoreSpread {
         topology.coordinators().size() + topology.removed().size() < named
             || topology.groups().values().stream().anyMatch(Assignment::moving)
             || !Placement.next(topology, live).equals(topology);
-    return unsettled && now - SPREAD_MILLIS < restore.at() && freeBytes > MIN_FREE_BYTES;
+    return unsettled && now - SPREAD_MILLIS < restore.doneBy() && freeBytes > MIN_FREE_BYTES;
   }
 
   /** Whether coordinators that no config names may have yet to join a restored cluster. */
@@ -52,8 +52,12 @@ final class RestoreSpread {
     if (restore == null || freeBytes <= MIN_FREE_BYTES) {
       return false;
     }
-    return now - LATECOMERS_MILLIS < restore.at()
+    return now - LATECOMERS_MILLIS < restore.doneBy()
         || catalog.holds().stream()
-            .anyMatch(hold -> hold.level().equals(Level.CLUSTER) && hold.at() <= restore.at());
+            .anyMatch(
+                hold ->
+                    hold.level().equals(Level.CLUSTER)
+                        && (hold.at() <= restore.doneBy()
+                            || restore.followedTimeAhead(hold.at(), now)));
   }
 }

@@ -1,6 +1,7 @@
 package dev.forkline.api.alerts;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.Coordinator;
@@ -50,11 +51,7 @@ final class AlertMemory {
 
   /** Looks up what has become of the firing's workflows. */
   Known recall(Firing firing) {
-    Restore restore = coordinator.catalog().restore();
-    boolean beforeRestore =
-        restore != null
-            && (firing.startsAt() < coordinator.lead().timeOfDay(restore.at())
-                || firing.firstHeardAt() < restore.at());
+    boolean beforeRestore = beganBeforeRestore(firing);
     // The delivery that chose an id may never say that its workflow has started.
     AlertWorkflowState begun = firing.chosen() == null ? null : fate(firing.chosen());
     Firing.Response last =
@@ -67,6 +64,19 @@ final class AlertMemory {
       answered(firing, current);
     }
     return new Known(firing, current, last.workflow(), beforeRestore);
+  }
+
+  /** A Prometheus that restarts gives its alerts a new start, but keeps their active time. */
+  private boolean beganBeforeRestore(Firing firing) {
+    Restore restore = coordinator.catalog().restore();
+    if (restore == null) {
+      return false;
+    }
+    long began = Math.min(firing.startsAt(), requireNonNullElse(alert.activeAt(), Long.MAX_VALUE));
+    return began < coordinator.lead().timeOfDay(restore.doneBy())
+        || firing.firstHeardAt() < restore.doneBy()
+        || restore.followedTimeAhead(began, coordinator.now())
+        || restore.followedTimeAhead(firing.firstHeardAt(), coordinator.now());
   }
 
   private Firing.@Nullable Response responseOf(Firing firing) {

@@ -12,6 +12,7 @@ import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.growth.Growth;
+import dev.forkline.core.state.Restore;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,10 @@ record Decision(@Nullable Update update, Verdict verdict) {
 
   /** The wall clock of the one machine that ran the restore may have been wrong. */
   static Decision dateRestore(Metadata now, ClusterClock clock) {
-    boolean due = now.catalog().awaitsRestoreDate() && clock.isAgreed();
+    Restore restore = now.catalog().restore();
+    boolean setBack =
+        restore != null && now.format() >= Formats.FIFTH && restore.isAheadOf(clock.now());
+    boolean due = (now.catalog().awaitsRestoreDate() || setBack) && clock.isAgreed();
     return new Decision(
         due ? new Update.RestoreDated(clock.now()) : null,
         new Verdict.Accepted(now.catalog().revision(), false));

@@ -141,6 +141,21 @@ class MetadataLeaderTest {
   }
 
   @Test
+  void aRestoreThatIsDatedAheadAlsoGetsADateInTheAgreedTime() {
+    state = Metadata.apply(state, new Update.FormatRaised(Formats.FIFTH, null));
+    state = new Manifest(NOON + MONTH, 0, "", state).restoredAs(ALONE);
+    clock.align(1);
+    MetadataLeader leader = lead();
+    for (int round = 0; round < 3; round++) {
+      leader.tend();
+      endRound();
+    }
+
+    assertThat(requireNonNull(state.catalog().restore()).at()).isEqualTo(NOON + MONTH);
+    assertThat(state.catalog().restore().doneBy()).isEqualTo(NOON);
+  }
+
+  @Test
   void aChangeIsDatedByTheAgreedTimeAndNotByItsSendersClock() {
     clock.align(1);
 

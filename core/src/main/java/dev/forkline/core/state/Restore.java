@@ -12,19 +12,45 @@ import org.jspecify.annotations.Nullable;
  * @param id differs even between two restores of one backup
  * @param at when the old cluster had stopped at the latest
  * @param notBefore the time of the backup, for as long as {@code at} is open
+ * @param setBackTo when the cluster found its time to be before {@code at}, as after a lead has
+ *     been ended. The backup's own times are still to be compared with {@code at}.
  */
 @Since(Formats.SECOND)
-public record Restore(String id, long at, @Since(Formats.THIRD) @Nullable Long notBefore) {
+public record Restore(
+    String id,
+    long at,
+    @Since(Formats.THIRD) @Nullable Long notBefore,
+    @Since(Formats.FIFTH) @Nullable Long setBackTo) {
+  /** More than any two clocks that are taken for right differ. */
+  private static final long SKEW_MILLIS = 60_000;
+
   public Restore(String id, long at) {
-    this(id, at, null);
+    this(id, at, null, null);
   }
 
   /** Until it is {@link #dated}, anything may have begun before it. */
   public static Restore undated(String id, long backupTakenAt) {
-    return new Restore(id, Long.MAX_VALUE, backupTakenAt);
+    return new Restore(id, Long.MAX_VALUE, backupTakenAt, null);
   }
 
   public Restore dated(long now) {
-    return notBefore == null ? this : new Restore(id, Math.max(now, notBefore));
+    if (notBefore != null) {
+      return new Restore(id, Math.max(now, notBefore));
+    }
+    return isAheadOf(now) ? new Restore(id, at, null, now) : this;
+  }
+
+  public boolean isAheadOf(long now) {
+    return now + SKEW_MILLIS < doneBy();
+  }
+
+  /** When the old cluster had stopped at the latest, in the time that this one has now. */
+  public long doneBy() {
+    return setBackTo == null ? at : setBackTo;
+  }
+
+  /** Whether a time that has yet to come was taken by a clock that led, before the restore. */
+  public boolean followedTimeAhead(long time, long now) {
+    return now + SKEW_MILLIS < time && time <= at;
   }
 }
