@@ -9,4 +9,22 @@
 
 **The median wait is 41% longer**, with fewer calls, so much of the gain from guessing is gone. The published figures are from earlier builds.
 
-The cause is not traced. The first suspects are 4be0008a and 8ee74910, which hold guesses back for HE2, KN6, CR5 and CR6. They wait for a server to prove its load, so a longer warm-up may show less. Nothing shows yet that a fix needs so much.
+## The cause
+
+The lab shows the same: `forkline lab incident --share 0.1 --seed 95101 --set warmup=30 --set measure=20 --coordinators 3`. The benchmark's tools use POST, so `uncached` plays no part.
+
+All of its tools share one address, and since [HE2](bugs/HE2.md) a server that takes writes goes by the proved load. A proof is complete when the slowest call has ended, which here takes up to 10 s.
+Guesses could pass it by a tenth, and writes that waited above it stopped them. So the window grew by a few percent in each such round, where a reply of 0.3 s used to widen it.
+
+The proof is there for stale counts and dropped calls. Both are unlikely if one path has answered 16 calls in a row, sent over at least 0.2 s. The least load that those met now stands in until the proof is due, at a server that has not been seen full.
+
+| In the lab | p50 at a share of 0.1, s | At 0.02, s |
+| --- | --- | --- |
+| 76b0e516 | 8.06 | 8.57 |
+| f10e648e | 10.45 | 12.03 |
+| No cap on guesses, with writes still going by the proof | | 10.18 |
+| The streak, as chosen | 8.56 | 9.87 |
+| A streak of 8 calls in 0.1 s, which a stale count can outlast | | 9.63 |
+
+We had expected the cap on guesses to be all of it. It was about half. The rest of the gap is the wait for the streak: to believe one reply is HE2.
+`RisingLoadTest` counts the guesses, and failed before.

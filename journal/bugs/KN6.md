@@ -31,5 +31,21 @@ Then we ran 100 such seeds from 91001 on, which nothing was chosen by.
 | Before | 27 | 14 | 7.48 |
 | The fix | 13 | 6 | 7.68 |
 
-**Still open.** Those six runs have seven doubts. Four writes had waited their 30 s, three of them at a server that had shrunk. Two met a burst with no guess open. One saw 14 of 18 places taken, by a count that was 43 ms old. The last test of `SmallServerTest` has all six, and is marked.
+Those six runs had seven doubts. Four writes had waited their 30 s, three of them at a server that had shrunk. Two met a burst with no guess open. One saw 14 of 18 places taken, by a count that was 43 ms old.
 Twice the margin cost 1 to 6% more wait, and did no better than chance. To make no guess at a server that also takes writes would end them all, and with them every gain where one gateway serves all tools.
+
+## The second fix
+
+Traces showed guesses going on, just below the brim, at servers that had already lost calls. Where such a server takes writes, guesses now leave three times the root of the window, up to 30 places.
+Four of the six runs then have no doubt: `SmallServerTest.guessesAddNoDoubtOnceAServerHasLostCalls`. We chose by 150 such seeds from 93001 on.
+
+| Rule | Doubts | Runs with more than `parallel` | With fewer | Mean wait, s |
+| --- | --- | --- | --- | --- |
+| `parallel` | 415 | | | 10.58 |
+| The fix | 400 | 12 | 9 | 9.48 |
+| And twice the margin for writes | 417 | 13 | 8 | 9.66 |
+| And half that reserve before any loss | 421 | 10 | 7 | 9.53 |
+
+The last rule passed five of the six, but is no better on new seeds, and keeps a roomy server with little load at four calls for good.
+
+**Still open.** In 92415 the server's first failure is the write itself. In 92806 it halves with guesses open, and the retries meet two writes. Until then both answer as a roomy server does, so only making no guess beside any write is sure to help. `SmallServerTest.norDoThoseFromBeforeItsFirstLoss` has both, and is marked.

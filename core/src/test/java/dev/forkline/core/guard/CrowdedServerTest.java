@@ -234,4 +234,36 @@ class CrowdedServerTest {
 
     assertThat(ask("'effect':'write'").isGranted()).isTrue();
   }
+
+  @Test
+  void quickBurstsThatFollowEachOtherOnThreeNodesDoNotAddUpEither() {
+    site.latency = _ -> 20;
+    for (int round = 0; round < 300; round++) {
+      site.confirmed(round % 3, "cart");
+      site.confirmed(round % 3, "cart");
+      site.run(21);
+    }
+    site.run(400);
+
+    slowDownAndGuess(2);
+
+    assertThat(ask("'effect':'write'").isGranted()).isFalse();
+  }
+
+  @Test
+  void guessesGoByNoStaleCountAtAServerThatTakesOnlyReads() {
+    site.latency = _ -> 300;
+    for (int round = 0; round < 40; round++) {
+      for (int call = 0; call < 20; call++) {
+        site.confirmed(round % 2, "cart");
+      }
+      site.run(301);
+    }
+    site.run(2_000);
+
+    site.latency = _ -> 8_000;
+    site.run(300, 1_000, () -> site.guess(0, new CallGate.Bid(0.9, 900, false), true));
+
+    assertThat(site.open).hasSizeBetween(15, 23);
+  }
 }

@@ -18,7 +18,7 @@ public record Capacity(double size, double firmSize, boolean bent, int brim, lon
   static final int FIRST_WINDOW = 4;
 
   /** How far guesses may pass the size, which is the only way to learn of more. */
-  private static final double STEP = 1.25;
+  static final double STEP = 1.25;
 
   /** How far they may pass a bend, or any load at which a call has been answered. */
   static final double SMALL_STEP = 1.1;

@@ -21,6 +21,7 @@ final class PathCalls {
   volatile @Nullable PathView view;
   final LatestGuess guessedHere = new LatestGuess();
   final LatestGuess guessedAnywhere = new LatestGuess();
+  final AnsweredStreak streak = new AnsweredStreak();
   long viewAt;
   int open;
   int openAtView;
@@ -99,7 +100,7 @@ final class PathCalls {
     return !unplaced.isEmpty() || !inOrder.isEmpty() || !settled.isEmpty() || !failed.isEmpty();
   }
 
-  private long overdueMillis() {
+  long overdueMillis() {
     return view == null || view.overdueMillis() == 0 ? Long.MAX_VALUE : view.overdueMillis();
   }
 
@@ -116,6 +117,7 @@ final class PathCalls {
         return visit.sentAt;
       }
       inOrder.removeFirst();
+      streak.add(visit);
       if (visit.counted) {
         onOverdue.accept(visit);
         silentAt = now - repliedAt > overdueMillis() / 2 ? now : silentAt;

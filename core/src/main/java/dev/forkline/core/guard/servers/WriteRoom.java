@@ -9,12 +9,24 @@ import dev.forkline.core.guard.servers.ServerMail.View;
  * @param likely by all that it seems to have answered
  */
 record WriteRoom(int sure, int likely) {
-  static WriteRoom of(View view) {
+  private static final int RESERVED_SWINGS = 3;
+
+  /** A large server loses some call at any load, and its window must still be able to grow. */
+  private static final int MOST_RESERVED = 30;
+
+  /** What guesses leave of a window at a server that loses calls. Load swings by its root. */
+  static int reserveOf(int window) {
+    return (int) Math.min(MOST_RESERVED, RESERVED_SWINGS * Math.sqrt(Math.max(0, window)));
+  }
+
+  static WriteRoom of(View view, int sustained, int nodes) {
     int brim = view.capacity().brim();
     int shown = Math.min(view.shown(), brim == 0 ? Integer.MAX_VALUE : brim - 1);
-    int proved = view.proved() == null ? shown : Math.min(shown, view.proved());
-    // A few quick calls can all fall between the ticks, and so prove nothing.
-    int few = Math.min(Math.max(proved, shown / 2), Capacity.FIRST_WINDOW);
+    int proved =
+        view.proved() == null ? shown : Math.min(shown, Math.max(view.proved(), sustained));
+    // A few quick calls can all fall between the ticks, and so prove nothing. A count can
+    // hold a burst of each node, of which all but one have ended.
+    int few = Math.min(Math.max(proved, shown / Math.max(2, nodes)), Capacity.FIRST_WINDOW);
     return new WriteRoom(Math.max(few, near(proved)), Math.max(Capacity.FIRST_WINDOW, near(shown)));
   }
 

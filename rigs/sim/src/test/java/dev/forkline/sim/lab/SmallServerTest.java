@@ -33,11 +33,19 @@ class SmallServerTest {
     assertThat(run.p99()).isLessThan(1.3);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {91516, 91517, 92360, 92919})
+  void guessesAddNoDoubtOnceAServerHasLostCalls(long seed) {
+    Comparison run = Comparison.of(Scenario.of(seed, Map.of()), 3, false);
+
+    assertThat(run.guessing().doubts()).isLessThanOrEqualTo(run.parallel().doubts());
+  }
+
   @Test
   @KnownBug("KN6")
-  void guessesAddNoDoubtInABurstAtAShrunkServerOrByALateCount() {
+  void norDoThoseFromBeforeItsFirstLoss() {
     int added =
-        LongStream.of(91516, 91517, 92360, 92415, 92806, 92919)
+        LongStream.of(92415, 92806)
             .mapToObj(seed -> Comparison.of(Scenario.of(seed, Map.of()), 3, false))
             .mapToInt(run -> run.guessing().doubts() - run.parallel().doubts())
             .sum();

@@ -2,7 +2,6 @@ package dev.forkline.sim.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -17,9 +16,8 @@ class SwampedServerTest {
     assertThat(run.guessing().failed()).isZero();
   }
 
-  /** Any change of timing moves both counts by a few. */
+  /** Any guess moves the count by chance, so the waits must be equal too. */
   @Test
-  @KnownBug(value = "KN39", race = true)
   void ifItStaysDownGuessingFailsNoMoreWorkflows() {
     String slow = "{median: 3, sigma: 0.8}";
     var fields =
@@ -39,5 +37,6 @@ class SwampedServerTest {
     Comparison run = Comparison.of(Scenario.of(62015, fields), 3, false);
 
     assertThat(run.guessing().failed()).isLessThanOrEqualTo(run.parallel().failed());
+    assertThat(run.guessing()).isEqualTo(run.parallel());
   }
 }
