@@ -416,6 +416,37 @@ class CallerTest {
   }
 
   @Test
+  void anMcpWriteIsNotChargedForItsWorkersWaits() throws Exception {
+    server.script =
+        request -> {
+          if (!request.body().startsWith("{")) {
+            clock.set(3_600_000);
+            request.reply(200, "{\"access_token\":\"a-long-token\"}");
+            return;
+          }
+          Thread.sleep(100);
+          request.reply(
+              200,
+              "{\"id\":%s,\"result\":{\"protocolVersion\":\"2025-06-18\",\"structuredContent\":[1]}}"
+                  .formatted(Json.parse(request.body()).tree().get("id")));
+        };
+    String oauth = "oauth: {token_url: '" + server.url() + "', client_id: a, client_secret: KEY}";
+    Json tool = StandInLeader.tool("write", server.url(), "timeout: 10m", "mcp: {tool: t}", oauth);
+    var ended = new CompletableFuture<Outcome>();
+
+    caller(Map.of())
+        .write(
+            call(tool, "k"), Long.MAX_VALUE, alwaysStalled(), new Sending(null), ended::complete);
+
+    assertThat(ended.get()).isEqualTo(Rig.success("[1]"));
+  }
+
+  private ReplyRoom alwaysStalled() {
+    var portion = ByteBudget.unlimited().portion(new ByteBudget.Line("", ""));
+    return new ReplyRoom(portion, clock::get, clock::get, _ -> {});
+  }
+
+  @Test
   void aJobTimesOutAlthoughItsWorkerIsAlwaysLate() throws Exception {
     server.script =
         request -> {
@@ -443,13 +474,12 @@ class CallerTest {
         """
         job: {id: body.id, done: body.done, every: 10ms, poll: {path: "/${{ job_id }}"}, \
         cancel: {method: DELETE, path: "/${{ job_id }}"}}""";
-    var portion = ByteBudget.unlimited().portion(new ByteBudget.Line("", ""));
     var ended = new CompletableFuture<Outcome>();
     caller(Map.of())
         .read(
             call(StandInLeader.tool("read", server.url(), job, "timeout: 10m"), null),
             SEND_BY,
-            new ReplyRoom(portion, clock::get, clock::get, _ -> {}),
+            alwaysStalled(),
             new CompletableFuture<>(),
             _ -> {},
             ended::complete);

@@ -82,9 +82,8 @@ final class Session implements McpClientTransport {
 
   /** A client that is not initialised yet. Closing it ends the session. */
   McpSyncClient client() {
-    // The HTTP client keeps the real time-outs.
-    var patience =
-        Duration.ofMillis(order.timeoutAt() - http.now() + WorkerState.LATE_REPLY_MILLIS);
+    // Each request ends by its own time-out, which leaves out the worker's waits.
+    var patience = Duration.ofDays(365);
     return McpClient.sync(this)
         .clientInfo(McpSchema.Implementation.builder("forkline", "1").build())
         .requestTimeout(patience)
@@ -191,7 +190,7 @@ final class Session implements McpClientTransport {
         tell(message);
       }
       sink.success();
-    } catch (IOException | InterruptedException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
       sink.error(e);
     }
   }
@@ -291,7 +290,7 @@ final class Session implements McpClientTransport {
   /** A server may close a stream while the tool runs, and send the rest to a GET. */
   private @Nullable JSONRPCResponse resume(JSONRPCRequest request, SseReader events, boolean write)
       throws InterruptedException {
-    long until = order.dueAt() + (write ? WorkerState.LATE_REPLY_MILLIS : 0);
+    long lateMillis = write ? WorkerState.LATE_REPLY_MILLIS : 0;
     var timeout = new CompletableFuture<Boolean>();
     if (write) {
       timeout
@@ -301,11 +300,11 @@ final class Session implements McpClientTransport {
     try {
       for (int failures = 0; failures < MAX_FAILED_RESUMES && events.lastId() != null; ) {
         long pause = Math.max(events.retryMillis(), MIN_RETRY_MILLIS);
-        if (http.now() + pause >= until) {
+        if (http.now() + pause >= order.dueAt() + lateMillis) {
           break;
         }
         Thread.sleep(pause);
-        try (SessionRequest leg = get(events, until)) {
+        try (SessionRequest leg = get(events, order.timeoutAt() + lateMillis)) {
           JSONRPCResponse answer = awaitAnswer(leg, request);
           if (answer != null) {
             return answer;
