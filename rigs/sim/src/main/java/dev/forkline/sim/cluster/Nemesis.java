@@ -149,7 +149,8 @@ final class Nemesis {
       world.after(CATALOG_LAG_MILLIS, () -> cluster.oracle.held(tool, true));
     } else if (world.strikes(Fault.REDEFINITION)) {
       Tool tool = cluster.defineTool(dice.among(Toolbox.ALL));
-      cluster.oracle.redefined(requireNonNull(now.tools().get(tool.name())), tool);
+      cluster.oracle.redefined(
+          requireNonNull(now.tools().get(tool.name())), tool, world.now() + CATALOG_LAG_MILLIS);
       publish(now.with(tool));
     } else if (world.strikes(Fault.GUESSING_OFF)) {
       boolean enabled = !now.guessing().enabled();

@@ -177,6 +177,8 @@ final class Term {
     world.reachedIf(paced, Race.STEP_IS_PACED);
     world.reachedIf(
         !paced && !node.links.readRoom().namespacesWaiting().isEmpty(), Race.STEP_WAITS_FOR_ROOM);
+    node.links.readRoom().namespacesWaiting().forEach(cluster.oracle::waitsForRoom);
+    node.links.argsRoom().attempts().namespacesWaiting().forEach(cluster.oracle::waitsForRoom);
     node.links.payBillsSoon();
     keepTime();
   }

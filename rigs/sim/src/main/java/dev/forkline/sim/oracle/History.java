@@ -30,6 +30,12 @@ final class History {
   /** When each read's order reached a worker, where it may then wait for room. */
   final Map<CallId, Long> arrivals = new HashMap<>();
 
+  /** When each call's order first left its leader. */
+  final Map<CallId, Long> orderedAt = new HashMap<>();
+
+  /** When each namespace's work last waited for room in a coordinator. */
+  final Map<String, Long> lackedRoomAt = new HashMap<>();
+
   /** The step that each read was ordered to follow. */
   final Map<CallId, Integer> barriers = new HashMap<>();
 
@@ -48,7 +54,7 @@ final class History {
   /** The workflow that has committed each prepared call. */
   final Map<Exchange, WorkflowKey> adopters = new HashMap<>();
 
-  record Redefinition(Tool tool, long at) {}
+  record Redefinition(Tool tool, long at, long knownBy) {}
 
   /** Those of its name that came after the last time that it was defined just so. */
   List<Redefinition> definitionsAfter(Tool tool) {

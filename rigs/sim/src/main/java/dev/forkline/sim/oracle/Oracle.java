@@ -113,6 +113,7 @@ public final class Oracle {
   /** A leader hands a write to a worker. */
   public void dispatched(ToolCall write, WorkerId worker) {
     writes.checkDispatch(write, worker);
+    history.orderedAt.putIfAbsent(write.id(), world.now());
   }
 
   /** A guard lets a guess or a hedge through. From now on it counts that as open. */
@@ -128,6 +129,12 @@ public final class Oracle {
   /** A leader orders a read, as one that follows the step {@code after}. */
   public void ordered(ToolCall read, int after) {
     history.barriers.put(read.id(), after);
+    history.orderedAt.putIfAbsent(read.id(), world.now());
+  }
+
+  /** A coordinator has work of this namespace that waits for room. */
+  public void waitsForRoom(String namespace) {
+    history.lackedRoomAt.put(namespace, world.now());
   }
 
   /** A leader has a call for a pool, and finds no worker in it. */
@@ -160,9 +167,9 @@ public final class Oracle {
     return exchange;
   }
 
-  /** An operator defines a tool anew. */
-  public void redefined(Tool before, Tool after) {
-    history.redefinitions.add(new History.Redefinition(after, world.now()));
+  /** An operator defines a tool anew. Every coordinator will have that by {@code knownBy}. */
+  public void redefined(Tool before, Tool after, long knownBy) {
+    history.redefinitions.add(new History.Redefinition(after, world.now(), knownBy));
     if (before.maxConcurrency() != after.maxConcurrency() || before.maxRate() != after.maxRate()) {
       history.relimited.add(after.name());
     }
@@ -226,8 +233,9 @@ public final class Oracle {
     restores.resolving(deed, word);
     if (word.output() == null) {
       // After a restore, the count includes an attempt that only the old cluster may have made.
-      deed.cleared = Math.max(deed.cleared, Math.min(attempts, deed.intents.size()));
-      deed.writtenOff = Math.max(deed.writtenOff, word.force() ? attempts : 0);
+      int logged = Math.min(attempts, deed.intents.size());
+      deed.cleared = Math.max(deed.cleared, logged);
+      deed.writtenOff = Math.max(deed.writtenOff, word.force() ? logged : 0);
     }
   }
 

@@ -96,7 +96,7 @@ record ReadRules(World world, History history) {
 
   private void checkFailure(
       Course course, ScriptStep.Use use, List<Json> args, String error, long turnAt) {
-    if (new PoolRules(world, history).explains(course, course.steps.size(), use, error)) {
+    if (new PoolRules(world, history).explainsRead(course, use, error)) {
       return;
     }
     int step = course.steps.size();

@@ -1,6 +1,7 @@
 package dev.forkline.sim.oracle;
 
 import static dev.forkline.sim.world.Violation.require;
+import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.sim.script.ScriptStep;
@@ -57,7 +58,7 @@ record RetryRules(World world, History history) {
       } else if (!sameLeader) {
         pause = SHORTEST_PAUSE_MILLIS; // A new leader always makes one attempt.
       } else if (!mayBeCrowdedOut(failed)) {
-        spent += Math.min(failed.endedAt - failed.sentAt, patienceMillis(failed, course));
+        spent += Math.min(failed.endedAt - failed.sentAt, patienceMillis(failed, next, course));
         world.reachedIf(true, Race.RETRY_JUDGED);
         require(
             spent < failed.tool.retryForMillis() + world.maxSkewMillis() + SHORTEST_PAUSE_MILLIS,
@@ -70,15 +71,22 @@ record RetryRules(World world, History history) {
   }
 
   /**
-   * A retry that is ordered at its step's time-out can wait for room until the attempt has ended.
+   * A retry that is due at its step's time-out can wait for room until the attempt has ended. At a
+   * worker, that wait begins no sooner than its order.
    */
-  private long patienceMillis(Exchange attempt, Course course) {
-    return attempt.step >= 0
-            && world.mix().has(Fault.SHORT_OF_ROOM)
-            && course.script.steps().get(attempt.step).action() instanceof ScriptStep.Use use
-            && use.timeoutMillis() > 0
-        ? use.timeoutMillis()
-        : Long.MAX_VALUE;
+  private long patienceMillis(Exchange attempt, Exchange retry, Course course) {
+    if (attempt.step < 0
+        || !world.mix().has(Fault.SHORT_OF_ROOM)
+        || !(course.script.steps().get(attempt.step).action() instanceof ScriptStep.Use use)
+        || use.timeoutMillis() == 0) {
+      return Long.MAX_VALUE;
+    }
+    String namespace = attempt.call.workflow().namespace();
+    if (history.lackedRoomAt.getOrDefault(namespace, Long.MIN_VALUE) >= attempt.sentAt) {
+      return use.timeoutMillis();
+    }
+    long orderedAt = requireNonNull(history.orderedAt.get(retry.call.id()));
+    return Math.max(use.timeoutMillis(), orderedAt - attempt.sentAt);
   }
 
   private boolean hasAny(Set<Fault> faults) {

@@ -166,8 +166,7 @@ record WriteStepRules(World world, History history) {
     // One that fails unsent can begin and be forgotten within one batch.
     return (deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error)))
         || (deed != null && new PoolRules(world, history).explainsMove(deed, use, error))
-        || new PoolRules(world, history)
-            .explains(course, ScriptStep.indexOf(record.id()), use, error);
+        || new PoolRules(world, history).explainsWrite(course, record, item, use, error);
   }
 
   private void checkFailure(Course course, int item, StepRecord record) {
