@@ -112,7 +112,7 @@ public final class Checker {
       new ReadRules(history, run, faults).check();
       preparations.check(history, run);
       new SharingRules(history, cohort, run, faults).check();
-      new WriteRules(history, cohort, run).check();
+      new WriteRules(history, cohort, run, faults).check();
       new RetryAfterRule(history, cohort, faults).check();
       new HoldRules(history, run, holds, faults).check();
       new NoticeRules(history, run).check();

@@ -28,8 +28,10 @@ record PostscriptRules(History history, Cohort cohort) {
       JsonNode body = end.body();
       Stream.concat(Stream.ofNullable(body.get("in_doubt")), body.path("doubts").valueStream())
           .forEach(doubt -> require(outlastsAnEnd(doubt, end), "cannot be in doubt", doubt, end));
-      body.path("undelivered_notices")
-          .forEach(notice -> require(isOwed(notice, end), "owes no such notice", notice, end));
+      for (JsonNode notice : body.path("undelivered_notices")) {
+        require(isOwed(notice, end), "owes no such notice", notice, end);
+        require(tellsItsFate(notice), "misreports", notice, end);
+      }
       for (JsonNode word : words(end)) {
         require(wasGiven(word, end), "nobody resolved", word, end);
         ends.stream()
@@ -54,6 +56,19 @@ record PostscriptRules(History history, Cohort cohort) {
   private boolean isOwed(JsonNode notice, Exchange end) {
     return notice.path("tool").asText().equals(Tool.NOTICE.id())
         && (end.workflowStatus().equals("failed") || history.runbook().tellsDoubts());
+  }
+
+  /** One that its tool got never fails. A state does not tell several notices apart. */
+  private boolean tellsItsFate(JsonNode notice) {
+    boolean arrived =
+        !history.runbook().tellsDoubts()
+            && history.calls().stream().anyMatch(call -> call.tool().equals(Tool.NOTICE.id()));
+    return !notice.path("error").asText().isBlank()
+        && switch (notice.path("status").asText()) {
+          case "sending", "in_doubt" -> true;
+          case "failed" -> !arrived;
+          default -> false;
+        };
   }
 
   private boolean wasGiven(JsonNode word, Exchange end) {

@@ -1,6 +1,7 @@
 package dev.forkline.faults.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.faults.record.Call;
 import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Fault;
@@ -115,7 +116,12 @@ record ReadRules(History history, SerialRun run, List<Fault> faults) {
             .anyMatch(VersionRule.withoutEdition(call.args())::equals);
     if (!call.speculative()) {
       history.check(
-          Rule.GUESS_IS_MARKED, real, "the serial run sends", turn.arguments(), "and not", call);
+          Rule.GUESS_IS_MARKED,
+          real || followsALostFailure(turn, call),
+          "the serial run sends",
+          turn.arguments(),
+          "and not",
+          call);
     } else if (!real) {
       history
           .verdict()
@@ -135,6 +141,26 @@ record ReadRules(History history, SerialRun run, List<Fault> faults) {
             call);
       }
     }
+  }
+
+  /**
+   * An optional read may have timed out at starved tools for all its time, under a leader that was
+   * lost before it had committed that. What that leader sent next rested on no guess.
+   */
+  private boolean followsALostFailure(Turn turn, Call call) {
+    var step = (ToolStep) turn.step();
+    Turn source = run.turnOf(step.source()).orElse(null);
+    if (source == null
+        || !(source.step() instanceof ToolStep optional)
+        || optional.tool().writes()
+        || !optional.has(ToolStep.Trait.CARRIES_ON)) {
+      return false;
+    }
+    long from = Math.max(history.firstAsked(), source.came());
+    return call.arrived() - from >= Clock.micros(StepRules.OPTIONAL_RETRY_FOR)
+        && step.arguments(history.submission().path("input"), NullNode.instance)
+            .contains(call.args())
+        && faults.stream().anyMatch(it -> it.slowsTools() && it.overlaps(from, call.arrived()));
   }
 
   /** A leader that was lost may have confirmed an earlier reply than the one committed. */

@@ -17,7 +17,7 @@ import java.util.List;
 /** Promise 1: what was committed is what the serial run gives. */
 record StepRules(History history, Cohort cohort, SerialRun run, List<PoolOutage> outages) {
   private static final Duration RETRY_FOR = Duration.ofMinutes(10);
-  private static final Duration OPTIONAL_RETRY_FOR = Duration.ofSeconds(15);
+  static final Duration OPTIONAL_RETRY_FOR = Duration.ofSeconds(15);
 
   void check() {
     run.own().stream().filter(Turn::committed).forEach(this::checkEntry);

@@ -2,7 +2,9 @@ package dev.forkline.faults.check;
 
 import dev.forkline.faults.record.Ask;
 import dev.forkline.faults.record.Call;
+import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Exchange;
+import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Rule;
 import dev.forkline.faults.workload.Step;
 import dev.forkline.faults.workload.Tool;
@@ -11,7 +13,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Promise 2: a write is sent in its turn, and takes effect at most once. */
-record WriteRules(History history, Cohort cohort, SerialRun run) {
+record WriteRules(History history, Cohort cohort, SerialRun run, List<Fault> faults) {
   void check() {
     List<Step> steps = history.runbook().steps();
     for (int index = 0; index < steps.size(); index++) {
@@ -131,10 +133,20 @@ record WriteRules(History history, Cohort cohort, SerialRun run) {
     }
   }
 
-  private static boolean isRetryAfter(Exchange cancel, Call before, Call write) {
+  private boolean isRetryAfter(Exchange cancel, Call before, Call write) {
     long over = before.status() == 429 ? before.replied() : before.arrived();
     return before.step().equals(write.step())
         && over > cancel.answered()
-        && write.arrived() > before.replied();
+        && write.arrived() > before.replied()
+        && !mayBothHaveWaitedUnread(cancel, before, write);
+  }
+
+  /** A time-out, and no reply, brings the resend of a write that a starved tool has yet to read. */
+  private boolean mayBothHaveWaitedUnread(Exchange cancel, Call before, Call write) {
+    long at = cancel.answered();
+    return Tool.named(write.tool()).deduplicates()
+        && before.key().equals(write.key())
+        && at - history.firstAsked() >= Clock.micros(Tool.TIMEOUT)
+        && faults.stream().anyMatch(fault -> fault.slowsTools() && fault.overlaps(at, at));
   }
 }

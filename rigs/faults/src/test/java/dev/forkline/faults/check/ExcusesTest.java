@@ -7,6 +7,7 @@ import dev.forkline.faults.record.Ask;
 import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Hold;
 import dev.forkline.faults.record.JobEnd;
+import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.Metered;
 import dev.forkline.faults.record.PoolOutage;
 import dev.forkline.faults.record.Rule;
@@ -14,6 +15,8 @@ import dev.forkline.faults.workload.Flood;
 import dev.forkline.faults.workload.Tool;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A fault excuses only what the documents say that it can cause. */
 class ExcusesTest {
@@ -69,6 +72,54 @@ class ExcusesTest {
     assertThat(record.verdict().violations(Rule.REAL_FAILURE)).isPositive();
     record.add(new PoolOutage(8_100 * SECOND, 8_700 * SECOND));
     assertThat(record.verdict().violations(Rule.REAL_FAILURE)).isZero();
+  }
+
+  @Test
+  void copiesOfANoticeThatAreNotedAfterACancel() {
+    ObjectNode notice = record.notices().findFirst().orElseThrow();
+    Stream.of("arrived", "replied").forEach(time -> shift(notice, time, 4 * SECOND));
+    long answered = notice.path("arrived").asLong() - 1;
+    record.copy(Stream.of(notice), resend -> shift(resend, "arrived", SECOND));
+    record.copy(
+        record.answers(Ask.AUDIT).filter(it -> it.get("workflow").equals(notice.get("workflow"))),
+        cancel ->
+            cancel
+                .put("ask", "CANCEL")
+                .put("answered", answered)
+                .withObjectProperty("body")
+                .put("status", "cancelled"));
+
+    onlyTheSecondExcuses(Rule.CANCEL_STOPS_WRITES, slowToolsFrom(answered + 1), slowToolsFrom(0));
+    notice.put("key", "another");
+    assertThat(record.verdict().violations(Rule.CANCEL_STOPS_WRITES)).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, 16, 0", "none, 10, 1", "another, 16, 1"})
+  void anUnmarkedReadThatTookAnOptionalStepForFailed(String value, long late, long violations) {
+    record.copy(
+        record
+            .calls("related")
+            .filter(it -> it.path("body").asText().contains("history"))
+            .filter(
+                it ->
+                    !it.path("speculative").asBoolean()
+                        && !it.path("body").asText().contains("none"))
+            .limit(1),
+        call -> {
+          var args = (ObjectNode) Json.parse(call.path("body").asText());
+          call.put("body", args.put("of", value).toString());
+          shift(call, "arrived", late * SECOND);
+        });
+    record.add(ofCoordinator("KILL_COORDINATOR"));
+    assertThat(record.verdict().violations(Rule.GUESS_IS_MARKED)).isOne();
+
+    record.add(slowToolsFrom(0));
+    assertThat(record.verdict().violations(Rule.GUESS_IS_MARKED)).isEqualTo(violations);
+  }
+
+  private static Fault slowToolsFrom(long began) {
+    return new Fault(Fault.SLOW_TOOLS, "tools", began, Long.MAX_VALUE, false, false);
   }
 
   @Test

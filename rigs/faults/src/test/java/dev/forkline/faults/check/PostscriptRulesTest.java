@@ -15,9 +15,12 @@ class PostscriptRulesTest {
       textBlock =
           """
           failed    | {"in_doubt": {"step": "notice:1"}}            | true
-          failed    | {"undelivered_notices": [{"tool": "notice"}]} | true
-          failed    | {"undelivered_notices": [{"tool": "page"}]}   | false
-          completed | {"undelivered_notices": [{"tool": "notice"}]} | false
+          failed    | {"undelivered_notices": [{"tool": "notice", "status": "sending", "error": "held"}]} | true
+          failed    | {"undelivered_notices": [{"tool": "page", "status": "sending", "error": "held"}]} | false
+          failed    | {"undelivered_notices": [{"tool": "notice", "status": "failed", "error": "400"}]} | false
+          failed    | {"undelivered_notices": [{"tool": "notice", "status": "sent", "error": "held"}]} | false
+          failed    | {"undelivered_notices": [{"tool": "notice", "status": "sending"}]} | false
+          completed | {"undelivered_notices": [{"tool": "notice", "status": "sending", "error": "held"}]} | false
           completed | {"in_doubt": {"step": "bounce"}}              | false
           completed | {"doubts": [{"step": "bounce"}]}              | false
           completed | {"resolved_later": [{"step": "bounce", "resolved": {"outcome": "applied"}}]} | false
