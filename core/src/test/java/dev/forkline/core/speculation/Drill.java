@@ -3,6 +3,7 @@ package dev.forkline.core.speculation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.OpenGate;
@@ -35,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -86,6 +88,9 @@ final class Drill implements Catalog {
   String namespace = "default";
   String id = "w";
   String input = "{}";
+
+  /** A leader goes on without a planner that throws, so nothing else would show that. */
+  Consumer<Throwable> onPlannerBug = bug -> fail("the planner has thrown", bug);
 
   private final Map<String, Json> tools = new HashMap<>();
   private final Map<String, Tool> redefined = new HashMap<>();
@@ -141,6 +146,7 @@ final class Drill implements Catalog {
   }
 
   Trace run() {
+    planner.reportFailuresTo((_, bug) -> onPlannerBug.accept(bug));
     var store = new MemoryStore();
     var node =
         new NodePorts(

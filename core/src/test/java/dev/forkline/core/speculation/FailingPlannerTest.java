@@ -32,7 +32,7 @@ class FailingPlannerTest {
                 });
     var reported = new ArrayList<Throwable>();
     drill.planner = new Speculator(drill, throwing, Tactics.ALL);
-    drill.planner.reportFailuresTo((_, bug) -> reported.add(bug));
+    drill.onPlannerBug = reported::add;
 
     assertThat(drill.run().calls()).extracting(Sent::step).containsExactly("a", "b", "tell");
     assertThat(reported).singleElement().isInstanceOf(kind);

@@ -344,6 +344,6 @@ class GuessingTest {
             """);
     drill.answers("a", "[".repeat(Limits.MAX_JSON_DEPTH) + "]".repeat(Limits.MAX_JSON_DEPTH));
 
-    assertThat(drill.train(5).run().of("b")).extracting(Sent::args).containsExactly("{'n':1}");
+    assertThat(drill.train(5).run().guessed()).extracting(Sent::args).containsExactly("{'n':1}");
   }
 }
