@@ -2,6 +2,7 @@
 // `workers: true` marks those that kill, pause or cut a worker, and so may fairly put a write in doubt.
 // `minor: true` marks those that may hold a shard up for at most 5 s.
 // `survives` names the rule under which an episode's workflows are counted. `deadly: true` marks those most likely to stop a shard for good.
+// `last: true` marks one that cannot be undone, and so comes once, after all others.
 import { now, request, sleep } from "./util.mjs";
 
 /** Lets the clients that avoid harmed nodes use all but this one. */
@@ -15,6 +16,7 @@ const [DISKS, MEMBERS, CLEAN] = [
   "a change of members loses nothing",
   "a clean restart is no outage",
 ];
+const GROWING = ["founding", "copying", "sealing"];
 const wrongBy = (draw) => draw.pick([-30 * 86_400, -3600, -5, 5, 3600, 30 * 86_400]);
 
 // Each gets the dealer, the coordinators (the metadata's leader first) and the workers.
@@ -238,6 +240,32 @@ export const EPISODES = {
       await sleep(3000);
       d.wake(added);
       await d.retire(b);
+    },
+  },
+  "grow+cancel, grow+kill": {
+    survives: "a growth loses nothing",
+    last: true,
+    async deal(d, [a]) {
+      let [shards, stage] = [];
+      const leaves = async (...stages) => {
+        if (!(await d.cluster.until(({ growth }) => growth?.to === shards && !stages.includes((stage = growth.stage)))))
+          throw new Error(`the growth was still ${stage} after two minutes`);
+      };
+      await d.cluster.until((status) => (shards = 2 * status.shards.length));
+      await d.grow(shards);
+      await leaves("founding");
+      await d.grow();
+      await leaves(...GROWING);
+      await d.grow(shards);
+      await leaves("founding");
+      await sleep(d.draw.between(0, 1500));
+      await d.kill(a);
+      await sleep(3000);
+      d.start(a);
+      await d.cluster.ready(a);
+      await d.grow(shards);
+      await leaves(...GROWING);
+      d.note(`the growth is ${stage}`);
     },
   },
   "replace-dead+pause": {

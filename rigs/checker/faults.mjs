@@ -141,15 +141,23 @@ export class Dealer {
 
   async remove(node) {
     this.note("remove", node);
+    const others = this.cluster.coordinators.filter((other) => other !== node);
+    await this.#insist(`/v1/cluster/coordinators/${node.id}`, { method: "DELETE" }, others);
+  }
+
+  async #insist(path, order, nodes) {
     for (let i = 0; i < 100; i++, await sleep(300)) {
-      const { api } = this.draw.pick(this.cluster.coordinators.filter((other) => other !== node));
-      const { status } = await request(`${api}/v1/cluster/coordinators/${node.id}`, {
-        method: "DELETE",
-        token: this.cluster.token,
-      });
+      const { status } = await request(this.draw.pick(nodes).api + path, { ...order, token: this.cluster.token });
       if (status >= 200 && status < 300) return;
     }
-    throw new Error(`${node.id} could not be removed`);
+    throw new Error(`${order.method} ${path} was not taken`);
+  }
+
+  /** Orders a growth to so many shards, or with none, calls it off. */
+  async grow(shards) {
+    this.note(shards ? `grow to ${shards}` : "call the growth off");
+    const order = shards ? { method: "PUT", body: { shards } } : { method: "DELETE" };
+    await this.#insist("/v1/cluster/growth", order, this.cluster.coordinators);
   }
 
   async recover() {

@@ -1,5 +1,12 @@
 // Answers questions about the faults of a run, and about the rig's own delays.
-export function historyOf({ spans, lags, toolLags, episodes, canaries }) {
+
+/** The API does not tell a workflow's shard. Stored data depends on this function, so it never changes. */
+export function shardOf(name, shards) {
+  const hash = [...name].reduce((sum, letter) => (Math.imul(sum, 31) + letter.charCodeAt(0)) | 0, 0);
+  return Number(BigInt.asUintN(64, BigInt(hash) * 0x9e3779b97f4a7c15n) >> 33n) % shards;
+}
+
+export function historyOf({ spans, lags, toolLags, episodes, canaries, terms = [] }) {
   const during = (list, from, to) => list.filter((span) => span.from <= to && (span.to ?? Infinity) >= from);
   const troubles = episodes
     .filter(({ name }) => !name.startsWith("no fault"))
@@ -36,6 +43,13 @@ export function historyOf({ spans, lags, toolLags, episodes, canaries }) {
           .map((span) => span.from)
           .filter((time) => from <= time && time <= to),
       ),
+    /** Whether this workflow surely had one leader throughout. A node's status may be some seconds behind. */
+    keptLeader(name, from, to) {
+      const [before, after] = [terms.findLast((one) => one.to < from), terms.find((one) => one.from > to + 3000)];
+      if (!before || before.shards.length !== after?.shards.length) return false;
+      const shard = shardOf(name, before.shards.length);
+      return before.shards[shard] !== null && before.shards[shard] === after.shards[shard];
+    },
     /** How late a tool may have been in noting this time. */
     lag: (at) => during(toolLags, at - 300, at + 100).reduce((sum, lag) => sum + lag.to - lag.from, 0),
     /** The length of the pause that this node came out of within the last half second, or 0. */

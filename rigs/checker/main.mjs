@@ -131,6 +131,7 @@ const timers = [
   setInterval(() => has("first") && room() && clients.workflow(workflows++, options.rate), 1000 / options.rate),
   setInterval(() => room() && clients.canary(canaries++), 200),
   setInterval(() => clients.askStale(), 50),
+  setInterval(() => cluster.noteTerms(), 1000),
 ];
 const fits = ({ cuts, disks, clocks, replaces, deadly, named, coordinators = 0, replicas = 0 }) =>
   !named &&
@@ -141,8 +142,9 @@ const fits = ({ cuts, disks, clocks, replaces, deadly, named, coordinators = 0, 
   (!deadly || options.deadly) &&
   options.coordinators >= coordinators &&
   options.replicas >= replicas;
-const names = () =>
-  options.only?.split(";") ?? draw.shuffle(Object.keys(EPISODES).filter((name) => fits(EPISODES[name])));
+const fitting = Object.keys(EPISODES).filter((name) => fits(EPISODES[name]));
+const names = () => options.only?.split(";") ?? draw.shuffle(fitting.filter((name) => !EPISODES[name].last));
+const lastNames = options.only || !options.rounds ? [] : fitting.filter((name) => EPISODES[name].last);
 const episodes = [];
 const rest = async (name) =>
   episodes.push({ name, began: now(), healed: await sleep(options.rest * 1000).then(now), settled: now() });
@@ -186,7 +188,7 @@ if (has("newer")) newer.start(options.mixed);
 if (has("ops")) stage.start();
 await Promise.all([sleep(15_000), cluster.tryStrangers().then((more) => Object.assign(facts, more))]);
 await rest("no fault");
-for (const name of Array.from({ length: options.rounds }, names).flat())
+for (const name of [...Array.from({ length: options.rounds }, names).flat(), ...lastNames])
   if (existsSync(join(scratch, "enough")) || !(await deal(name))) break;
 
 await sleep(12_000);
@@ -225,6 +227,7 @@ const record = {
   lags,
   toolLags: seen.lags,
   spans,
+  terms: cluster.terms,
   lastReads,
   episodes,
   faults: dealer.log,

@@ -498,9 +498,9 @@ function committedRead({ rule, history, record }, run, step, entry, call, mine, 
 /**
  * For each attempt, the cluster's own delays so far, which extend retry_for: in a fault, whatever of a gap outlasts the
  * longest backoff and the Retry-After. A new leader backs off afresh, which a gap under half of that backoff proves.
- * It cannot know how much of a backoff had passed, so in a gap that outlasts one, the delay begins as a coordinator stops.
+ * It cannot know how much of a backoff had passed, so in a gap that outlasts one, the delay begins as its leader stops.
  */
-export function stallsBefore(attempts, history) {
+export function stallsBefore(name, attempts, history) {
   let [sum, backoff] = [0, 100];
   return attempts.map((call, i) => {
     const last = attempts[i - 1];
@@ -512,7 +512,8 @@ export function stallsBefore(attempts, history) {
     const asked = 1000 * (last.retryAfter ?? 0);
     if (gap <= Math.max(backoff, asked)) return sum;
     const failed = call.arrived - gap;
-    const served = Math.min(backoff, history.firstStop(failed, call.arrived) - failed);
+    const stop = history.keptLeader(name, failed, call.arrived) ? Infinity : history.firstStop(failed, call.arrived);
+    const served = Math.min(backoff, stop - failed);
     return (sum += gap - Math.max(served, asked));
   });
 }
@@ -548,7 +549,7 @@ function failure({ rule, history }, { name, final, own, tries }, step, entry, ne
   if (faulty.length && (!TOOLS[step.tool].share_for || final.mode === "serial"))
     rule("the tool gets the whole of retry_for", over - Math.max(turn, attempts[0].arrived) >= limit - 300, where);
   // After an outage, a last attempt is fair. A whole new series is not.
-  const stalled = stallsBefore(attempts, history);
+  const stalled = stallsBefore(name, attempts, history);
   const overdue = attempts.filter(
     (call, i) => call.arrived > Math.max(turn, attempts[0].arrived) + limit + 5000 + stalled[i],
   );

@@ -1,6 +1,8 @@
 // Judges the operators' scenes, from the documents alone.
 
+import { JUDGES as POOLS } from "../pools/check.mjs";
 import { canon, ended, finalOf, groupBy, same, seconds } from "../util.mjs";
+import { JUDGES as DRILLS } from "./drills.mjs";
 import { judgeEpilogues } from "./epilogues.mjs";
 import { SETTINGS } from "./scenes.mjs";
 import { REQUESTS, TABLES } from "./tables.mjs";
@@ -177,6 +179,26 @@ function chainOf({ finals }, play) {
   return chain;
 }
 
+/** Each workflow of a line tries all that is owed of its first unfinished batch, and nothing that is done. */
+function members(rule, chain, callsOf, effectOf) {
+  for (const [nth, { id, status, steps }] of chain.entries()) {
+    const isDone = (op) => chain.slice(0, nth).some((earlier) => earlier.id === effectOf(op)?.wf);
+    const tried = (op) => callsOf(op).some(({ wf }) => wf === id);
+    const owed = BATCHES.map((batch) => batch.filter((op) => !isDone(op))).find(({ length }) => length) ?? [];
+    const whole = status === "cancelled" || owed.every(tried);
+    const order = steps.map((step) => step.id).join();
+    const where = () => `${id} owed ${owed}, tried ${BATCHES.flat().filter(tried)}, and shows ${order}`;
+    if (nth)
+      rule("a resume sends only the members that are owed", whole && !BATCHES.flat().filter(isDone).some(tried), where);
+    else
+      rule(
+        "every member is tried, and shown in written order",
+        whole && ["", "a,b,c", "a,b,c,w"].includes(order),
+        where,
+      );
+  }
+}
+
 function randomRun(world, play) {
   const { rule, record, byOp, callsOf, history, triesOf } = world;
   const [book, chain] = [randomRunbook(record.options.seed, play.facts.book), chainOf(world, play)];
@@ -339,6 +361,8 @@ function truth({ rule, history, record: { epoch } }, entry, step, opsOf, own, bo
 }
 
 const JUDGES = {
+  ...POOLS,
+  ...DRILLS,
   random: randomRun,
 
   together(world, play) {
@@ -346,6 +370,7 @@ const JUDGES = {
     if (!last || !ended(last.status) || BATCHES.flat().some((op) => excused(world, `${play.id}/${op}`))) return;
     const callsOf = (op) => byOp.get(`${play.id}/${op}`) ?? [];
     const effectOf = (op) => callsOf(op).find(({ effect }) => effect);
+    members(rule, chainOf(world, play), callsOf, effectOf);
     for (const [nth, batch] of BATCHES.entries())
       for (const op of batch) {
         const [step, item] = op.split("/");

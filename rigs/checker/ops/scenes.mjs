@@ -1,9 +1,12 @@
 // What operators, tenants and their scripts do. `every` is the pause between two playings, which overlap only with `lanes`.
+// `open` comes before a scene's first playing, and `close` after its last.
 import { createWriteStream, mkdirSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import { join } from "node:path";
 import { pipeline } from "node:stream/promises";
+import { SCENES as POOLS } from "../pools/scenes.mjs";
 import { now, random, sleep } from "../util.mjs";
+import { SCENES as DRILLS } from "./drills.mjs";
 import { Play } from "./play.mjs";
 import { REQUESTS, TABLES } from "./tables.mjs";
 import { PENDING_MS, pendingAlert } from "./tools.mjs";
@@ -50,6 +53,9 @@ export const SETTINGS = {
 };
 
 export const SCENES = {
+  ...POOLS,
+  ...DRILLS,
+
   /** A random runbook, whose tools refuse, hang up and answer late. People approve, resolve, force, cancel and resume. */
   random: {
     every: 50,
@@ -617,12 +623,15 @@ export class Stage {
       const { status, json } = await p.ask("define", "PUT", path, { ns, body });
       if (status >= 300) throw new Error(`${ns}${path}: ${JSON.stringify(json)}`);
     }
+    for (const [scene, { ns, open }] of this.#scenes) await open?.(new Play(this, scene, "first", ns));
+  }
+
+  get #scenes() {
+    return Object.entries(SCENES).filter(([name]) => this.options.scenes?.split(",").includes(name) ?? true);
   }
 
   start() {
-    for (const [scene, { every, lanes = 1, ns, play }] of Object.entries(SCENES).filter(
-      ([name]) => this.options.scenes?.split(",").includes(name) ?? true,
-    )) {
+    for (const [scene, { every, lanes = 1, ns, play }] of this.#scenes) {
       let index = 0;
       Array.from({ length: lanes }, async () => {
         while (!this.draining) {
@@ -664,6 +673,13 @@ export class Stage {
       p.abandoned = true;
     });
     await sleep(1500);
+    for (const [scene, { ns, close }] of this.#scenes) {
+      if (!close || !this.plays.some((p) => p.scene === scene)) continue;
+      const p = this.play(scene, "last", ns);
+      const patience = setTimeout(() => Object.assign(p, { abandoned: true }), 60_000);
+      await close(p);
+      clearTimeout(patience);
+    }
   }
 
   /** A last look at every workflow that was shown, or that called a tool. */

@@ -9,10 +9,13 @@ import { fileURLToPath } from "node:url";
 import { gunzipSync } from "node:zlib";
 import { check } from "../check.mjs";
 import { doctor } from "../doctor.mjs";
-import { historyOf } from "../history.mjs";
+import { historyOf, shardOf } from "../history.mjs";
 import { stallsBefore } from "../newer/check.mjs";
 import * as newer from "../newer/workload.mjs";
+import * as drills from "../ops/drills.mjs";
+import { documentsOf } from "../ops/play.mjs";
 import { definitions } from "../ops/workload.mjs";
+import * as pools from "../pools/workload.mjs";
 import * as records from "../records.mjs";
 import { RULES } from "../rules.mjs";
 import * as first from "../workload.mjs";
@@ -21,9 +24,11 @@ const PORT = 14_000;
 const pathOf = (name) => fileURLToPath(new URL(name, import.meta.url));
 const directory = mkdtempSync(join(tmpdir(), "forkline-checker-"));
 after(() => rmSync(directory, { recursive: true }));
-const saved = join(directory, "record.json");
-writeFileSync(saved, gunzipSync(readFileSync(pathOf("record.json.gz"))));
-const load = () => records.load(saved);
+const [load, loadPools] = ["record.json", "pools.json"].map((name) => {
+  const saved = join(directory, name);
+  writeFileSync(saved, gunzipSync(readFileSync(pathOf(`${name}.gz`))));
+  return () => records.load(saved);
+});
 const promises = readFileSync(pathOf("../PROMISES.md"), "utf8")
   .split("\n")
   .filter((line) => /^\| R\d/.test(line))
@@ -48,6 +53,15 @@ test("a forgery is caught in each workload", () => {
   assert.ok(doctor([load], ["V2", "V15", "V19", "V39", "V41", "V57", "V82", "V90", "V109"]));
 });
 
+test("each rule of groups, drills, pools and growth passes a sound record, and catches its forgery", () => {
+  const ids = [...RULES.values()].map(({ id }) => id);
+  assert.deepEqual(
+    [...check(loadPools()).rules.values()].flatMap(({ broken }) => broken),
+    [],
+  );
+  assert.ok(doctor([loadPools], ids.slice(ids.indexOf("V140"))));
+});
+
 test("a notice may be delivered after a cancel has shown the end, but nothing else may change", () => {
   const brokenWith = (change) => {
     const record = load();
@@ -59,17 +73,30 @@ test("a notice may be delivered after a cancel has shown the end, but nothing el
   assert.notDeepEqual(brokenWith({ error: "another" }), []);
 });
 
-test("a backoff is not charged to retry_for from where a stopped coordinator cut it short", () => {
-  const stallWith = (span, arrived) => {
-    const history = historyOf({ spans: [span], lags: [], toolLags: [], episodes: [], canaries: [] });
+test("a backoff is not charged to retry_for from where a stopped leader cut it short", () => {
+  const stallWith = (span, arrived, terms) => {
+    const history = historyOf({ spans: [span], lags: [], toolLags: [], episodes: [], canaries: [], terms });
     const attempts = [0, 200, 600, 1400, 3000, 6200, arrived].map((at) => ({ arrived: at, replied: at }));
-    return stallsBefore(attempts, history).at(-1);
+    return stallsBefore("default/a", attempts, history).at(-1);
   };
   const [cut, late] = [{ kind: "kill", node: "c0", from: 6400, to: 20_000 }, 26_200];
   assert.equal(stallWith(cut, late), 19_800);
   assert.equal(stallWith({ ...cut, node: "w0" }, late), 13_600);
   assert.equal(stallWith({ ...cut, from: 15_000 }, late), 13_600);
   assert.equal(stallWith(cut, 12_000), 0);
+  const electedIn = (shard) => [
+    { from: 0, to: 1, shards: [1, 1] },
+    { from: 30_000, to: 30_001, shards: [1, 1].with(shard, 2) },
+  ];
+  assert.equal(stallWith(cut, late, electedIn(shardOf("default/a", 2))), 19_800);
+  assert.equal(stallWith(cut, late, electedIn(1 - shardOf("default/a", 2))), 13_600);
+});
+
+test("a workflow's shard is the one that the product's Sharding gives", () => {
+  assert.deepEqual(
+    ["default/a", "ops/together-17:r1", "site/pooled-5"].map((name) => shardOf(name, 24)),
+    [14, 10, 17],
+  );
 });
 
 test("each promise names the rules that name it", () => {
@@ -92,6 +119,7 @@ test("the product still takes each workload's definitions", () => {
     ([namespace, path]) => namespace === "ops" && /^\/(tools|runbooks)\//.test(path),
   );
   const namespaces = [
+    ...[drills, pools].map(({ tools, RUNBOOKS }) => documentsOf(tools(PORT), RUNBOOKS)),
     [
       ...each("tool", first.TOOLS, (name) => ({ ...first.TOOLS[name], url: `http://127.0.0.1:${PORT}/${name}` })),
       ...each("runbook", first.RUNBOOKS, first.documentOf),
