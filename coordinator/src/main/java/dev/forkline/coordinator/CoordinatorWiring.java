@@ -117,6 +117,7 @@ final class CoordinatorWiring {
   final ClusterClock clock = ClusterClock.ofThisMachine();
   private final DataDirectory data;
   private final DataSize dataSize;
+  private final Stores stores;
   private final Preloader preloader;
 
   final ClusterFormat format;
@@ -172,7 +173,7 @@ final class CoordinatorWiring {
     if (data.isOfAnOlderRelease()) {
       OlderSeeds.requireNone(network, config.coordinators());
     }
-    Stores stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
+    stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
     stores.tellAgesBy(clock::before);
     var shelf = new VolumeStore(own(Archive.keepingAll(data.shelf())));
 
@@ -341,7 +342,8 @@ final class CoordinatorWiring {
     pulse.every(Upgrade.EVERY_MILLIS, upgrade::check);
     pulse.every(Grower.EVERY_MILLIS, grower::check);
     pulse.every(
-        Nursery.EVERY_MILLIS, new Nursery(mesh, host, metadata, data.root().toFile())::check);
+        Nursery.EVERY_MILLIS,
+        new Nursery(mesh, host, metadata, data.root().toFile(), stores)::check);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));
     pulse.every(LeadRequests.EVERY_MILLIS, () -> leadRequests.check(hasCaughtUpToLead()));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);

@@ -147,8 +147,9 @@ final class Expiry {
 
   /**
    * Drops the programs that nobody needs, and takes those and expired receipts out of the files.
+   * Returns false if it must wait for room.
    */
-  void clearIndex(long appliedThrough, Predicate<String> isDeleted, CopyRoom room)
+  boolean clearIndex(long appliedThrough, Predicate<String> isDeleted, CopyRoom room)
       throws RocksDBException {
     if (tables.remit instanceof Remit.Serving) { // A copy's later workflows rely on its programs.
       inChunks(
@@ -167,6 +168,7 @@ final class Expiry {
         }
         isClear = true;
       }
+      return isClear;
     } finally {
       tables.indexHasDeleted.compareAndSet(false, !isClear);
     }

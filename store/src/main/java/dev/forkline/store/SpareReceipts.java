@@ -1,9 +1,11 @@
 package dev.forkline.store;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.state.Descent;
 import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.SharedKey;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToIntFunction;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -16,16 +18,41 @@ final class SpareReceipts {
 
   static void count(Tables tables) throws RocksDBException {
     if (tables.remit instanceof Remit.Serving(var own) && own != null) {
-      var bytes = new LongAdder();
-      var asInABlob = new Compressor();
-      tables.database.scanBytes(
-          Keys.ALL_APPLIED_KEYS,
-          record -> {
-            if (Codec.decode(record, SharedKey.class).shard(own.shards()) != own.shard()) {
-              bytes.add(asInABlob.compress(record).length);
-            }
-          });
-      tables.spareReceiptBytes = bytes.sum();
+      tables.spareReceiptBytes = bytes(tables, key -> isSpare(key, own) ? 1 : 0);
     }
+  }
+
+  /** What they would take in all, if this shard became so many. */
+  static long bytesAmong(Tables tables, int children, long now) throws RocksDBException {
+    if (!(tables.remit instanceof Remit.Serving(var own))) {
+      return 0;
+    }
+    return bytes(
+        tables,
+        key -> {
+          if (key.knowsItsShard() || key.forgottenAt() < now) {
+            return 0;
+          }
+          return own != null && isSpare(key, own) ? children : children - 1;
+        });
+  }
+
+  private static boolean isSpare(SharedKey key, Descent own) {
+    return key.shard(own.shards()) != own.shard();
+  }
+
+  private static long bytes(Tables tables, ToIntFunction<SharedKey> copies)
+      throws RocksDBException {
+    var bytes = new LongAdder();
+    var asInABlob = new Compressor();
+    tables.database.scanBytes(
+        Keys.ALL_APPLIED_KEYS,
+        record -> {
+          long count = copies.applyAsInt(Codec.decode(record, SharedKey.class));
+          if (count > 0) {
+            bytes.add(count * asInABlob.compress(record).length);
+          }
+        });
+    return bytes.sum();
   }
 }

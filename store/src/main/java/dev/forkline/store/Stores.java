@@ -39,6 +39,11 @@ public final class Stores implements AutoCloseable {
   /** Less dead space than this part of a shard's share is not worth a compaction. */
   private static final int WORTH_ONE_PART_IN = 20;
 
+  /**
+   * The stores may pass the budget by a quarter, of which the {@link CopyRoom} leaves this much.
+   */
+  private static final int SPARE_ONE_PART_IN = 20;
+
   private static final String SHARD_PREFIX = "shard-";
   private static final int FILES_IN_A_FULL_SHARD = 32;
   private static final int MIN_FILE_BYTES = 256 << 10;
@@ -56,6 +61,9 @@ public final class Stores implements AutoCloseable {
 
   /** Those whose round by age is not over, the longest waiting first. */
   private final Set<ShardStore> unthinned = new LinkedHashSet<>();
+
+  /** The same for their indexes. */
+  private final Set<ShardStore> uncleared = new LinkedHashSet<>();
 
   private volatile boolean lacksRoom;
   private volatile IntPredicate isCharged = _ -> true;
@@ -168,8 +176,24 @@ public final class Stores implements AutoCloseable {
     return lacksRoom && shard(shard).copiedBytes() > 0;
   }
 
+  /**
+   * The least budget beside which the {@link SpareReceipts} fit, if each shard here becomes so
+   * many. It reads every receipt.
+   */
+  public long budgetToGrow(int children) {
+    long now = clock.getAsLong();
+    return SPARE_ONE_PART_IN
+        * sizes(shards.values(), store -> store.spareBytesAmong(children, now)).values().stream()
+            .reduce(0L, Long::sum);
+  }
+
+  public long budgetBytes() {
+    return retention.diskBudgetBytes();
+  }
+
   private void expire(boolean onlyOverBudget) {
     measureRoom();
+    clearIndexes();
     List<ShardStore> charged = charged();
     Map<ShardStore, Long> sizes = sizes(charged, ShardStore::neededBytes);
     if (mostForOne(sizes) < Long.MAX_VALUE) {
@@ -188,10 +212,9 @@ public final class Stores implements AutoCloseable {
       }
     }
     if (!onlyOverBudget) {
-      for (ShardStore store : shards.values()) {
-        attempt(store, () -> store.clearIndex(clock.getAsLong(), ages, isDeleted));
-        unthinned.add(store);
-      }
+      uncleared.addAll(shards.values());
+      unthinned.addAll(shards.values());
+      clearIndexes();
     }
     thin(sizes(charged, ShardStore::diskBytes));
   }
@@ -215,24 +238,34 @@ public final class Stores implements AutoCloseable {
         sizes(shards.values(), ShardStore::uncopiedBytes).values().stream().reduce(0L, Long::sum));
   }
 
+  /** An index is copied whole, so one that waits goes before all else that would take the room. */
+  private void clearIndexes() {
+    var waiting = new ArrayList<ShardStore>();
+    for (ShardStore store : uncleared) {
+      copy(store, () -> store.clearIndex(clock.getAsLong(), ages, isDeleted), waiting);
+    }
+    uncleared.retainAll(waiting);
+  }
+
   private void thin(Map<ShardStore, Long> charged) {
     measureRoom();
     var waiting = new ArrayList<ShardStore>();
     for (ShardStore store : unthinned) {
-      thin(store, 0, waiting);
+      copy(store, () -> store.thin(0), waiting);
     }
     unthinned.retainAll(waiting);
     if (mostForOne(charged) < Long.MAX_VALUE) {
-      charged.forEach((store, bytes) -> thin(store, 1 + bytes / WORTH_ONE_PART_IN, waiting));
+      charged.forEach(
+          (store, bytes) -> copy(store, () -> store.thin(1 + bytes / WORTH_ONE_PART_IN), waiting));
     }
-    lacksRoom = !waiting.isEmpty();
+    lacksRoom = !waiting.isEmpty() || !uncleared.isEmpty();
   }
 
-  private static void thin(ShardStore store, long leftBytes, List<ShardStore> waiting) {
+  private static void copy(ShardStore store, BooleanSupplier hadRoom, List<ShardStore> waiting) {
     attempt(
         store,
         () -> {
-          if (!store.thin(leftBytes)) {
+          if (!hadRoom.getAsBoolean()) {
             waiting.add(store);
           }
         });

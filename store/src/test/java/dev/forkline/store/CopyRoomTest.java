@@ -14,9 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -61,8 +63,41 @@ class CopyRoomTest extends StoreFixture {
   @Test
   void receiptsAreCopiedOutOfTheirFilesOnlyAsRoomAllowsAndNoHistoryPaysForTheWait()
       throws Exception {
-    var random = new Random(1);
     Facts ended = Facts.of("ended", 0);
+    fillEightShardsWithReceipts(ended, i -> i % 5 == 0 ? 1 : DAY);
+
+    expireAt(HOUR);
+
+    try (var tree = Files.walk(directory)) {
+      assertThat(bytesOf(tree.filter(it -> it.toString().endsWith(".blob"))))
+          .isLessThan(BUDGET_BYTES * 5 / 4);
+    }
+    for (int shard = 0; shard < 8; shard++) {
+      assertThat(stores.shard(shard).submission(ended.key())).isNotNull();
+    }
+  }
+
+  @Test
+  void everyShardGetsItsTurnAtThatRoomThoughReceiptsKeepExpiringInAll() throws Exception {
+    fillEightShardsWithReceipts(Facts.of("ended", 0), i -> 1 + i * HOUR);
+
+    var cleared = new HashSet<Integer>();
+    for (int round = 1; round <= 8; round++) {
+      expireAt(round * HOUR);
+      for (int shard = 0; shard < 8; shard++) {
+        if (stores.shard(shard).copiedBytes() > 0) {
+          cleared.add(shard);
+          stores.shard(shard).snapshot(directory.resolve(round + " of " + shard));
+        }
+      }
+    }
+
+    assertThat(cleared).hasSize(8);
+  }
+
+  private void fillEightShardsWithReceipts(Facts ended, IntToLongFunction window)
+      throws IOException {
+    var random = new Random(1);
     for (int shard = 0; shard < 8; shard++) {
       ShardStore each = stores.shard(shard);
       each.restore(null);
@@ -73,20 +108,10 @@ class CopyRoomTest extends StoreFixture {
         var holder = new WriteId(ended.key(), "n", "page", 0);
         var key =
             new SharedKey(
-                new KeyId("default", "page", "k" + i), holder, i % 5 == 0 ? 1 : DAY, receipt);
+                new KeyId("default", "page", "k" + i), holder, window.applyAsLong(i), receipt);
         each.apply(new Batch(List.of(new Fact.KeyChanged(key))));
       }
       each.snapshot(directory.resolve("of " + shard));
-    }
-
-    expireAt(HOUR);
-
-    try (var tree = Files.walk(directory)) {
-      assertThat(bytesOf(tree.filter(it -> it.toString().endsWith(".blob"))))
-          .isLessThan(BUDGET_BYTES * 5 / 4);
-    }
-    for (int shard = 0; shard < 8; shard++) {
-      assertThat(stores.shard(shard).submission(ended.key())).isNotNull();
     }
   }
 

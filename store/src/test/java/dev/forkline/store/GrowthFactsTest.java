@@ -3,6 +3,7 @@ package dev.forkline.store;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.forkline.core.growth.Consignment;
 import dev.forkline.core.growth.Growth;
@@ -26,7 +27,6 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One real store is split in two by the stewards of a parent and a child. */
@@ -281,16 +282,28 @@ class GrowthFactsTest extends StoreFixture {
     }
   }
 
-  @Test
-  @KnownBug("FD2")
-  void theCopiesOfOlderReceiptsFitTheAdvisedDisk() throws Exception {
-    growWithOlderReceipts();
+  @ParameterizedTest
+  @CsvSource({"1, 2, true", "1, 4, false", "32, 2, false"})
+  void theCopiesOfOlderReceiptsMustFitTheAdvisedDisk(int receipts, int children, boolean fit) {
+    keepOlderReceipts(receipts);
 
-    assertThat(store.diskBytes() + child.diskBytes()).isLessThan(BUDGET_BYTES * 5 / 4);
+    assertThat(stores.budgetToGrow(children) <= BUDGET_BYTES).isEqualTo(fit);
+    clock.set(2 * DAY);
+    assertThat(stores.budgetToGrow(children)).isZero();
   }
 
-  private void growWithOlderReceipts() throws Exception {
-    for (int i = 0; i < 32; i++) {
+  @Test
+  void thoseCopiesTakeATwentiethOfTheBudgetThatAGrowthAsksFor() throws Exception {
+    keepOlderReceipts(32);
+    long asked = stores.budgetToGrow(2);
+
+    growAndFlush();
+
+    assertThat(child.diskBytes()).isCloseTo(asked / 20, withinPercentage(10));
+  }
+
+  private void keepOlderReceipts(int count) {
+    for (int i = 0; i < count; i++) {
       Facts each = Facts.of("w" + i, i);
       Json output = Facts.noise(random, (int) BUDGET_BYTES / 40);
       var receipt = new SharedKey.Receipt(Json.NULL, output, null, null, 0);
@@ -298,6 +311,9 @@ class GrowthFactsTest extends StoreFixture {
       var key = new SharedKey(keyOf(each), holder, DAY, receipt);
       commit(store, new Batch(List.of(new Fact.KeyChanged(key))));
     }
+  }
+
+  private void growAndFlush() throws Exception {
     grow();
     snapshot("flushed");
     child.snapshot(directory.resolve("child"));
@@ -306,7 +322,8 @@ class GrowthFactsTest extends StoreFixture {
 
   @Test
   void theBudgetIsWholeAgainOnceTheCopiesOfSuchReceiptsHaveExpired() throws Exception {
-    growWithOlderReceipts();
+    keepOlderReceipts(32);
+    growAndFlush();
     expireAt(2 * DAY);
 
     for (int i = 0; i < 80; i++) {

@@ -8,12 +8,14 @@ import dev.forkline.core.growth.Growth;
 import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.Log;
+import dev.forkline.store.Stores;
 import java.io.File;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,9 +43,12 @@ public final class Nursery {
   private final Host host;
   private final MetadataCopy metadata;
   private final File disk;
+  private final Stores stores;
+  private long fittingAttempt = -1;
   private CompletableFuture<?> working = CompletableFuture.completedFuture(null);
 
-  public Nursery(Peers peers, Host host, MetadataCopy metadata, File disk) {
+  public Nursery(Peers peers, Host host, MetadataCopy metadata, File disk, Stores stores) {
+    this.stores = stores;
     this.peers = peers;
     self = peers.self();
     this.host = host;
@@ -60,9 +65,10 @@ public final class Nursery {
   }
 
   private void tend() {
-    if (isUnderWay(metadata.requireTopology())
-        && disk.getUsableSpace() < Math.min(LEAST_FREE_BYTES, disk.getTotalSpace() / 3)) {
-      metadata.abandonGrowth("the disk of " + self + " is nearly full").join();
+    Growth growth = metadata.growth();
+    String obstacle = growth != null && growth.isUnderWay() ? obstacleTo(growth) : null;
+    if (obstacle != null) {
+      metadata.abandonGrowth(obstacle).join();
       return;
     }
     try {
@@ -72,6 +78,21 @@ public final class Nursery {
     } catch (IOException e) {
       LOG.warn("Could not found a new shard, and will try again", e);
     }
+  }
+
+  private @Nullable String obstacleTo(Growth growth) {
+    if (disk.getUsableSpace() < Math.min(LEAST_FREE_BYTES, disk.getTotalSpace() / 3)) {
+      return "the disk of " + self + " is nearly full";
+    }
+    if (growth.attempt() != fittingAttempt) {
+      long needed = stores.budgetToGrow(growth.to() / growth.from());
+      if (needed > stores.budgetBytes()) {
+        return "every new shard would get the shared keys of an earlier release. Let those expire, or give %s a disk_budget of %d MiB"
+            .formatted(self, Math.ceilDiv(needed, 1 << 20));
+      }
+      fittingAttempt = growth.attempt();
+    }
+    return null;
   }
 
   /**
