@@ -2,6 +2,7 @@ package dev.forkline.coordinator.membership;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.coordinator.clock.ClusterClock;
@@ -9,6 +10,7 @@ import dev.forkline.coordinator.peers.LinkedFutures;
 import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.Log;
 import java.util.ArrayList;
@@ -65,25 +67,35 @@ public final class ForcedRecovery {
                             _ -> resume(all, until), delayedExecutor(PAUSE_MILLIS, MILLISECONDS)));
   }
 
-  private CompletableFuture<Map<Integer, String>> askAll(Map<Integer, String> soFar) {
+  CompletableFuture<Map<Integer, String>> askAll(Map<Integer, String> soFar) {
     soFar.replaceAll((group, outcome) -> peers.leader(group) == null ? outcome : RESUMED);
     CompletableFuture<Map<Integer, String>> all = completedFuture(soFar);
+    var round = new TreeMap<Integer, String>();
     for (String node : peers.live()) {
-      all = all.thenCompose(outcomes -> resumeAt(node, outcomes));
+      all = all.thenCompose(outcomes -> resumeAt(node, outcomes, round));
     }
     return all;
   }
 
-  private CompletableFuture<Map<Integer, String>> resumeAt(String node, Map<Integer, String> all) {
+  private CompletableFuture<Map<Integer, String>> resumeAt(
+      String node, Map<Integer, String> all, Map<Integer, String> round) {
     var resumed = new TreeSet<>(all.keySet());
     resumed.removeIf(group -> !RESUMED.equals(all.get(group)));
     return peers
         .ask(node, GO_ON, new GoOn(resumed), TIMEOUT_MILLIS)
         .thenApply(
             outcomes -> {
-              all.putAll(outcomes.byGroup());
+              outcomes
+                  .byGroup()
+                  .forEach((group, it) -> round.merge(group, it, ForcedRecovery::both));
+              all.putAll(round);
               return all;
             });
+  }
+
+  /** Any one replica may be the only one that knows which node is missing. */
+  private static String both(String earlier, String later) {
+    return later.equals(RESUMED) || later.equals(earlier) ? later : earlier + "; " + later;
   }
 
   private CompletableFuture<Outcomes> resumeHere(GoOn order) {
@@ -101,12 +113,18 @@ public final class ForcedRecovery {
   }
 
   /** Empty if this replica waits for nobody. */
-  private static CompletableFuture<Optional<String>> force(Log log) {
+  private CompletableFuture<Optional<String>> force(Log log) {
+    GroupStatus status = log.status();
     CompletableFuture<Boolean> resumed =
-        switch (log.status().role()) {
+        switch (status.role()) {
           case RECOVERING -> log.forceResume().thenApply(_ -> true);
           case FOLLOWER, CANDIDATE -> log.goOnAlone();
-          case LEADER, STOPPED -> completedFuture(false);
+          case LEADER -> completedFuture(false);
+          case STOPPED ->
+              failedFuture(
+                  new UnavailableException(
+                      "the replica on %s waits for %s. Remove any coordinator that is gone for good"
+                          .formatted(peers.self(), status.waitingFor())));
         };
     return resumed
         .thenApply(did -> did ? Optional.of(RESUMED) : Optional.<String>empty())

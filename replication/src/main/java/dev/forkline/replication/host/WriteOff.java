@@ -83,6 +83,9 @@ record WriteOff(TrustFilter replica, GroupCalls peers, Witnesses witnesses) {
   }
 
   private static IOException tooFew(List<String> silent) {
-    return new IOException("a majority must answer; silent: " + silent);
+    return new IOException(
+        silent.isEmpty()
+            ? "no replica that answers knows the members"
+            : "a majority must answer; silent: " + silent);
   }
 }

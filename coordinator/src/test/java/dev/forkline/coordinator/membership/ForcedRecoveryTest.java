@@ -1,0 +1,41 @@
+package dev.forkline.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.coordinator.peers.Seeds;
+import dev.forkline.coordinator.peers.Trio;
+import dev.forkline.replication.GroupStatus;
+import dev.forkline.replication.GroupStatus.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ForcedRecoveryTest {
+  @TempDir Path directory;
+
+  @Test
+  void aGroupWhoseReplicasCannotStartIsReportedWithWhatEachWaitsFor() throws IOException {
+    try (var trio = new Trio()) {
+      ForcedRecovery recovery = stoppedOn(trio, "a", "an answer from d");
+      stoppedOn(trio, "b", "room on the disk");
+      stoppedOn(trio, "c", "its files to be opened");
+
+      Map<Integer, String> outcomes = trio.await(recovery.askAll(new TreeMap<>())).join();
+
+      assertThat(outcomes.get(0)).contains("a waits for an answer from d", "b waits for room");
+    }
+  }
+
+  private ForcedRecovery stoppedOn(Trio trio, String node, String waitingFor) throws IOException {
+    var host = new NotingHost();
+    host.hold(
+        new GroupStatus(0, Role.STOPPED, null, 0, -1, List.of(), false, waitingFor, Map.of()));
+    var seeds = new Seeds(trio.mesh(node), List.of());
+    return new ForcedRecovery(
+        trio.mesh(node), host, new ClusterBinding(directory.resolve(node), seeds, null));
+  }
+}
