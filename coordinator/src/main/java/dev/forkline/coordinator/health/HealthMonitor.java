@@ -60,6 +60,7 @@ public final class HealthMonitor implements AutoCloseable {
   private final CpuTimer cpu = new CpuTimer(this::isSuspect);
   private final Headroom headroom = new Headroom();
   private final HealthVerdict illness = new HealthVerdict(ClusterClock.monotonicMillis());
+  private final LeaseLapse lapse = new LeaseLapse();
   private final Map<String, Vitals> others = new ConcurrentHashMap<>();
   private volatile Shedding shedding = Shedding.NONE;
   private volatile Load load = Load.NONE;
@@ -129,7 +130,8 @@ public final class HealthMonitor implements AutoCloseable {
       leaseExpectedAt = Math.min(leaseExpectedAt, now + FIRST_LEASE_MILLIS);
     }
     Ailment ailment = illness.ailment();
-    if (now >= leaseExpectedAt && !own.leased() && isAloneWithoutLease(live, known)) {
+    boolean lacksLease = now >= leaseExpectedAt && !own.leased();
+    if (lapse.lasts(lacksLease && isAloneWithoutLease(live, known), now)) {
       ailment = Ailment.NO_LEASE;
     } else if (deaf) {
       ailment = Ailment.NO_WORKERS;
