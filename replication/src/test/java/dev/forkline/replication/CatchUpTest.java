@@ -1,10 +1,14 @@
 package dev.forkline.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.wire.Message;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.thirdparty.com.google.common.collect.ForwardingMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +49,57 @@ class CatchUpTest extends ClusterStory {
 
     cluster.assertNothingLost("a", "b", "c");
     commitUntilLogsAreShort();
+  }
+
+  @Test
+  void norIfItsLeaderStepsDownJustAsItTrimsItsLog() throws Exception {
+    loseCAfterALongHistory();
+    cluster.lead("a");
+    var engine = (Engine) cluster.inside("a", "supervisor", "trustFilter", "engine");
+    var senders = new DeposingSenders(engine);
+    cluster.await(
+        "a to step down",
+        () -> {
+          cluster.lead("a");
+          return senders.hasDeposed;
+        });
+    cluster.commitMany(ENTRY, 6);
+    cluster.wires.drop(call -> call.request() instanceof Message.Chunk);
+    cluster.wires.drop(
+        call -> call.from().equals("b") && call.carriesEntries() && call.to().equals("c"));
+    cluster.start("c");
+
+    cluster.awaitNoLag("a");
+    cluster.wires.heal();
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  /** Takes the place of a leader's senders, and deposes it when a trim first looks at them. */
+  private static final class DeposingSenders extends ForwardingMap<Object, Object> {
+    private final Engine engine;
+    private final Map<Object, Object> real;
+    volatile boolean hasDeposed;
+
+    @SuppressWarnings("unchecked")
+    DeposingSenders(Engine engine) throws ReflectiveOperationException {
+      this.engine = engine;
+      Object transport = Cluster.partOf(engine, "transport");
+      var field = transport.getClass().getDeclaredField("senders");
+      field.setAccessible(true);
+      real = (Map<Object, Object>) field.get(transport);
+      field.set(transport, this);
+    }
+
+    @Override
+    protected Map<Object, Object> delegate() {
+      if (!hasDeposed
+          && StackWalker.getInstance()
+              .walk(calls -> calls.anyMatch(call -> call.getMethodName().equals("trimLog")))) {
+        hasDeposed = true;
+        assertThatNoException().isThrownBy(() -> engine.handOver(null).get());
+      }
+      return real;
+    }
   }
 
   @ParameterizedTest

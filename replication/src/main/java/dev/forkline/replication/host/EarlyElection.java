@@ -27,6 +27,7 @@ final class EarlyElection {
     if (!(trustFilter.trust() instanceof Trust.Whole) || !follows(engine, leader)) {
       return;
     }
+    long term = engine.term();
     Roster roster = engine.roster();
     Set<String> willing = new HashSet<>(Set.of(self));
     for (Member voter : roster.all()) {
@@ -37,7 +38,10 @@ final class EarlyElection {
         willing.add(voter.id());
       }
     }
-    if (roster.includes(self) && roster.quorum(willing::contains) && follows(engine, leader)) {
+    // Ratis's own timer may have made it forget the leader while the answers were on their way.
+    boolean hasNoOther =
+        follows(engine, leader) || (engine.leader() == null && engine.term() == term);
+    if (roster.includes(self) && roster.quorum(willing::contains) && hasNoOther) {
       trustFilter.onTakeOver(new Message.TakeOver(engine.orderToStand(leader)));
     }
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.forkline.replication.GroupName;
 import dev.forkline.replication.Member;
+import dev.forkline.replication.ratis.Owner;
 import dev.forkline.replication.recovery.Roster;
 import dev.forkline.replication.wire.Message;
 import dev.forkline.replication.wire.ReplicaNetwork;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /** One group's calls to other nodes. */
 final class GroupCalls {
   private static final Logger LOG = LoggerFactory.getLogger(GroupCalls.class);
-  private static final long QUICK_MILLIS = 2_000;
+  private static final long QUICK_MILLIS = Owner.LONGEST_ANSWER_MILLIS;
   private static final long BULK_MILLIS = 10_000;
   private static final long SLOW_MILLIS = 60_000;
   private static final int BULK_BYTES = 64 << 10;
@@ -42,6 +43,10 @@ final class GroupCalls {
     this.network = network;
     this.number = number;
     this.electionMillis = electionMillis;
+  }
+
+  long electionMillis() {
+    return electionMillis;
   }
 
   int group() {
@@ -132,7 +137,7 @@ final class GroupCalls {
     }
   }
 
-  private static long clockMillis() {
+  static long clockMillis() {
     return NANOSECONDS.toMillis(System.nanoTime());
   }
 

@@ -52,7 +52,7 @@ final class TrustFilter {
     this.recovery = recovery;
     this.peers = peers;
     this.dir = dir;
-    voting = new Voting(self, this, engine, recovery);
+    voting = new Voting(self, this, engine, recovery, peers.electionMillis());
     steps = new MemberSteps(this, engine);
   }
 

@@ -13,18 +13,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives and asks for votes, as far as the replica's {@link Trust} allows. */
 final class Voting {
+  private static final int TIMEOUTS_FOR_A_RIVAL = 3;
+
   private final String self;
   private final TrustFilter trustFilter;
   private final Engine engine;
   private final ReplicaRecovery recovery;
   private final AtomicReference<@Nullable Campaign> campaign = new AtomicReference<>();
+  private final Rivalry rivalry;
   private @Nullable RequestVoteRequestProto newcomersVote;
 
-  Voting(String self, TrustFilter trustFilter, Engine engine, ReplicaRecovery recovery) {
+  Voting(
+      String self,
+      TrustFilter trustFilter,
+      Engine engine,
+      ReplicaRecovery recovery,
+      long electionMillis) {
     this.self = self;
     this.trustFilter = trustFilter;
     this.engine = engine;
     this.recovery = recovery;
+    rivalry = new Rivalry(TIMEOUTS_FOR_A_RIVAL * electionMillis, GroupCalls::clockMillis);
   }
 
   Message.Reply onVote(RequestVoteRequestProto request) throws IOException {
@@ -69,9 +78,17 @@ final class Voting {
       return refusedVote();
     }
     Engine.Vote vote = engine.onVote(request);
+    if (vote.granted() && request.getPreVote()) {
+      rivalry.supported(termOf(request), outranks(request));
+    }
     // A vote that was being given as the gate shut may be missing from the farewell.
     return new Message.Ballot(
         vote.granted() && !trustFilter.isShut(), vote.term(), recovery.incarnation());
+  }
+
+  private boolean outranks(RequestVoteRequestProto rival) {
+    return !engine.last().reaches(Protos.position(rival.getCandidateLastEntry()))
+        || rival.getServerRequest().getRequestorId().toStringUtf8().compareTo(self) < 0;
   }
 
   /** A candidate votes for itself, so the same rule holds it back. */
@@ -79,8 +96,11 @@ final class Voting {
     if (!mayVote(request)) {
       return refusedVote();
     }
+    if (request.getPreVote()) {
+      return askForPreVote(voter, request);
+    }
     Message.Ballot ballot = ballot(voter, request);
-    if (request.getPreVote() || !ballot.granted()) {
+    if (!ballot.granted()) {
       return ballot;
     }
     int majority = joinCampaign(voter, request.getCandidateTerm());
@@ -89,6 +109,20 @@ final class Voting {
       return ballot;
     }
     throw new IOException(voter.id() + "'s vote came late, or was forgotten");
+  }
+
+  private Message.Ballot askForPreVote(Member voter, RequestVoteRequestProto request)
+      throws IOException {
+    rivalry.beginAsking();
+    try {
+      if (rivalry.givesWay(termOf(request))) {
+        return refusedVote();
+      }
+      Message.Ballot ballot = ballot(voter, request);
+      return ballot.granted() && rivalry.givesWay(termOf(request)) ? refusedVote() : ballot;
+    } finally {
+      rivalry.endAsking();
+    }
   }
 
   private int joinCampaign(Member voter, long term) throws InterruptedIOException {

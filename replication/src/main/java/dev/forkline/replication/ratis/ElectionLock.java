@@ -1,23 +1,27 @@
 package dev.forkline.replication.ratis;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.util.Set;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Has one of Ratis's elections change the term, the vote and the role under the division's lock, as
  * all else does. Ratis 3.3.0 locks an adapter of the division instead (RATIS-2761), so a
- * candidate's own vote could overwrite one that it has just given to a rival.
+ * candidate's own vote could overwrite one that it has just given to a rival. It also lets a {@link
+ * VoteRound} time each round.
  */
 final class ElectionLock {
-  private static final Set<String> CHANGES = Set.of("initElection", "rejected", "changeToLeader");
 
   private final RaftServer.Division division;
   private final Object election;
   private final Object adapter;
+  private volatile VoteRound round = new VoteRound();
 
   private ElectionLock(RaftServer.Division division, Object election) {
     this.division = division;
@@ -48,9 +52,23 @@ final class ElectionLock {
   }
 
   private @Nullable Object on(Method method, Object @Nullable [] args) throws Throwable {
-    if (!CHANGES.contains(method.getName())) {
-      return pass(method, args);
-    }
+    return switch (method.getName()) {
+      case "initElection" -> {
+        round = new VoteRound();
+        yield underLock(method, args);
+      }
+      case "rejected", "changeToLeader" -> underLock(method, args);
+      case "getRandomElectionTimeout" ->
+          round.stretch(
+              (TimeDuration) requireNonNull(pass(method, args)),
+              () -> RatisInternals.isRunning(election));
+      case "requestVote" ->
+          round.ask(() -> (RequestVoteReplyProto) requireNonNull(pass(method, args)));
+      default -> pass(method, args);
+    };
+  }
+
+  private @Nullable Object underLock(Method method, Object @Nullable [] args) throws Throwable {
     synchronized (division) {
       // The election checked this without the lock. Ratis ignores what an ended one throws.
       if (!RatisInternals.isRunning(election)) {

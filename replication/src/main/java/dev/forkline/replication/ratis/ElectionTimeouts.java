@@ -32,6 +32,7 @@ final class ElectionTimeouts implements DivisionProperties {
   private final DivisionInfo info;
   private final LongSupplier syncMillis;
   private final LongSupplier answerMillis;
+  private volatile long forsakenTerm = -1;
   private long seenTerm;
   private int leaderlessTerms;
 
@@ -47,9 +48,17 @@ final class ElectionTimeouts implements DivisionProperties {
   @Override
   public TimeDuration maxRpcTimeout() {
     long millis = Math.max(afterFailedElections(), ANSWERS * answerMillis.getAsLong());
+    if (info.isLeader() && info.getCurrentTerm() != forsakenTerm) {
+      millis = Math.max(millis, fixed.minRpcTimeoutMs() + Owner.LONGEST_ANSWER_MILLIS);
+    }
     return millis > fixed.maxRpcTimeoutMs()
         ? TimeDuration.valueOf(millis, MILLISECONDS)
         : fixed.maxRpcTimeout();
+  }
+
+  /** A leader waits for a majority's answers as long as they may still come, and no longer. */
+  void expectAnswers(long term, boolean mayCome) {
+    forsakenTerm = mayCome ? -1 : term;
   }
 
   private synchronized long afterFailedElections() {

@@ -10,6 +10,8 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
 /** What an {@link Engine} needs from the replica that runs it. Ratis's threads make these calls. */
 public interface Owner {
+  /** A small request that has no answer by then has failed. */
+  long LONGEST_ANSWER_MILLIS = 2_000;
 
   void apply(long index, byte[] entry) throws IOException;
 
@@ -31,6 +33,9 @@ public interface Owner {
 
   /** How long a majority of these members now takes to answer. Must not block. */
   long answerMillis(Roster roster);
+
+  /** Whether a node can be reached by other means than its replicas. Must not block. */
+  boolean hears(String node);
 
   /** Whether catching up must take no more room on this node's disk. */
   boolean isRoomScarce();

@@ -137,6 +137,14 @@ final class RatisInternals {
     }
   }
 
+  /** Has a leader step down if it has not heard a majority in time. Ratis looks once a time-out. */
+  static void checkMajority(RaftServer.Division division) throws IOException {
+    LeaderState leader = leaderState(division);
+    if (leader != null) {
+      call(leader, "checkLeadership");
+    }
+  }
+
   /** Ratis keeps a hand-over that failed at once as pending, and refuses the next (RATIS-2834). */
   static void dropFailedHandOver(RaftServer.Division division) {
     Object transfers = get(division, "transferLeadership");

@@ -43,6 +43,7 @@ final class Sender extends LogAppenderBase {
   private final RaftRpcRequestProto header;
   private volatile @Nullable Thread thread;
   private volatile boolean answering;
+  private volatile boolean lost;
   private volatile long held;
   private volatile boolean reportsAll;
   private volatile @Nullable RaftConfiguration memberOf;
@@ -117,6 +118,11 @@ final class Sender extends LogAppenderBase {
     return answering;
   }
 
+  /** Whether its last request has failed. Until its first has ended, it is not answering either. */
+  boolean isLost() {
+    return lost;
+  }
+
   /** How far the follower's log probably goes. Until it answers, the last leader's word stands. */
   long held() {
     return held;
@@ -137,7 +143,12 @@ final class Sender extends LogAppenderBase {
     try {
       while (isRunning()) {
         long due = System.nanoTime() + heartbeatNanos;
+        long before = held;
         boolean onward = exchange();
+        // One commit often brings the next, which would wait for a slow heartbeat's answer.
+        if (held != before && due - System.nanoTime() < heartbeatNanos / 2) {
+          due = System.nanoTime() + heartbeatNanos / 2;
+        }
         while (isRunning() && !(onward && hasAppendEntries()) && due - System.nanoTime() > 0) {
           LockSupport.parkNanos(due - System.nanoTime());
         }
@@ -239,11 +250,13 @@ final class Sender extends LogAppenderBase {
   private void heard() {
     getFollower().updateLastRpcResponseTime();
     answering = true;
+    lost = false;
     complained = false;
   }
 
   private boolean lostTouch() {
     answering = false;
+    lost = true;
     unpin();
     getFollower().setNextIndex(getRaftLog().getNextIndex()); // Read no entries for the dead.
     return false;
