@@ -8,4 +8,5 @@ Found by the tester of the core.
 - **Tests.** `ConflictTest.aReadThatMeetsARefutedGuessAtItsRequestIsSentAgain` and the next, which failed before.
 - **Cost.** A bad request fails only once its copies have ended.
 - **More of the kind.** A guess that was lost with its worker or leader is covered by [CR4](CR4.md). A 409 is tried again for a `timeout` if any workflow had a guess open at the tool.
-- **Still open.** Another status for another workflow's guess: `ConflictTest.norDoesA400ForIt`. A busy tool always has some guess open, so the rule for a 409 would delay every 404 by a `timeout`. A fix needs the coordinators to compare their open requests, which was not tried.
+- **Other statuses.** A busy tool always has some guess open, so the rule for a 409 would delay every 404 by a `timeout`. Each node now tells the server's ledger a hash of each guessed request, and asks it before a rejection stands. Only a guess with that hash, which was not itself rejected, brings a retry. `GuessedCopyTest` and `ConflictTest.norDoesA400ForIt` show it.
+- **Their cost.** Every rejection of a read stands about 0.2 s later, or 3 s if the ledger's shard has no leader. Reports of format 5 name each guess twice, and once more for each second that it is open. Earlier formats do not ask.

@@ -1,5 +1,6 @@
 package dev.forkline.core.guard;
 
+import dev.forkline.core.guard.servers.GuessedCopy;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
@@ -160,6 +161,14 @@ public interface CallGate {
     default boolean wasCrowdedOut() {
       return false;
     }
+
+    /** For a read that its tool has rejected. */
+    default GuessedCopy copy(long now) {
+      return GuessedCopy.NONE;
+    }
+
+    /** It was crowded out, and has no time to outlast that. Its server gets a rest from guesses. */
+    default void blameGuesses(long now) {}
 
     /** A speculative call turned out to be needed, or not. Called once, before or after the end. */
     void settle(boolean needed, long now);

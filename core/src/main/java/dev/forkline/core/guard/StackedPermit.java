@@ -1,5 +1,6 @@
 package dev.forkline.core.guard;
 
+import dev.forkline.core.guard.servers.GuessedCopy;
 import dev.forkline.core.protocol.Outcome;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,18 @@ final class StackedPermit implements CallGate.Permit {
   @Override
   public boolean wasCrowdedOut() {
     return server != null && server.wasCrowdedOut();
+  }
+
+  @Override
+  public GuessedCopy copy(long now) {
+    return server == null ? GuessedCopy.NONE : server.copy(now);
+  }
+
+  @Override
+  public void blameGuesses(long now) {
+    if (server != null) {
+      server.blameGuesses(now);
+    }
   }
 
   @Override

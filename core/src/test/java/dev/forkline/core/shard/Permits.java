@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.guard.Quota;
 import dev.forkline.core.guard.ToolId;
+import dev.forkline.core.guard.servers.GuessedCopy;
 import dev.forkline.core.protocol.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,8 @@ final class Permits implements CallGate {
   boolean refusingGuesses;
   boolean crowded;
   boolean guessed;
+  boolean blamed;
+  GuessedCopy copy = GuessedCopy.NONE;
   boolean takingRetries = true;
   boolean tookOver;
 
@@ -123,6 +126,16 @@ final class Permits implements CallGate {
     public boolean wasCrowdedOut() {
       failIfBroken();
       return crowded;
+    }
+
+    @Override
+    public GuessedCopy copy(long now) {
+      return copy;
+    }
+
+    @Override
+    public void blameGuesses(long now) {
+      blamed = true;
     }
 
     @Override

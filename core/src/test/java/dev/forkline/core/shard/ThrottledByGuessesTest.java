@@ -26,5 +26,6 @@ class ThrottledByGuessesTest {
     }
 
     assertThat(story.writes).hasSize(1);
+    assertThat(story.permits.blamed).isEqualTo(retryAfterMillis > 3_000);
   }
 }

@@ -24,7 +24,24 @@ public record ServerMail(List<Report> reports, List<View> views) {
       int answered,
       Map<String, Calls> paths,
       @Nullable View memory,
-      @Since(Formats.FIFTH) @Nullable Census census) {}
+      @Since(Formats.FIFTH) @Nullable Census census,
+      @Since(Formats.FIFTH) @Nullable Copies copies) {}
+
+  /**
+   * For the {@link GuessedRequests}. A request is known by a hash, and a call by its gate's count.
+   */
+  @Since(Formats.FIFTH)
+  public record Copies(List<GuessNews> guesses, List<Rejection> rejections) {}
+
+  @Since(Formats.FIFTH)
+  public record GuessNews(long number, int request, boolean open, boolean rejected) {}
+
+  @Since(Formats.FIFTH)
+  public record Rejection(long number, int request, long sentAgoMillis) {}
+
+  /** The answer to a {@link Rejection}. */
+  @Since(Formats.FIFTH)
+  public record Finding(long number, boolean metAGuess) {}
 
   /**
    * The calls that have been answered since a gate's last report.
@@ -81,7 +98,8 @@ public record ServerMail(List<Report> reports, List<View> views) {
       Map<String, PathView> paths,
       @Since(Formats.FIFTH) @Nullable Integer proved,
       @Since(Formats.FIFTH) @Nullable Long askedAt,
-      @Since(Formats.FIFTH) @Nullable Long guessedAgoMillis) {
+      @Since(Formats.FIFTH) @Nullable Long guessedAgoMillis,
+      @Since(Formats.FIFTH) @Nullable List<Finding> findings) {
     /** The highest load at which the server seems to have answered. */
     int shown() {
       return proved == null ? answered : Math.max(answered, proved);
@@ -101,7 +119,8 @@ public record ServerMail(List<Report> reports, List<View> views) {
           paths,
           proved,
           askedAt,
-          guessedAgoMillis);
+          guessedAgoMillis,
+          findings);
     }
   }
 

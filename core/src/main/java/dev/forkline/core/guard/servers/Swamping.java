@@ -24,8 +24,14 @@ final class Swamping {
       share -= share / RECENT_CALLS;
     } else if (outcome instanceof Outcome.Unknown && tookMillis >= SLOW_MILLIS) {
       share += (1 - share) / RECENT_CALLS;
-      until = share > SHARE ? now + LASTS_MILLIS : until;
+      if (share > SHARE) {
+        begin(now);
+      }
     }
+  }
+
+  void begin(long now) {
+    until = now + LASTS_MILLIS;
   }
 
   boolean lasts(long now) {

@@ -64,6 +64,10 @@ public final class ReadCall implements Outlook.Call {
   private @Nullable ReadResult result;
   private @Nullable SuspectRejection suspect;
   private @Nullable JsonNode view;
+
+  /** Set once, since guesses at its request may never cease. */
+  private long guessGoneBy = Long.MAX_VALUE;
+
   private int unsent;
   private boolean inTurn;
   private boolean retired;
@@ -380,6 +384,14 @@ public final class ReadCall implements Outlook.Call {
     return Math.min(sentBy + limits.timeoutMillis(), reads.patientUntil(sentBy));
   }
 
+  /**
+   * Another's guess runs for the tool's own time, which only an optional step need not wait out.
+   */
+  private long awaitsGuessUntil(long metAt) {
+    long millis = isOptional() ? limits.timeoutMillis() : limits.tool().timeoutMillis();
+    return Math.min(metAt + millis, reads.patientUntil(metAt));
+  }
+
   private boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
     long now = context.now();
     long lostAt = reads.lostTrackAt(tool);
@@ -388,9 +400,7 @@ public final class ReadCall implements Outlook.Call {
     }
     long lastNewsAt = rejected.sentAt - NEWS_OF_GUESSES_MILLIS;
     if (conflict && context.node.gate().hadGuessesSince(target(), lastNewsAt)) {
-      // That guess runs for the tool's own time, which only an optional step need not wait out.
-      long millis = isOptional() ? limits.timeoutMillis() : limits.tool().timeoutMillis();
-      attempts.mayHaveGuessedCopyUntil(Math.min(now + millis, reads.patientUntil(now)));
+      attempts.mayHaveGuessedCopyUntil(awaitsGuessUntil(now));
     }
     return attempts.mayBeForACopy(rejected, conflict);
   }
@@ -493,11 +503,26 @@ public final class ReadCall implements Outlook.Call {
     switch (suspect.judge(step, limits, context.now())) {
       case WAIT -> {}
       case SEND_AGAIN -> suspect = null;
+      case BACK_OFF -> outlastGuess(suspect);
       case STANDS -> {
         end(suspect.result());
         reads.wake();
       }
     }
+  }
+
+  private void outlastGuess(SuspectRejection met) {
+    long now = context.now();
+    suspect = null;
+    if (inTurn) {
+      guessGoneBy = Math.min(guessGoneBy, awaitsGuessUntil(now));
+    }
+    if (met.rejected.sentAt >= guessGoneBy) {
+      end(met.result());
+    } else {
+      retries.awaitCopy(met.rejected.id, Math.max(now + 1, guessGoneBy), now);
+    }
+    reads.wake();
   }
 
   /** The budget is the serial run's: no guess, and no call ahead of its turn, is charged to it. */
@@ -538,8 +563,19 @@ public final class ReadCall implements Outlook.Call {
     Pause pause = Pause.in(outcome);
     if (pause != null && reads.isToCome(version)) {
       reads.pauses.note(attempt, tool, pause, originOf(attempt));
+      if (attempt.wasCrowdedOut() && isTooLongOnlyForItsDeadline(pause)) {
+        requireNonNull(attempt.permit).blameGuesses(context.now());
+      }
       reads.wake();
     }
+  }
+
+  private boolean isTooLongOnlyForItsDeadline(Pause pause) {
+    if (!inTurn || retired) {
+      return false;
+    }
+    long excess = pause.endsAt(context.now()) - retries.endsAt(context.now());
+    return excess > spareMillis() && excess <= ReadRetries.CROWDED_MILLIS;
   }
 
   private Origin originOf(ReadAttempt refused) {
