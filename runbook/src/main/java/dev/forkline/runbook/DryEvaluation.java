@@ -15,11 +15,14 @@ import dev.forkline.runbook.expression.Foresight.Wanted;
 import dev.forkline.runbook.expression.KeyBindings;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -36,6 +39,13 @@ final class DryEvaluation {
   private final boolean knowsInput;
   private final OutputCheck.Callee callee;
   private final Runbook runbook;
+
+  /** The steps that the output on trial has skipped, or left with no item. */
+  private final Set<String> emptied = new HashSet<>();
+
+  /** Whether no later reply can keep the place that is being evaluated from running. */
+  private boolean isReached = true;
+
   private Scope scope;
   private @Nullable String failure;
 
@@ -67,6 +77,7 @@ final class DryEvaluation {
     if (!ended) {
       site("the runbook's output", count).fill(runbook.outputTemplate());
     }
+    isReached = false;
     runbook.notices().forEach(notice -> site("a notice", count).fill(notice.argsTemplate()));
     return failure;
   }
@@ -78,8 +89,13 @@ final class DryEvaluation {
     Boolean runs = condition == null ? Boolean.TRUE : site.test(condition);
     if (Boolean.FALSE.equals(runs)) {
       scope = scope.with(step.index(), NullNode.getInstance());
+      if (site.anyReadOutput) {
+        emptied.add(step.id());
+      }
       return false;
     }
+    boolean wasReached = isReached;
+    isReached &= runs != null;
     Site fields = site(site.name, step.index());
     switch (step.action()) {
       case Action.Call call -> fields.fill(step, call);
@@ -92,6 +108,7 @@ final class DryEvaluation {
     if (step.poll() != null) {
       var _ = site.test(step.poll().until());
     }
+    isReached = wasReached && !step.isEnd();
     return runs != null && step.isEnd();
   }
 
@@ -134,6 +151,10 @@ final class DryEvaluation {
           forEach == null ? null : attempt(forEach.expressions(), wanted, _ -> list(forEach));
       hasIndex = items != null;
       itemIsOfOutput = hasIndex && readOutput;
+      if (items != null && items.isEmpty() && itemIsOfOutput && isReached) {
+        scope = scope.with(step.index(), items);
+        emptied.add(step.id());
+      }
       if (forEach != null && items == null) {
         items = triedItems(forEach);
         itemIsOfOutput = items != null;
@@ -212,11 +233,14 @@ final class DryEvaluation {
             new Template.Items(items.stream().map(this::filled).toList()).render(this);
         case Template.Value value -> sketch(value);
         case Template.Text text -> {
-          boolean isWhole = true;
-          for (Expression part : text.expressions()) {
-            isWhole &= valueOrGap(new Template.Text(List.of("-", ""), List.of(part))).isTextual();
+          var known = new ArrayList<>(List.of(text.pieces().getFirst()));
+          for (int i = 0; i < text.expressions().size(); i++) {
+            JsonNode part =
+                valueOrGap(new Template.Text(List.of("-", ""), List.of(text.expressions().get(i))));
+            String before = part.isTextual() ? known.removeLast() + part.asText().substring(1) : "";
+            known.add(before + text.pieces().get(i + 1));
           }
-          yield isWhole ? valueOrGap(text) : OpenArgs.GAP;
+          yield known.size() == 1 ? valueOrGap(text) : OpenArgs.textWithGaps(known);
         }
       };
     }
@@ -285,7 +309,11 @@ final class DryEvaluation {
         metUnknown = true;
         throw new ExpressionException("it is not known yet");
       }
-      readOutput |= isTried(access);
+      readOutput |=
+          isTried(access)
+              || (isReached
+                  && access.variable() == Variable.STEPS
+                  && emptied.contains(access.member()));
       return values.follow(access);
     }
 

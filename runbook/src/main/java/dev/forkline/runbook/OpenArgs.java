@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.expression.AccessPath;
 import java.util.List;
 import java.util.Optional;
@@ -18,11 +19,19 @@ final class OpenArgs {
 
   private static final JsonNode STAND_INS = Json.parse("[\"1\", 1, true, [], {}]").tree();
 
+  private record TextWithGaps(List<String> known) {}
+
   private OpenArgs() {}
+
+  /** It has a gap between each two of these. */
+  static JsonNode textWithGaps(List<String> known) {
+    return new POJONode(new TextWithGaps(known));
+  }
 
   /**
    * An objection that is no gap's fault: it is the same, word for word, whatever fills them, and
-   * names no argument that has one.
+   * names no argument that has one. Or else it comes with the known parts of texts, whatever fills
+   * their gaps, and goes without them.
    */
   static Optional<String> objection(JsonNode args, Function<Json, @Nullable String> tool) {
     if (!args.isObject()) {
@@ -32,11 +41,15 @@ final class OpenArgs {
       List<Optional<String>> heard =
           STAND_INS
               .valueStream()
-              .map(standIn -> Json.of(filled(args, standIn), Limits.MAX_ARGS_BYTES))
+              .map(standIn -> Json.of(filled(args, standIn, true), Limits.MAX_ARGS_BYTES))
               .map(whole -> Optional.ofNullable(tool.apply(whole)))
               .distinct()
               .toList();
-      return heard.getFirst().filter(why -> heard.size() == 1 && !namesAGap(why, args));
+      Json bare = Json.of(filled(args, STAND_INS.get(0), false), Limits.MAX_ARGS_BYTES);
+      boolean isOfTexts = heard.stream().allMatch(Optional::isPresent) && tool.apply(bare) == null;
+      return heard
+          .getFirst()
+          .filter(why -> isOfTexts || (heard.size() == 1 && !namesAGap(why, args)));
     } catch (IllegalArgumentException tooLarge) {
       return Optional.empty();
     }
@@ -67,17 +80,22 @@ final class OpenArgs {
     return part.isPojo() || part.valueStream().anyMatch(OpenArgs::hasGap);
   }
 
-  private static JsonNode filled(JsonNode part, JsonNode standIn) {
+  private static JsonNode filled(JsonNode part, JsonNode standIn, boolean withKnown) {
+    if (withKnown
+        && part instanceof POJONode gap
+        && gap.getPojo() instanceof TextWithGaps(var known)) {
+      return TextNode.valueOf(String.join(standIn.asText(), known));
+    }
     if (!hasGap(part)) {
       return part;
     }
     if (part.isArray()) {
       return JsonNodeFactory.instance
           .arrayNode()
-          .addAll(part.valueStream().map(item -> filled(item, standIn)).toList());
+          .addAll(part.valueStream().map(item -> filled(item, standIn, withKnown)).toList());
     }
     ObjectNode object = JsonNodeFactory.instance.objectNode();
-    part.forEachEntry((key, member) -> object.set(key, filled(member, standIn)));
+    part.forEachEntry((key, member) -> object.set(key, filled(member, standIn, withKnown)));
     return part.isObject() ? object : standIn;
   }
 }

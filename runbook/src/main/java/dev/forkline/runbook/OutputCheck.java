@@ -7,6 +7,7 @@ import dev.forkline.runbook.expression.Trails;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,6 +42,11 @@ public final class OutputCheck {
               .boxed()
               .collect(Collectors.toMap(call -> call, earlier::get)),
           other -> other > row);
+    }
+
+    /** Those rows get the same reply. */
+    public Place sharedWith(Set<Integer> rows) {
+      return new Place(row, settled, isOpen.and(other -> !rows.contains(other)));
     }
   }
 

@@ -211,6 +211,30 @@ class OutputCheckTest {
   }
 
   @Test
+  void theKnownPartOfATextIsPutToItsTool() {
+    Runbook runbook =
+        runbook(
+            "steps: [%s, %s, {id: z, tool: t, args: {to: '${{ steps.w }}-${{ steps.l.team }}'}}]"
+                .formatted(WRITE, LATER));
+    var check =
+        OutputCheck.ofAnyWorkflow(
+            runbook,
+            runbook.steps().getFirst(),
+            (_, args) -> args.toString().contains("/") ? "args.to has a slash" : null);
+
+    assertThat(check.flawOf(Json.parse("\"OPS/42\""))).endsWith("has a slash");
+    assertThat(check.flawOf(Json.parse("\"OPS-42\""))).isNull();
+  }
+
+  @Test
+  void aSkippedStepMayBeReadBehindAConditionThatIsNotKnownYet() {
+    String runbook =
+        "steps: [%s, %s, {id: q, tool: t, if: steps.w > 0}, {id: z, tool: t, if: steps.l.ok, args: {a: '${{ steps.q.team }}'}}]";
+
+    assertThat(flaw(runbook.formatted(WRITE, LATER), "0")).isNull();
+  }
+
+  @Test
   void whatNothingReadsMayBeNull() {
     assertThat(flaw("steps: [%s, %s]".formatted(WRITE, LATER), "null")).isNull();
   }

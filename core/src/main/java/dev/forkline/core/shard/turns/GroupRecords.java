@@ -238,6 +238,12 @@ final class GroupRecords {
       return parts.outputCheck(
           step, scope, new OutputCheck.Place(place, settled, row -> row < 0 || !over.get(row)));
     }
+    for (int other = 0; other < place; other++) {
+      if (!members.get(other).hasCall()) {
+        Step member = group.stepAt(other);
+        scope = scope.with(member.index(), member.view(Json.NULL));
+      }
+    }
     for (int other : IntStream.range(0, others).filter(known).toArray()) {
       Step member = group.stepAt(other);
       scope =

@@ -14,8 +14,10 @@ import dev.forkline.runbook.ItemRows;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.OutputCheck;
+import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -136,7 +138,20 @@ final class WriteTurn implements Turn, WriteInTurn {
   public OutputCheck outputCheck() {
     List<ItemRows.Row> earlier =
         host.prefix().stored().load(done()).stream().map(StepRecorder::row).toList();
-    return parts.outputCheck(step, host.prefix().scope(), new OutputCheck.Place(row(), earlier));
+    Scope scope = host.prefix().scope();
+    // A later item with the same key will get this very output.
+    var twins = new HashSet<Integer>();
+    if (step.isForEach()
+        && step.evaluate(scope) instanceof Demand.Calls all
+        && earlier.size() < all.items().size()) {
+      String key = all.items().get(earlier.size()).sharedKey();
+      for (int call = earlier.size(); key != null && call < all.items().size(); call++) {
+        if (key.equals(all.items().get(call).sharedKey())) {
+          twins.add(rowOf(call));
+        }
+      }
+    }
+    return parts.outputCheck(step, scope, new OutputCheck.Place(row(), earlier).sharedWith(twins));
   }
 
   @Override
