@@ -5,6 +5,7 @@ public final class CatalogLimits {
   public static final int MAX_NAMESPACES = 100_000;
   public static final int MAX_DELETED_NAMESPACES = 250_000;
   public static final int MAX_TOKENS = 200_000;
+  static final int MAX_NAMESPACE_TOKENS = MAX_TOKENS * 4 / 5;
   static final int MAX_SERVER_LIMITS = 10_000;
 
   /** Tools in a namespace, and runbooks too. */

@@ -244,6 +244,13 @@ final class Edit {
       throw Refusal.conflict(
           "A cluster holds at most %d tokens. Revoke some.".formatted(CatalogLimits.MAX_TOKENS));
     }
+    int share = CatalogLimits.MAX_NAMESPACE_TOKENS;
+    if (tokens.size() >= share
+        && create.namespace() != null
+        && command.follows(Formats.FIFTH)
+        && tokens.in(create.namespace()).size() >= share) {
+      throw Refusal.conflict("A namespace holds at most %d tokens. Revoke some.".formatted(share));
+    }
     var token =
         new Token(
             name,
