@@ -2,9 +2,11 @@ package dev.forkline.worker;
 
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.WorkerState;
+import dev.forkline.worker.pool.GatewayContact;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a draining worker may exit. A leader may have logged an intent that names this
@@ -19,22 +21,18 @@ final class Drain {
 
   private static final long GIVE_UP_MILLIS = 60_000;
 
-  /**
-   * A leader hears a pool's worker before it lets each write leave, and takes the write back if it
-   * does not. So that worker need only outlast an election, for an intent whose leader has just
-   * died.
-   */
-  private static final long POOL_MILLIS = 3_000;
-
   private final long beganAt;
-  private final boolean pooled;
+
+  /** Null unless it is a pool's worker. */
+  private final @Nullable GatewayContact gateway;
+
   private final Set<String> answered = new HashSet<>();
   private final BitSet clearShards = new BitSet();
   private int shardCount;
   private long busyAt;
 
-  Drain(long now, boolean pooled) {
-    this.pooled = pooled;
+  Drain(long now, @Nullable GatewayContact gateway) {
+    this.gateway = gateway;
     beganAt = now;
 
     busyAt = now;
@@ -56,12 +54,13 @@ final class Drain {
 
   /** A shard that is stalled may still commit an intent, however long ago it was logged. */
   boolean isClean(WorkerState state, Coordinators coordinators, long now) {
+    if (gateway != null) {
+      return state.isSettled() && gateway.mayLeave(beganAt, now);
+    }
     boolean allClear =
-        pooled
-            ? now - beganAt >= POOL_MILLIS
-            : shardCount > 0
-                && clearShards.cardinality() >= shardCount
-                && (answered.containsAll(coordinators.linked()) || now - beganAt >= ANSWER_MILLIS);
+        shardCount > 0
+            && clearShards.cardinality() >= shardCount
+            && (answered.containsAll(coordinators.linked()) || now - beganAt >= ANSWER_MILLIS);
     return state.isSettled() && (allClear || coordinators.unlinkedForMillis(now) >= ALONE_MILLIS);
   }
 }
