@@ -132,6 +132,22 @@ class CommandsTest {
   }
 
   @Test
+  void aSenderHasNotStoppedWhileItsDaemonMayBeMakingItsWrite() throws IOException {
+    site.start(
+        """
+        (setsid bash -c 'echo $$ >daemon; exec sleep 600' &>/dev/null </dev/null &)
+        until [ -s daemon ] && grep -q sleep /proc/$(<daemon)/comm; do sleep 0.05; done; exit 1""",
+        "effect: write, run: [./it]");
+    String id = site.submit("effect: write");
+    assertThat(site.runs("daemon")).isTrue();
+
+    assertThat(site.team.settled(id).at("/in_doubt/sender_stopped").toString()).isEqualTo("false");
+
+    ProcessHandle.of(Long.parseLong(site.awaitLine("daemon"))).orElseThrow().destroyForcibly();
+    site.awaitSenderStopped(id);
+  }
+
+  @Test
   void aProcessThatASuccessLeavesMayGoOnPrinting() throws IOException {
     site.start(
         """

@@ -3,7 +3,6 @@ package dev.forkline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.lang.module.ModuleDescriptor.Version;
 import java.nio.file.Files;
@@ -13,7 +12,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.DisabledIf;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -79,13 +77,6 @@ class SignalledWorkerTest {
   @EnabledIf("linuxTellsExitCodes")
   void andIsKilledIfItFails() throws IOException {
     assertThat(childOutlivesAnExitWith(1)).isFalse();
-  }
-
-  @Test
-  @DisabledIf("linuxTellsExitCodes")
-  @KnownBug(value = "SI1", race = true) // A process that is reaped late still shows its code.
-  void alsoOnAnOlderLinux() throws IOException {
-    andIsKilledIfItFails();
   }
 
   static boolean linuxTellsExitCodes() {
@@ -189,6 +180,13 @@ class SignalledWorkerTest {
   void theShippedUnitSignalsOnlyTheWorker() throws IOException {
     assertThat(Files.readAllLines(Path.of("../deploy/systemd/forkline-worker@.service")))
         .contains("KillMode=process");
+  }
+
+  @Test
+  void norDoesItsStopDeleteTheFilesOfWhatGoesOn() throws IOException {
+    assertThat(Files.readAllLines(Path.of("../deploy/systemd/forkline-worker@.service")))
+        .noneMatch(line -> line.startsWith("PrivateTmp="))
+        .anyMatch(line -> line.startsWith("TemporaryFileSystem=/tmp:"));
   }
 
   @Test

@@ -19,12 +19,17 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a worker's commands, each at most as many times at once as its owner says. */
 public final class Commands implements AutoCloseable {
   private static final int SHOWN_ERROR_CHARS = 380;
+  private static final long EXIT_MILLIS = 1_000;
+  private static final Logger LOG = LoggerFactory.getLogger(Commands.class);
 
   private final LongSupplier clock;
   private final Set<KeptPipes> kept = ConcurrentHashMap.newKeySet();
@@ -71,6 +76,27 @@ public final class Commands implements AutoCloseable {
     String said =
         verdicts.quote(errors.substring(Math.max(0, errors.length() - SHOWN_ERROR_CHARS)));
     return "the command exited with " + code + (said.isEmpty() ? "" : ": " + said);
+  }
+
+  /**
+   * A leader takes a write's outcome for the end of its sender. A daemon, or an older process of a
+   * server, may still be making it, but cannot be killed, since other writes may depend on it. Null
+   * if the outcome is reported later, once those have {@code stopped}.
+   */
+  static @Nullable Outcome onceStopped(
+      Outcome.Unknown unknown, CompletableFuture<Boolean> stopped, CommandOrder order) {
+    if (stopped.copy().completeOnTimeout(false, EXIT_MILLIS, TimeUnit.MILLISECONDS).join()) {
+      return unknown;
+    }
+    LOG.warn(
+        "Step {} of {} is in doubt, and a process that its command has left may still be making it: {}",
+        order.call().step(),
+        order.call().workflow().id(),
+        unknown.reason());
+    order.sending().outlivedProgram(unknown.reason());
+    Consumer<Outcome> report = order.report(); // The order's arguments are not kept.
+    var _ = stopped.thenRun(() -> report.accept(unknown));
+    return null;
   }
 
   /** Waits until the worker has room for so much more of the call's reply. */

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * dies. No byte passes through it, so its own death harms no call.
  */
 final class Keeper {
+  static final String JVM = System.getProperty("java.home") + "/bin/java";
+
   private static final Path UPTIME = Path.of("/proc/uptime");
 
   private final Process process;
 
   /** Returns once it holds them. */
-  Keeper(PipeEnd output, PipeEnd errors, @Nullable PipeEnd input) throws IOException {
+  Keeper(String jvm, PipeEnd output, PipeEnd errors, @Nullable PipeEnd input) throws IOException {
     String script = Resources.toString(Resources.getResource(Keeper.class, "keeper.sh"), US_ASCII);
     var builder =
         new ProcessBuilder(
@@ -35,7 +37,7 @@ final class Keeper {
     // They are meant for the worker, and may name an agent's port.
     environment.keySet().removeIf(name -> name.matches(".*JAVA.*_OPTIONS"));
     // In its arguments, these would let a kill of the worker by name find it too.
-    environment.put("JVM", System.getProperty("java.home") + "/bin/java");
+    environment.put("JVM", jvm);
     environment.put("CLASSPATH", System.getProperty("java.class.path"));
     environment.put("MAIN", KeeperMain.class.getName());
     process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
@@ -58,13 +60,16 @@ final class Keeper {
     if (dueAt != null && will.tree() != null) {
       double uptime = Double.parseDouble(Files.readString(UPTIME).split(" ", 2)[0]);
       until =
-          will.tree().leader().pid() + " " + (long) (uptime + (dueAt - System.nanoTime()) / 1e9);
+          will.tree().leader().pid()
+              + " "
+              + (long) (100 * uptime + (dueAt - System.nanoTime()) / 1e7);
     }
     say(
         String.join(
             " ",
             String.valueOf(will.hasInput()),
             until,
+            String.valueOf(will.wish() instanceof Will.AwaitExit),
             will.asWord(),
             program == null ? "" : program.path()));
   }

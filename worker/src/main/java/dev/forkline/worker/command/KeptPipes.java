@@ -138,6 +138,7 @@ final class KeptPipes implements AutoCloseable {
   private Keeper newKeeper(Will first) throws IOException {
     var next =
         new Keeper(
+            Keeper.JVM,
             outputPipe.reading(),
             errorPipe.reading(),
             inputPipe != null && first.hasInput() ? inputPipe.writing() : null);

@@ -47,6 +47,16 @@ record ProcessEntry(Identity id, int parent, int session, boolean stopped) {
     }
   }
 
+  /** Whether it began with this {@code NAME=value}. False also if that cannot be seen. */
+  boolean hasVariable(String assignment) {
+    try {
+      String all = Files.readString(Path.of("/proc/" + id.pid + "/environ"), ISO_8859_1);
+      return ("\0" + all).contains("\0" + assignment + "\0");
+    } catch (IOException unknown) {
+      return false;
+    }
+  }
+
   boolean readsAFile() {
     return Files.isRegularFile(Path.of("/proc/" + id.pid + "/fd/0"));
   }

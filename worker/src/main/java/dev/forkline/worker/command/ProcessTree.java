@@ -78,6 +78,14 @@ record ProcessTree(
     return gone;
   }
 
+  /** The same for those that have left both its session and their parents, but kept a variable. */
+  CompletableFuture<Boolean> whenDaemonsAreGone(String assignment) {
+    List<ProcessEntry> daemons =
+        new ProcessTable()
+            .where(it -> it.id().startedAt() >= leader.startedAt() && it.hasVariable(assignment));
+    return daemons.isEmpty() ? CompletableFuture.completedFuture(true) : with(daemons).whenGone();
+  }
+
   /** Also keeps those that have ended, since their sessions may go on. */
   ProcessTree withAllThatRuns() {
     return with(members(new ProcessTable(), own));

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ProgramCall {
   private static final String HELD_OPEN =
       "the command has exited, but a process that it started kept its output open until the time-out";
+  private static final String KEY_VARIABLE = "FORKLINE_IDEMPOTENCY_KEY";
   private static final long LAST_OUTPUT_MILLIS = 1_000;
 
   private final CommandConfig command;
@@ -46,7 +47,9 @@ final class ProgramCall {
     verdicts = order.verdicts();
   }
 
-  Outcome make(Map<String, String> environment, Set<KeptPipes> kept) throws InterruptedException {
+  /** Null if it will report the outcome itself, later. */
+  @Nullable Outcome make(Map<String, String> environment, Set<KeptPipes> kept)
+      throws InterruptedException {
     ProcessSession session;
     try (var args = new InputFile(order.call().args())) {
       var pipes = new KeptPipes(kept, false, new Will.AwaitExit(time.dueAtNanos()));
@@ -58,7 +61,12 @@ final class ProgramCall {
     } catch (IOException e) {
       return Commands.unstarted(verdicts, e);
     }
-    return follow(session);
+    Outcome outcome = follow(session);
+    if (outcome instanceof Outcome.Unknown unknown && verdicts.write()) {
+      String mark = KEY_VARIABLE + "=" + order.call().idempotencyKey();
+      return Commands.onceStopped(unknown, session.tree.whenDaemonsAreGone(mark), order);
+    }
+    return outcome;
   }
 
   private Outcome follow(ProcessSession session) throws InterruptedException {
@@ -94,7 +102,7 @@ final class ProgramCall {
       all.put("FORKLINE_SPECULATIVE", "true");
     }
     if (call.idempotencyKey() != null) {
-      all.put("FORKLINE_IDEMPOTENCY_KEY", call.idempotencyKey());
+      all.put(KEY_VARIABLE, call.idempotencyKey());
     }
     return all;
   }

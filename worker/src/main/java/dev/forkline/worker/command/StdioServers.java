@@ -17,14 +17,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Calls one command's MCP servers, and keeps them between calls, since they are slow to start. */
 final class StdioServers {
-  private static final Logger LOG = LoggerFactory.getLogger(StdioServers.class);
   private static final Executor WHEN_UNUSED =
       CompletableFuture.delayedExecutor(5, TimeUnit.MINUTES, ProcessSession.PIPES);
 
@@ -83,30 +79,8 @@ final class StdioServers {
       }
     }
     return outcome instanceof Outcome.Unknown unknown && order.verdicts().write()
-        ? onceStopped(unknown, server, order)
+        ? Commands.onceStopped(unknown, server.whenStopped(), order)
         : outcome;
-  }
-
-  /**
-   * A leader takes a write's outcome for the end of its sender. An older process may be a helper
-   * that is still making it, but cannot be killed, since it may as well be an earlier write's
-   * service.
-   */
-  private static @Nullable Outcome onceStopped(
-      Outcome.Unknown unknown, StdioServer server, CommandOrder order) {
-    CompletableFuture<Boolean> stopped = server.whenStopped();
-    if (stopped.copy().completeOnTimeout(false, EXIT_MILLIS, TimeUnit.MILLISECONDS).join()) {
-      return unknown;
-    }
-    LOG.warn(
-        "Step {} of {} is in doubt, and an older process of its MCP server may still be making it: {}",
-        order.call().step(),
-        order.call().workflow().id(),
-        unknown.reason());
-    order.sending().outlivedProgram(unknown.reason());
-    Consumer<Outcome> report = order.report(); // The order's arguments are not kept.
-    var _ = stopped.thenRun(() -> report.accept(unknown));
-    return null;
   }
 
   private StdioServer start() throws IOException {
