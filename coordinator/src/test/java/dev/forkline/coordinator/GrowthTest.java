@@ -1,5 +1,7 @@
 package dev.forkline.coordinator;
 
+import java.util.Map;
+import dev.forkline.runbook.ToolEffect;
 import static dev.forkline.coordinator.TestCluster.key;
 import static dev.forkline.coordinator.TestCluster.submission;
 import static dev.forkline.coordinator.TestCluster.untilNot;
@@ -38,7 +40,14 @@ class GrowthTest {
   @Test
   void idsKeysApprovalsAndOpenWritesKeepTheirPromisesThroughTwoGrowths() throws IOException {
     try (var cluster = TestCluster.start(directory, 3, 2)) {
-      run(cluster, "first", "page-once");
+      // One key alone may stay in its shard.
+      cluster.defineRunbook(
+          "page-by-number",
+          """
+          {"id": "page", "tool": "page",
+           "idempotency_key": "${{ workflow.id.split('-')[1] }}", "idempotency_window": "1h"}""",
+          Map.of("page", ToolEffect.WRITE));
+      runMany(cluster, "first-", "page-by-number").forEach(id -> assertPagedOnce(cluster, id));
       List<String> ended = runMany(cluster, "ended", "page");
       List<String> parked = runMany(cluster, "parked", "ask-first");
       List<Summary> listed = list(cluster);
@@ -65,7 +74,7 @@ class GrowthTest {
         cluster.ask(new Request.Decide(key(id), "ok", true, "", "test"));
         assertPagedOnce(cluster, id);
       }
-      assertThat(runMany(cluster, "sharing", "page-once"))
+      assertThat(runMany(cluster, "sharing-", "page-by-number"))
           .allMatch(id -> cluster.tools.pages(id) == 0);
     }
   }
