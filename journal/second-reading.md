@@ -69,3 +69,5 @@ Of these, promise 4 now names `doubts`, and the README names ON1's cost. CO1 has
 | KN32 | Judged now, by `PostscriptRules`. A notice's `status` and `error` are not. |
 | KN33 | The case reaches its start again if its workers hold the cluster's token, and held in 1 run of 1. |
 | KN44 | A workflow that sees a tool move has a test, which fails without its rule. With conditions negated by PIT, each of the 40 tests of `LabellingTest`, `PositionalTest`, `GrowthStagesTest` and core's `PreparationTest` failed at least once. **The planner's and the ticks' were not tried.** |
+
+[KN30](bugs/KN30.md), [KN31](bugs/KN31.md), [KN32](bugs/KN32.md) and [KN44](bugs/KN44.md) were followed up afterwards.

@@ -30,7 +30,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | | Two of `MembershipTest` | Races in their set-up. Mended. |
 | | `ENTRIES_NEVER_CHANGE` | The rule forbade a doubt of a failed workflow's notice. Changed. |
 | | `OnCallTest`, `RotationTest`: no answer at the start | **Not traced**: their nodes' logs were not kept. [Slow answers](bugs/slow-answers.md) could keep a cluster from starting. |
-| | All three fault runs: `NO_STALL`, `REAL_FAILURE` on time-outs, and a doubt for a worker that "cannot be reached" | The doubt was [a bug](bugs/deaf-leader.md), and is mended. The stalls are [KN12](bugs/KN12.md). The time-outs were real, at the rig's own starved tools, and the rule knows no such failure. One run also broke `NODES_RECOVER`, `KNOWN_ANSWERS` and two rules under Leads. |
+| | All three fault runs: `NO_STALL`, `REAL_FAILURE` on time-outs, and a doubt for a worker that "cannot be reached" | The doubt was [a bug](bugs/deaf-leader.md), and is mended. The stalls are [KN12](bugs/KN12.md). The time-outs were real, at the rig's own starved tools, and the rule knows no such failure. One run also broke `NODES_RECOVER`, `KNOWN_ANSWERS` and [two rules that were wrong](bugs/starved-tools.md). |
 | | `RandomFaultsTest`, seeds 101 and 105: no lasting leader | [One cause](bugs/slow-answers.md) is mended. |
 | CI, c55b2819, stopped early | Lint | Mended |
 | | `WorkerTokenTest` | By reading, it took the worker that had just ended for its successor. It now waits for the new token. |
@@ -61,8 +61,6 @@ On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each p
 
 Those about writes are [followed up](leads-of-writes.md).
 
-- Seen once, on starved tools: `GUESS_IS_MARKED`. A read that follows a failed optional step was sent unmarked, and that step was then committed as completed. A leader that lost its term before it had committed the failure would explain it.
-- Seen in that run: `CANCEL_STOPS_WRITES`. Three copies of a notice were noted within 2 s of a cancel's answer, and each got 200. They look like earlier attempts that waited in the starved tool, but the record cannot show when they were released.
 - Seen in a unit test: a workflow guesses again after a `wait`, though it has seen a tool change pool. By reading, a guess could then echo the old pool's value to the new one.
 - Read: `Engine.trimLog` takes the whole log for held if its leader steps down between two lines. An absent replica then needs a snapshot.
 - Read: a `never_guess` path cannot name a key with a dot, and then marks nothing. A shared key has only its sender's window, though a sharer declares a longer one.

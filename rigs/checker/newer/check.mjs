@@ -8,6 +8,7 @@ import { argumentsOf, isWrite, millis, RUNBOOKS, TOOLS, valueAt } from "./worklo
 
 /** What the documents allow for a reply to travel, and for two coordinators' clocks to differ. */
 const [DELIVERY, CLOCKS] = [1000, 400];
+const [MINUTE, SHORTEST_TIMEOUT] = [60_000, 600];
 const nameOf = ({ ns, wf }) => `${ns}/${wf}`;
 const least = (list, of) => list.reduce((low, item) => Math.min(low, of(item)), Infinity);
 const countOf = (state) => (state.steps_from ?? 0) + state.steps.length;
@@ -42,6 +43,7 @@ export function checkNewer(record, rule, history) {
     finals,
     callsOf: groupBy(calls, nameOf),
     eventsOf: groupBy(events, nameOf),
+    extrasAt: groupBy(guessesAndHedges(calls), ({ tool }) => TOOLS[tool].server),
     byKey: groupBy(
       calls.filter(({ key }) => key),
       ({ key }) => key,
@@ -518,7 +520,32 @@ export function stallsBefore(name, attempts, history) {
   });
 }
 
-function failure({ rule, history }, { name, final, own, tries }, step, entry, next, turn) {
+/** A hedge has no mark. It comes while its first attempt is open, and sooner than any step's time-out. */
+function guessesAndHedges(calls) {
+  const reads = groupBy(
+    calls.filter(({ key }) => !key),
+    (call) => `${nameOf(call)}/${call.step}/${canon(call.args)}`,
+  );
+  const isHedge = (call, first) => first && call.arrived < Math.min(first.replied, first.arrived + SHORTEST_TIMEOUT);
+  return [...reads.values()].flatMap((list) => list.filter((call, i) => call.guess || isHedge(call, list[i - 1])));
+}
+
+/**
+ * For each attempt, the time so far that used none of retry_for: for up to a minute, that of each 429 that came within a
+ * minute after one of its server's guesses and hedges.
+ */
+export function sparedBefore(attempts, extras) {
+  let [sum, until] = [0, Infinity];
+  return attempts.map((call, i) => {
+    const { status, arrived, replied } = attempts[i - 1] ?? {};
+    if (status !== 429 || replied > until) return sum;
+    if (!extras.some((extra) => extra.arrived <= replied && arrived <= extra.replied + MINUTE)) return sum;
+    until = Math.min(until, replied + MINUTE + DELIVERY);
+    return (sum += call.arrived - arrived);
+  });
+}
+
+function failure({ rule, history, extrasAt }, { name, final, own, tries }, step, entry, next, turn) {
   const attempts = own.filter((call) => call.step === step.id);
   const index = final.steps.indexOf(entry);
   const marked =
@@ -550,13 +577,14 @@ function failure({ rule, history }, { name, final, own, tries }, step, entry, ne
     rule("the tool gets the whole of retry_for", over - Math.max(turn, attempts[0].arrived) >= limit - 300, where);
   // After an outage, a last attempt is fair. A whole new series is not.
   const stalled = stallsBefore(name, attempts, history);
+  const spared = sparedBefore(attempts, extrasAt.get(TOOLS[step.tool].server) ?? []);
   const overdue = attempts.filter(
-    (call, i) => call.arrived > Math.max(turn, attempts[0].arrived) + limit + 5000 + stalled[i],
+    (call, i) => call.arrived > Math.max(turn, attempts[0].arrived) + limit + 5000 + stalled[i] + spared[i],
   );
   if (step.tool === "down" && attempts[0]?.arrived > turn)
     rule("retry_for does not start over", overdue.length <= 2, where);
   if (history.calm(turn, over) && marked < Infinity && step.tool === "down")
-    rule("a step gives up once retry_for is over", over - turn <= limit + 4000, where);
+    rule("a step gives up once retry_for is over", over - turn <= limit + 4000 + (spared.at(-1) ?? 0), where);
 }
 
 function endings({ record, rule, triesOf, callsOf }, name, final) {

@@ -10,7 +10,7 @@ import { gunzipSync } from "node:zlib";
 import { check } from "../check.mjs";
 import { doctor } from "../doctor.mjs";
 import { historyOf, shardOf } from "../history.mjs";
-import { stallsBefore } from "../newer/check.mjs";
+import { sparedBefore, stallsBefore } from "../newer/check.mjs";
 import * as newer from "../newer/workload.mjs";
 import * as drills from "../ops/drills.mjs";
 import { documentsOf } from "../ops/play.mjs";
@@ -90,6 +90,19 @@ test("a backoff is not charged to retry_for from where a stopped leader cut it s
   ];
   assert.equal(stallWith(cut, late, electedIn(shardOf("default/a", 2))), 19_800);
   assert.equal(stallWith(cut, late, electedIn(1 - shardOf("default/a", 2))), 13_600);
+});
+
+test("only a 429 that follows a guess is spared, and only for a minute", () => {
+  const sparedWith = (status, guessedAt) => {
+    const attempts = [0, 30_000, 62_000, 70_000].map((at) => ({ status, arrived: at, replied: at }));
+    return sparedBefore(
+      attempts,
+      guessedAt.map((at) => ({ arrived: at, replied: at })),
+    ).at(-1);
+  };
+  assert.equal(sparedWith(429, [-1, 50_000]), 62_000);
+  assert.equal(sparedWith(429, [-61_000]), 0);
+  assert.equal(sparedWith(503, [-1]), 0);
 });
 
 test("a workflow's shard is the one that the product's Sharding gives", () => {

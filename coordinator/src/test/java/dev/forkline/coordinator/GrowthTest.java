@@ -1,7 +1,5 @@
 package dev.forkline.coordinator;
 
-import java.util.Map;
-import dev.forkline.runbook.ToolEffect;
 import static dev.forkline.coordinator.TestCluster.key;
 import static dev.forkline.coordinator.TestCluster.submission;
 import static dev.forkline.coordinator.TestCluster.untilNot;
@@ -16,6 +14,7 @@ import dev.forkline.core.growth.Growth.GrowthStage;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
+import dev.forkline.runbook.ToolEffect;
 import dev.forkline.store.Query;
 import dev.forkline.store.Summary;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
