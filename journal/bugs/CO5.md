@@ -3,6 +3,6 @@
 - **Found by** the tester of the console.
 - **Showed.** A person was asked about one write, and not told that another had failed or taken effect.
 - **Cause.** Settled members were only in the workflow's progress, which no view showed.
-- **Fix.** The state has `members`, which the console and `forkline get` show. Still open: beside a doubt, it does not say why an unsettled member waits. Only the leader knows that, and its answer has no place for it before the next format.
-- **Test.** `SideBySideTest.aDoubtIsShownWithTheOtherMembersOfItsGroup`.
+- **Fix.** The state has `members`, which the console and `forkline get` show. From format 5, the leader also tells what each unsettled one waits for.
+- **Test.** `SideBySideTest.aDoubtIsShownWithTheOtherMembersOfItsGroup` and the next, in Chromium.
 - **Cost.** The state of a workflow in the middle of a group or a list is larger.

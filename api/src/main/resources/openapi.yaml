@@ -1443,6 +1443,8 @@ components:
               output: {description: Of a completed one. Events leave it out.}
               error: {type: string}
               carried_on: {type: boolean}
+              waits_for: {enum: [hold, shared_key, worker, retry], description: What keeps an unsettled one from being sent.}
+              reason: {type: string, description: Why the last attempt of such a one failed.}
         next_step:
           description: The tool step after the committed ones. It is left out while its leader is further on than its log.
           type: object
@@ -1470,7 +1472,7 @@ components:
           required: [step, attempts, reason]
           properties:
             step: {type: string}
-            attempts: {type: integer, description: How many have failed.}
+            attempts: {type: integer, description: "How many have failed. With 0, nothing is tried, and reason says why."}
             reason: {type: string, description: Why the last one did.}
         resolved_later:
           description: The words on doubts that a step had carried on past, whose entries never change.
@@ -1880,6 +1882,7 @@ components:
         namespace: {$ref: "#/components/schemas/Name"}
         name: {$ref: "#/components/schemas/Name"}
         by: {type: string}
+        by_cluster: {type: boolean, description: "Whether a token of the cluster set it, so that no namespace's admin can change it."}
         at: {$ref: "#/components/schemas/Time"}
         reason: {type: string}
         enabled: {type: boolean}

@@ -21,11 +21,11 @@ function url({ namespace }, { level, name }, control) {
   return name ? path(namespace, `${level}s`, name, control) : path(namespace, control);
 }
 
-/** @param {Visit} visit @param {Level} level @param {string} label @param {() => void} onclick */
-function adminButton(visit, level, label, onclick) {
+/** @param {Visit} visit @param {Level} level @param {Control | undefined} setting @param {string} label @param {() => void} onclick */
+function adminButton(visit, level, setting, label, onclick) {
   const control = button(label, onclick, level.name && "small");
   control.ariaLabel = `${label} (${levelName(visit, level)})`;
-  if (level.level === "cluster" && visit.caller.namespace) {
+  if ((level.level === "cluster" || setting?.by_cluster) && visit.caller.namespace) {
     return Object.assign(control, { disabled: true, title: "Needs an admin token of the whole cluster" });
   }
   return needing(visit.caller, "admin", control);
@@ -38,7 +38,7 @@ export function holdButton(visit, controls, level) {
   // A dialog that is left open must not lift or replace a hold that someone sets meanwhile.
   const target = `${url(visit, level, "hold")}?if_held_at=${encodeURIComponent(held?.at ?? "none")}`;
   if (held) {
-    return adminButton(visit, level, "Release…", () =>
+    return adminButton(visit, level, held, "Release…", () =>
       ask({
         title: `Release the writes of ${name}?`,
         body: h(
@@ -52,7 +52,7 @@ export function holdButton(visit, controls, level) {
       }),
     );
   }
-  return adminButton(visit, level, "Hold writes…", () => {
+  return adminButton(visit, level, held, "Hold writes…", () => {
     const reason = h("input", { maxLength: 4096 });
     ask({
       title: `Hold the writes of ${name}?`,
@@ -79,7 +79,7 @@ export function guessingButton(visit, controls, level) {
   // A budget that was set at this level outlives the emergency.
   const kept = { budget: setting?.budget, unlimited: setting?.unlimited };
   const plain = enabled && kept.budget === undefined && !kept.unlimited;
-  return adminButton(visit, level, `${verb}…`, () =>
+  return adminButton(visit, level, setting, `${verb}…`, () =>
     ask({
       title: `${verb} for ${levelName(visit, level)}?`,
       body: h(

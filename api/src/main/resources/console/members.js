@@ -13,6 +13,18 @@ const FATES = {
   unsettled: "is not settled: it is on its way, or still waits to be sent",
 };
 
+const WAITS = {
+  hold: "is held, and goes out once an admin releases the hold",
+  shared_key: "is waiting for its shared key",
+  worker: "has no worker that may call its tool",
+  retry: "is to be tried again",
+};
+
+/** @param {Member} member */
+function fateOf({ status, waits_for, reason, error = reason }) {
+  return `${waits_for ? WAITS[waits_for] : FATES[status]}${error ? `: ${clip(error, 200)}` : "."}`;
+}
+
 /** @param {Workflow} workflow */
 export function openGroup({ members = [] }) {
   const isOpen = members.some(
@@ -24,9 +36,7 @@ export function openGroup({ members = [] }) {
   return callout(
     fails ? "bad" : "plain",
     "Writes side by side",
-    named.map((member) =>
-      h("p", {}, `${nameOf(member)} ${FATES[member.status]}${member.error ? `: ${clip(member.error, 200)}` : "."}`),
-    ),
+    named.map((member) => h("p", {}, `${nameOf(member)} ${fateOf(member)}`)),
     named.length < members.length && h("p", {}, `${members.length - named.length} more took effect.`),
     fails && h("p", {}, "Once the others are settled, the workflow fails, unless the step has on_error: continue."),
   );

@@ -57,6 +57,9 @@ function standing(visit, workflow) {
         : "It ends once the write that was already released is settled.";
     return callout("plain", `Cancelled by ${cancelled.by}`, p(`${dateAndClock(cancelled.at)}. ${rest}`));
   }
+  if (retrying?.attempts === 0) {
+    return callout("warn", "The workflow cannot go on", h("blockquote", { tabIndex: 0 }, retrying.reason));
+  }
   if (retrying) {
     return callout(
       "warn",
@@ -160,6 +163,11 @@ function doubt(visit, workflow, doubt) {
         p(write.tool && !workflow.ended_at ? `The tool “${write.tool}” was sent:` : "It was sent with:"),
         payload(doubt.args, `${step}-arguments`),
       ),
+    !doubt.args &&
+      !shared_from &&
+      doubt !== workflow.doubts?.[0] &&
+      workflow.doubts &&
+      note("There is no room for its arguments here. They show once the writes above are decided."),
     p(
       `The outcome of ${write.items ? "this item's write" : `attempt ${attempt}`} is unknown, and Forkline will not risk a second effect. Look in the system that it writes to, then say what you found. `,
       !sender_stopped && "Its worker might still send it. ",
@@ -223,12 +231,16 @@ function failure(visit, workflow) {
     "bad",
     failed ? `${all.length > 1 ? "Steps" : "Step"} ${names} failed` : "The workflow failed",
     h("blockquote", { tabIndex: 0 }, workflow.error),
-    p(
-      failed?.args
-        ? "Once the cause is fixed, resume it. The steps before the failure are not run again, and it keeps this version of the runbook."
-        : "A resume keeps this version of the runbook and the committed outputs. It helps if time ran out or an approval was refused. If the runbook ended it, or an expression failed, it would fail again: start a new workflow.",
-    ),
-    actions(visit, "run", [resumeButton(visit, workflow)]),
+    workflow.resume
+      ? p("It has been resumed as ", link(workflowLink(visit.namespace, workflow.resume), workflow.resume), ".")
+      : [
+          p(
+            failed?.args
+              ? `${workflow.resume === null ? "Once the cause is fixed, resume it." : "It can be resumed once."} The steps before the failure are not run again, and it keeps this version of the runbook.`
+              : "A resume keeps this version of the runbook and the committed outputs. It helps if time ran out or an approval was refused. If the runbook ended it, or an expression failed, it would fail again: start a new workflow.",
+          ),
+          actions(visit, "run", [resumeButton(visit, workflow)]),
+        ],
   );
 }
 

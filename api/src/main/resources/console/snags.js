@@ -57,5 +57,11 @@ export function snagFinder({ namespace, signal }) {
 /** @param {Workflow} workflow @returns {Snag | undefined} */
 function snagOf({ next_step, retrying }) {
   if (next_step?.blocked_by === "no_worker") return { tone: "bad", title: "No worker" };
-  return retrying && { tone: "warn", title: "Being tried again", reason: clip(retrying.reason, 80) };
+  return (
+    retrying && {
+      tone: "warn",
+      title: retrying.attempts ? "Being tried again" : "Cannot go on",
+      reason: clip(retrying.reason, 80),
+    }
+  );
 }

@@ -57,6 +57,8 @@ interface Member {
   step: string;
   index?: number;
   status: "completed" | "failed" | "in_doubt" | "unsettled";
+  waits_for?: "hold" | "shared_key" | "worker" | "retry";
+  reason?: string;
   error?: string;
   carried_on?: true;
 }
@@ -98,6 +100,8 @@ interface Workflow extends Summary {
   next_step?: NextStep;
   doubts?: Doubt[];
   members?: Member[];
+  /** Added by the page: the id of its resume, or null if it is known to have none. */
+  resume?: string | null;
   /** That of the next step's tool. Added by the console. */
   pool?: string;
   retrying?: { step: string; attempts: number; reason: string };
@@ -188,6 +192,7 @@ interface Level {
   name?: string;
 }
 interface Control extends Level {
+  by_cluster?: boolean;
   by: string;
   at: string;
   reason?: string;

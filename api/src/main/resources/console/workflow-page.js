@@ -15,6 +15,8 @@ import { cancelButton } from "./workflow-actions.js";
 
 /** About two minutes, in which the first attempt at its notice ends. */
 const LOOKS_AFTER_A_FAILURE = 60;
+const LONGEST_UNHASHED_ID = 160;
+const MOST_STEPS = 2000;
 
 /** @param {Visit} visit @param {string} id */
 export function workflowPage(visit, id) {
@@ -37,7 +39,10 @@ export function workflowPage(visit, id) {
   /** The pool of each tool that has had no worker. @type {Map<string | undefined, string | undefined>} */
   const pools = new Map();
 
-  const advise = () => update(advice, state && situation(visit, { ...state, pool: pools.get(state.next_step?.tool) }));
+  /** @type {Workflow["resume"]} */
+  let resume;
+  const advise = () =>
+    update(advice, state && situation(visit, { ...state, resume, pool: pools.get(state.next_step?.tool) }));
 
   /** @param {Workflow} workflow */
   function show(workflow) {
@@ -78,6 +83,7 @@ export function workflowPage(visit, id) {
 
   /** The stream is over, but a doubt or a notice can outlast its workflow. @param {AbortSignal} signal */
   async function followTheRest(signal) {
+    if (state?.status === "failed") resume ??= await findResume(state, signal);
     show(await get(`${url}?from=${drawn.length}`, signal).then((rest) => ({ ...rest, steps: state?.steps })));
     advise();
     quietLooks = isSettled(state) ? quietLooks + 1 : 0;
@@ -124,6 +130,19 @@ export function workflowPage(visit, id) {
     timeline,
     body,
   ];
+}
+
+/**
+ * A resume's id follows from that of the workflow that failed, unless that is so long that it is hashed.
+ * @param {Workflow} failed @param {AbortSignal} signal @returns {Promise<Workflow["resume"]>}
+ */
+async function findResume({ namespace, id, resumed_from }, signal) {
+  if (!resumed_from && id.length > LONGEST_UNHASHED_ID) return undefined;
+  const next = resumed_from ? id.replace(/\d+$/, (count) => String(Number(count) + 1)) : `${id}:r1`;
+  return get(`${path(namespace, "workflows", next)}?from=${MOST_STEPS}`, signal).then(
+    (found) => (found.resumed_from === id ? next : undefined),
+    (problem) => (problem.status === 404 ? null : undefined),
+  );
 }
 
 /** @param {Workflow} [workflow] */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.RequestFields;
+import dev.forkline.coordinator.catalog.AdminAuthority;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Level;
@@ -25,6 +26,7 @@ public record ControlRoutes(Level.Kind kind) {
       @Nullable String namespace,
       @Nullable String name,
       String by,
+      boolean byCluster,
       Instant at,
       @Nullable String reason,
       @JsonUnwrapped Catalog.@Nullable Guessing setting) {
@@ -32,6 +34,7 @@ public record ControlRoutes(Level.Kind kind) {
     static Control of(
         Level level,
         String by,
+        boolean byTenant,
         long at,
         @Nullable String reason,
         Catalog.@Nullable Guessing setting) {
@@ -40,6 +43,7 @@ public record ControlRoutes(Level.Kind kind) {
           level.namespace().isEmpty() ? null : level.namespace(),
           level.name().isEmpty() ? null : level.name(),
           by,
+          !byTenant,
           Instant.ofEpochMilli(at),
           reason,
           setting);
@@ -48,6 +52,7 @@ public record ControlRoutes(Level.Kind kind) {
 
   public static ApiAnswer list(ApiRequest apiRequest) {
     CatalogState catalog = apiRequest.catalog();
+    var authority = new AdminAuthority(catalog);
     String scope = apiRequest.scope();
     Predicate<Level> bears =
         level -> scope == null || level.equals(Level.CLUSTER) || level.namespace().equals(scope);
@@ -55,11 +60,27 @@ public record ControlRoutes(Level.Kind kind) {
         new View(
             catalog.holds().stream()
                 .filter(hold -> bears.test(hold.level()))
-                .map(hold -> Control.of(hold.level(), hold.by(), hold.at(), hold.reason(), null))
+                .map(
+                    hold ->
+                        Control.of(
+                            hold.level(),
+                            hold.by(),
+                            authority.isTenants(hold),
+                            hold.at(),
+                            hold.reason(),
+                            null))
                 .toList(),
             catalog.guessing().stream()
                 .filter(rule -> bears.test(rule.level()))
-                .map(rule -> Control.of(rule.level(), rule.by(), rule.at(), null, rule.setting()))
+                .map(
+                    rule ->
+                        Control.of(
+                            rule.level(),
+                            rule.by(),
+                            authority.isTenants(rule),
+                            rule.at(),
+                            null,
+                            rule.setting()))
                 .toList()));
   }
 

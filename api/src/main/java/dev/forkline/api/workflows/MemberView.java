@@ -1,5 +1,8 @@
 package dev.forkline.api.workflows;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.GroupMember;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
@@ -20,7 +23,9 @@ record MemberView(
     @Nullable Json args,
     @Nullable Json output,
     @Nullable String error,
-    @Nullable Boolean carriedOn) {
+    @Nullable Boolean carriedOn,
+    Reply.@Nullable Awaited waitsFor,
+    @Nullable String reason) {
 
   enum Standing {
     COMPLETED,
@@ -30,7 +35,8 @@ record MemberView(
   }
 
   /** The settled ones first. Null if there are none. */
-  static @Nullable List<MemberView> all(Progress progress, boolean withValues) {
+  static @Nullable List<MemberView> all(Reply.Found found, boolean withValues) {
+    Progress progress = found.progress();
     if (progress.status().isEnded()) {
       return null;
     }
@@ -39,7 +45,8 @@ record MemberView(
     for (StepRecord item : progress.items()) {
       all.add(settled(withValues ? item : item.withValues(null, null), listed));
     }
-    progress.openMembers().forEach(member -> all.add(open(member, progress)));
+    List<Reply.MemberWait> waits = requireNonNullElse(found.remarks().waits(), List.of());
+    progress.openMembers().forEach(member -> all.add(open(member, progress, waits)));
     return all.isEmpty() ? null : all;
   }
 
@@ -57,13 +64,30 @@ record MemberView(
         item.args(),
         item.output(),
         item.error(),
-        item.carriedOn() ? true : null);
+        item.carriedOn() ? true : null,
+        null,
+        null);
   }
 
-  private static MemberView open(GroupMember member, Progress progress) {
+  private static MemberView open(
+      GroupMember member, Progress progress, List<Reply.MemberWait> waits) {
     boolean doubted =
         progress.doubts().stream().anyMatch(it -> it.isAt(member.step(), member.index()));
     Standing status = doubted ? Standing.IN_DOUBT : Standing.UNSETTLED;
-    return new MemberView(member.step(), member.index(), status, null, null, null, null);
+    Reply.MemberWait wait =
+        waits.stream()
+            .filter(it -> !doubted && it.step().equals(member.step()) && it.item() == member.item())
+            .findFirst()
+            .orElse(null);
+    return new MemberView(
+        member.step(),
+        member.index(),
+        status,
+        null,
+        null,
+        null,
+        null,
+        wait == null ? null : wait.awaited(),
+        wait == null ? null : wait.reason());
   }
 }

@@ -21,10 +21,14 @@ import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The routes of one workflow. They are the hot path, so only a timeline takes a thread. */
 public final class WorkflowRoutes {
+  /** That field in JSON, YAML or a form. */
+  private static final Pattern DRY_RUN = Pattern.compile("dry_run(\"|'?\\s*[:=])");
+
   private static final Json NO_INPUT = Json.parse("{}");
 
   private final Tracing tracing;
@@ -123,7 +127,7 @@ public final class WorkflowRoutes {
 
   public static CompletableFuture<ApiAnswer> cancel(ApiRequest apiRequest) {
     // An emergency stop takes any body, but must not pass for a rehearsal.
-    if (new String(apiRequest.bodyBytes(), UTF_8).contains("\"dry_run\"")) {
+    if (DRY_RUN.matcher(new String(apiRequest.bodyBytes(), UTF_8)).find()) {
       throw ProblemException.invalid(
           "A cancel has no \"dry_run\". POST /bulk/cancel gives a preview.");
     }

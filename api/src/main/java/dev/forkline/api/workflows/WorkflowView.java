@@ -135,7 +135,7 @@ record WorkflowView(
         WaitingView.of(progress.phase(), clock),
         doubts.isEmpty() ? null : doubts.getFirst(),
         doubts.isEmpty() ? null : doubts,
-        MemberView.all(progress, steps != null),
+        MemberView.all(found, steps != null),
         PostscriptViews.resolutions(found),
         PostscriptViews.notices(found),
         Cancelled.of(progress.stop()),

@@ -61,6 +61,9 @@ final class WorkflowPrinter {
               : " waits for its shared key, which another workflow may hold");
     }
     JsonNode retrying = state.path("retrying");
+    if (retrying.isObject() && retrying.path("attempts").asInt() == 0) {
+      return "it cannot go on: " + text(retrying, "reason");
+    }
     if (retrying.isObject()) {
       return "attempt %s of %s failed, and it is tried again: %s"
           .formatted(text(retrying, "attempts"), text(retrying, "step"), text(retrying, "reason"));
@@ -222,9 +225,13 @@ final class WorkflowPrinter {
         result.isEmpty() ? "" : ": " + result);
   }
 
-  private void advise(JsonNode state) {
+  private static String namespaceOption(JsonNode state) {
     String namespace = text(state, "namespace");
-    String id = text(state, "id") + (namespace.equals("default") ? "" : " -n " + namespace);
+    return namespace.equals("default") ? "" : " -n " + namespace;
+  }
+
+  private void advise(JsonNode state) {
+    String id = text(state, "id") + namespaceOption(state);
     if (needsPerson(state)) {
       showMembers(state.path("members"));
     }
@@ -253,7 +260,9 @@ final class WorkflowPrinter {
     String resolve = "forkline resolve " + id + " " + optionsFor(doubt);
     terminal.line(
         doubt.has("shared_from")
-            ? "For what was sent, see: forkline get " + text(doubt, "shared_from")
+            ? "For what was sent, see: forkline get "
+                + text(doubt, "shared_from")
+                + namespaceOption(state)
             : (doubt.has("restored") || doubt.has("may_repeat")
                     ? "This cluster would send: "
                     : "It was sent with: ")
@@ -300,9 +309,15 @@ final class WorkflowPrinter {
     }
     terminal.line("Writes side by side:");
     for (JsonNode member : members) {
-      String error = member.has("error") ? ": " + shorten(text(member, "error")) : "";
+      String field = member.has("reason") ? "reason" : "error";
+      String error = member.has(field) ? ": " + shorten(text(member, field)) : "";
+      String wait = member.has("waits_for") ? ", waiting for a " + text(member, "waits_for") : "";
       terminal.line(
-          "  " + placeOf(member) + ": " + text(member, "status").replace('_', ' ') + error);
+          "  "
+              + placeOf(member)
+              + ": "
+              + (text(member, "status") + wait).replace('_', ' ')
+              + error);
     }
   }
 

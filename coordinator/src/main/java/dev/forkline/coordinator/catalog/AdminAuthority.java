@@ -143,7 +143,7 @@ public record AdminAuthority(CatalogState catalog) {
   }
 
   /** Release 0.1 kept only a name, which a later token can have taken. */
-  private boolean isTenants(Control control) {
+  public boolean isTenants(Control control) {
     Boolean marked = control.byTenant();
     return marked != null
         ? marked

@@ -3,7 +3,7 @@ package dev.forkline.coordinator.catalog;
 import org.jspecify.annotations.Nullable;
 
 /** A hold or a guessing setting, and who set it. */
-interface Control {
+public interface Control {
   Level level();
 
   String by();

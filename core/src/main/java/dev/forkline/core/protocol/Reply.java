@@ -31,6 +31,7 @@ public sealed interface Reply {
    * @param notice a doubt that no step waits for, if the workflow has ended
    * @param left the write of that doubt
    * @param postscripts those that are stored, and the notices that are under way
+   * @param waits of the unsettled members of its group
    */
   record Remarks(
       long endCommittedAt,
@@ -38,12 +39,31 @@ public sealed interface Reply {
       @Since(Formats.SECOND) @Nullable Doubt notice,
       @Since(Formats.SECOND) @Nullable NextStep next,
       @Since(Formats.FOURTH) @Nullable LeftWrite left,
-      @Since(Formats.FOURTH) @Nullable List<Postscript> postscripts) {
+      @Since(Formats.FOURTH) @Nullable List<Postscript> postscripts,
+      @Since(Formats.FIFTH) @Nullable List<MemberWait> waits) {
     /** The same, with these before its own. */
     public Remarks after(List<Postscript> stored) {
       List<Postscript> all = Postscript.join(stored, postscripts == null ? List.of() : postscripts);
-      return new Remarks(endCommittedAt, retrying, notice, next, left, all.isEmpty() ? null : all);
+      return new Remarks(
+          endCommittedAt, retrying, notice, next, left, all.isEmpty() ? null : all, waits);
     }
+  }
+
+  /**
+   * Why one member of a group is not on its way.
+   *
+   * @param reason why its last attempt failed, if one has
+   */
+  @Since(Formats.FIFTH)
+  record MemberWait(String step, int item, Awaited awaited, @Nullable String reason) {}
+
+  /** What a write waits for. */
+  @Since(Formats.FIFTH)
+  enum Awaited {
+    HOLD,
+    SHARED_KEY,
+    WORKER,
+    RETRY
   }
 
   /** By what a person can find a write in its tool. */

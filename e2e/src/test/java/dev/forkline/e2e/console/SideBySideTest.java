@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.forkline.testkit.KnownBug;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -124,17 +123,26 @@ class SideBySideTest extends Stage {
     openGroup();
 
     assertThat(page())
-        .contains("“made” took effect", "“refused” failed", "HTTP 403", "“late” is not settled");
+        .contains("“made” took effect", "“refused” failed", "HTTP 403", "“late” is held");
     assertThat(cluster.forkline("get", "w", "-n", namespace).printed())
         .contains("made: completed", "refused: failed", "HTTP 403", "late: unsettled");
   }
 
   @Test
-  @KnownBug("CO5")
-  void aMemberThatIsHeldBesideADoubtSaysSo() throws Exception {
-    openGroup();
+  void eachMemberThatWaitsBesideADoubtSaysWhy() throws Exception {
+    send(at("pools", "site").put(json("{}")));
+    tool("unknown", "write", _ -> UNKNOWN);
+    tool("late", "write", _ -> OK);
+    tool("busy", "write", _ -> new Reply(429, "{}"));
+    tool("far", "write", ", 'pool': 'site'", _ -> OK);
+    send(at("tools", "late", "hold").put(json("{}")));
+    runbook("r", together("unknown", "late", "busy", "far"));
+    workflows.submit("w", "r", json("{}"));
+    visit("workflows/w");
 
-    assertThat(page()).contains("“late” is held");
+    sees("take effect?", "“late” is held", "“busy” is to be tried again", "“far” has no worker");
+    assertThat(cluster.forkline("get", "w", "-n", namespace).printed())
+        .contains("late: unsettled, waiting for a hold", "far: unsettled, waiting for a worker");
   }
 
   private void openGroup() throws Exception {
@@ -253,7 +261,6 @@ class SideBySideTest extends Stage {
   }
 
   @Test
-  @KnownBug("CO12")
   void aWorkflowThatHasBeenResumedDoesNotAskForThatAgain() throws Exception {
     tool("a", "write", _ -> REFUSED);
     runbook("r", "{'id': 'a', 'tool': 'a'}");
@@ -264,9 +271,31 @@ class SideBySideTest extends Stage {
     sees("Resumed from");
     browser.open("about:blank");
     visit("workflows/w");
-    sees("Step “a” failed");
+    sees("Step “a” failed", "It has been resumed as w:r1");
 
-    assertThat(page()).doesNotContain("resume it");
+    assertThat(page()).doesNotContain("resume it", "Resume…");
+  }
+
+  @Test
+  void aNamespacesAdminIsNotOfferedToReleaseTheClustersHold() throws Exception {
+    send(at("hold").put(json("{}")));
+    String token =
+        send(at("tokens").post(json("{'name': 'boss', 'role': 'admin'}"))).path("token").asText();
+    browser.click("Sign out");
+    signIn(token);
+    sees("are held");
+
+    assertThat(browser.find(".holds button").isEnabled()).isFalse();
+  }
+
+  @Test
+  void largeTextOnAPhoneScrollsNoPageSideways() throws Exception {
+    openGroup();
+    browser.resize(360);
+    browser.evaluate("document.documentElement.style.fontSize = '200%'");
+
+    assertThat(browser.evaluate("document.documentElement.scrollWidth <= innerWidth"))
+        .hasToString("true");
   }
 
   /** Each member has the name of its tool. */

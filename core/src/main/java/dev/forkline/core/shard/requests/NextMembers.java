@@ -3,7 +3,10 @@ package dev.forkline.core.shard.requests;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.NextStep;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.turns.WriteInTurn;
 import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.state.Progress;
@@ -12,13 +15,17 @@ import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Step;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a person where the unsettled members of a group stand, while none is in doubt. */
+/** Tells a person where the unsettled members of a group stand. */
 final class NextMembers {
   private NextMembers() {}
 
-  /** It goes by what is committed, and is null if the leader has got past that. */
+  /**
+   * For a group with no doubt. It goes by what is committed, and is null if the leader has got past
+   * that.
+   */
   static @Nullable NextStep of(
       Run run, Progress committed, Function<Step, NextStep.@Nullable Obstacle> obstacles) {
 
@@ -45,6 +52,20 @@ final class NextMembers {
         List.of(),
         first.items() == null ? null : Integer.valueOf(committed.items().size()),
         List.of());
+  }
+
+  /** Null if none waits, or the leader has got past what is committed. */
+  static @Nullable List<Reply.MemberWait> waits(
+      Context context, @Nullable Run run, Progress committed) {
+    if (run == null
+        || committed.openMembers().isEmpty()
+        || run.prefix().length() != committed.committed()
+        || !context.hasFormat(Formats.FIFTH)) {
+      return null;
+    }
+    List<Reply.MemberWait> waits =
+        run.writes().stream().flatMap(it -> Stream.ofNullable(it.write().whyItWaits())).toList();
+    return waits.isEmpty() ? null : waits;
   }
 
   private static @Nullable WriteInTurn find(Run run, String step, @Nullable Integer index) {

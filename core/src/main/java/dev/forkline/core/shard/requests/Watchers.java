@@ -184,7 +184,7 @@ public final class Watchers implements ProgressListener {
         waiting,
         plan.fromStep(),
         false,
-        new Reply.Remarks(0, null, null, details, null, null));
+        new Reply.Remarks(0, null, null, details, null, null, null));
   }
 
   private Reply.Remarks remarks(WorkflowKey key, Progress committed) {
@@ -200,7 +200,8 @@ public final class Watchers implements ProgressListener {
             ? new GroupDoubts(context.store, writes, key, live.apply(key), committed).describe()
             : NextSteps.of(context, live.apply(key), committed),
         left == null || !fourth ? null : describe(left),
-        fourth ? noticesUnderWay(key, committed) : null);
+        fourth ? noticesUnderWay(key, committed) : null,
+        NextMembers.waits(context, live.apply(key), committed));
   }
 
   private static Reply.LeftWrite describe(WriteDriver write) {

@@ -300,6 +300,36 @@ public final class StepWrite {
     return retrying;
   }
 
+  /** Null while an attempt is open, or nothing is known to keep it back. */
+  public Reply.@Nullable MemberWait whyItWaits() {
+    Reply.Awaited awaited = awaited();
+    return awaited == null
+        ? null
+        : new Reply.MemberWait(
+            step.id(), id.item(), awaited, retrying == null ? null : retrying.reason());
+  }
+
+  private Reply.@Nullable Awaited awaited() {
+    if (delivery == null) {
+      return claim == null ? null : claim.isHeld() ? Reply.Awaited.HOLD : Reply.Awaited.SHARED_KEY;
+    }
+    if (!(delivery.state().stage() instanceof Write.Stage.Due)) {
+      return null;
+    }
+    if (delivery.isHeld()) {
+      return Reply.Awaited.HOLD;
+    }
+    if (!entry
+        .context()
+        .node
+        .workers()
+        .groupFor(id.workflow().namespace(), currentTool())
+        .hasTaker()) {
+      return Reply.Awaited.WORKER;
+    }
+    return retrying == null ? null : Reply.Awaited.RETRY;
+  }
+
   public Step step() {
     return step;
   }
