@@ -78,7 +78,7 @@ final class TenantUsage {
   private double few;
   private double previous;
   private double calmCount;
-  private double quietSeconds;
+  private double quietSeconds = Double.POSITIVE_INFINITY;
   private boolean refusing;
   private boolean nodesSake;
 
@@ -166,8 +166,11 @@ final class TenantUsage {
   private void follow(double count, double delayMillis, double seconds) {
     double error = AdmissionController.error(delayMillis, aimMillis());
     // Far below the aim the delay hardly follows the load, so larger steps are safe.
-    limit *= Math.exp(GAIN * seconds * error * Math.max(1, error));
-    if (error > 0 && !refusing) {
+    double factor = Math.exp(GAIN * seconds * error * Math.max(1, error));
+    // A calm far below the limit says nothing of a higher one.
+    limit *= refusing || 2 * count > limit ? factor : Math.min(1, factor);
+    // Those who were refused may all come back at once.
+    if (error > 0 && quietSeconds >= QUIET_SECONDS_TO_LIFT + LONGEST_RETRY_SECONDS) {
       limit = NONE;
     } else if (isSmall() || error > 1) {
       limit = Math.max(limit, count);

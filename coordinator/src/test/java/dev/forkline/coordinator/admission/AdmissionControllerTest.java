@@ -144,6 +144,16 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void aCrowdThatHasKeptToRetryAfterIsNotLetInAllAtOnce() {
+    Flow storm = node.flow("storm", NORMAL, 3 * CAPACITY);
+    node.run(20);
+    storm.rate = 0;
+    node.run(5);
+
+    assertThat(admitted("storm", 20_000)).isLessThan((int) (10 * CAPACITY));
+  }
+
+  @Test
   void onePauseIsNoOverload() {
     Flow steady = node.flow("steady", NORMAL, 0.5 * CAPACITY);
     node.run(30);
