@@ -58,6 +58,7 @@ public final class Stores implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-expiry").daemon().factory());
   private final CopyRoom copyRoom;
+  private final Exemptions exemptions;
 
   /** Those whose round by age is not over, the longest waiting first. */
   private final Set<ShardStore> unthinned = new LinkedHashSet<>();
@@ -76,6 +77,7 @@ public final class Stores implements AutoCloseable {
     this.retention = retention;
     this.clock = clock;
     this.engine = new RocksOptions(directory);
+    exemptions = new Exemptions(retention.diskBudgetBytes());
     File disk = directory.toFile();
     copyRoom =
         new CopyRoom(
@@ -166,7 +168,7 @@ public final class Stores implements AutoCloseable {
     isDeleted = namespace;
   }
 
-  /** From now on, only these shards count against the budget, and lose history for it. */
+  /** From now on, all other shards have {@link Exemptions} from the budget. */
   public void chargeOnly(IntPredicate shard) {
     isCharged = shard;
   }
@@ -224,13 +226,14 @@ public final class Stores implements AutoCloseable {
     if (waived.getAsBoolean()) {
       return List.of();
     }
-    var charged = new TreeMap<>(shards);
-    charged.keySet().removeIf(shard -> !isCharged.test(shard));
-    Map<ShardStore, Long> counts = sizes(charged.values(), ShardStore::shardsCounted);
+    var current = new TreeMap<>(shards);
+    Map<ShardStore, Long> counts = sizes(current.values(), ShardStore::shardsCounted);
     long latest = counts.values().stream().reduce(1L, Math::max);
-    return counts.keySet().stream()
-        .filter(store -> counts.getOrDefault(store, 0L) == latest)
-        .toList();
+    current.values().removeIf(store -> counts.getOrDefault(store, 0L) != latest);
+    var leaving = new TreeMap<>(current);
+    leaving.keySet().removeIf(isCharged::test);
+    current.values().removeAll(exemptions.among(sizes(leaving.values(), ShardStore::neededBytes)));
+    return List.copyOf(current.values());
   }
 
   private void measureRoom() {

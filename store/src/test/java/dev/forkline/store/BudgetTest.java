@@ -115,6 +115,19 @@ class BudgetTest extends StoreFixture {
     assertThat(hasOldest(1)).isTrue();
   }
 
+  @Test
+  void oneWhoseMoveDoesNotEndCountsAgain() throws Exception {
+    stores.chargeOnly(shard -> shard == 0);
+    stores.shard(1).restore(null);
+    fill(0, BUDGET_BYTES * 3 / 4);
+    expireAt(HOUR);
+
+    fill(1, BUDGET_BYTES * 3 / 4);
+    expireAt(HOUR);
+
+    assertThat(store.neededBytes() + stores.shard(1).neededBytes()).isLessThan(BUDGET_BYTES);
+  }
+
   private void fill(int shard, long bytes) throws IOException {
     for (int i = 0; i < bytes / WORKFLOW_BYTES; i++) {
       Facts.of("w" + i, i).run(stores.shard(shard), Facts.noise(random, WORKFLOW_BYTES), i);
