@@ -263,7 +263,7 @@ final class CoordinatorWiring {
                         : shards.machine(log)));
     OldDiskWitnesses.answer(mesh, host);
     UsedTerms.watch(mesh, host, limiter.guard()::newestTerm);
-    recovery = new ForcedRecovery(mesh, host, clusterBinding);
+    recovery = new ForcedRecovery(mesh, host, clusterBinding, metadata::topology);
     grower = new Grower(mesh, metadata, clock, shards::headway);
     leadRequests = new LeadRequests(mesh, metadata, shards);
     mover =

@@ -10,10 +10,12 @@ import dev.forkline.coordinator.peers.LinkedFutures;
 import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.Log;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +23,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Carries an operator's word to the groups that wait for a replica which is not coming back. */
 public final class ForcedRecovery {
@@ -37,9 +41,15 @@ public final class ForcedRecovery {
 
   private final Peers peers;
   private final Host host;
+  private final Supplier<@Nullable Topology> topology;
   private final ClusterBinding clusterBinding;
 
-  public ForcedRecovery(Peers peers, Host host, ClusterBinding clusterBinding) {
+  public ForcedRecovery(
+      Peers peers,
+      Host host,
+      ClusterBinding clusterBinding,
+      Supplier<@Nullable Topology> topology) {
+    this.topology = topology;
     this.clusterBinding = clusterBinding;
     this.peers = peers;
     this.host = host;
@@ -74,7 +84,24 @@ public final class ForcedRecovery {
     for (String node : peers.live()) {
       all = all.thenCompose(outcomes -> resumeAt(node, outcomes, round));
     }
-    return all;
+    return all.thenApply(this::withTheUnheld);
+  }
+
+  /** Nobody speaks for a group whose holders are all silent. */
+  private Map<Integer, String> withTheUnheld(Map<Integer, String> outcomes) {
+    Topology known = topology.get();
+    if (known != null) {
+      List<String> live = peers.live();
+      known
+          .groups()
+          .forEach(
+              (group, held) -> {
+                if (known.isInUse(group) && live.stream().noneMatch(held::isHeldBy)) {
+                  outcomes.putIfAbsent(group, "no replica answers; silent: " + held.members());
+                }
+              });
+    }
+    return outcomes;
   }
 
   private CompletableFuture<Map<Integer, String>> resumeAt(

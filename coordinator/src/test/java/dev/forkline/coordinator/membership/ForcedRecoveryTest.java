@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.peers.Trio;
+import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.GroupStatus.Role;
 import java.io.IOException;
@@ -11,11 +12,26 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ForcedRecoveryTest {
   @TempDir Path directory;
+  private @Nullable Topology topology;
+
+  @Test
+  void aGroupWhoseHoldersAreAllSilentIsReported() throws IOException {
+    topology = Topology.found("test", 2, 1, List.of(Trio.contact("d")));
+    try (var trio = new Trio()) {
+      ForcedRecovery recovery = stoppedOn(trio, "a", "its disk");
+      stoppedOn(trio, "b", "its disk");
+      stoppedOn(trio, "c", "its disk");
+
+      assertThat(trio.await(recovery.askAll(new TreeMap<>())).join())
+          .containsEntry(1, "no replica answers; silent: [d]");
+    }
+  }
 
   @Test
   void aGroupWhoseReplicasCannotStartIsReportedWithWhatEachWaitsFor() throws IOException {
@@ -36,6 +52,9 @@ class ForcedRecoveryTest {
         new GroupStatus(0, Role.STOPPED, null, 0, -1, List.of(), false, waitingFor, Map.of()));
     var seeds = new Seeds(trio.mesh(node), List.of());
     return new ForcedRecovery(
-        trio.mesh(node), host, new ClusterBinding(directory.resolve(node), seeds, null));
+        trio.mesh(node),
+        host,
+        new ClusterBinding(directory.resolve(node), seeds, null),
+        () -> topology);
   }
 }

@@ -129,7 +129,7 @@ public final class Trio implements AutoCloseable {
     unused.close();
   }
 
-  private static Contact contact(String id) {
+  public static Contact contact(String id) {
     return new Contact(id, "z", id + ":1", id + ":2");
   }
 
