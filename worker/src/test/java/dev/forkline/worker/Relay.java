@@ -13,6 +13,9 @@ final class Relay implements AutoCloseable {
   /** TLS 1.3 hides a record's type, but only an alert is this short. */
   private static final int LONGEST_ALERT_BYTES = 35;
 
+  /** Whether it waits for the client to close first. */
+  volatile boolean staysOpen;
+
   private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
 
   Relay(int serverPort, boolean dropsAlerts) throws IOException {
@@ -23,11 +26,13 @@ final class Relay implements AutoCloseable {
     return listener.getLocalPort();
   }
 
-  private boolean pass(int serverPort, boolean dropsAlerts) throws IOException {
+  private boolean pass(int serverPort, boolean dropsAlerts)
+      throws IOException, InterruptedException {
     try (Socket client = listener.accept();
         var server = new Socket(InetAddress.getLoopbackAddress(), serverPort)) {
-      Thread.startVirtualThread(
-          new FutureTask<>(() -> client.getInputStream().transferTo(server.getOutputStream())));
+      Thread sending =
+          Thread.startVirtualThread(
+              new FutureTask<>(() -> client.getInputStream().transferTo(server.getOutputStream())));
       InputStream in = server.getInputStream();
       for (byte[] head = in.readNBytes(5); head.length == 5; head = in.readNBytes(5)) {
         byte[] record = in.readNBytes(ByteBuffer.wrap(head).getChar(3));
@@ -36,6 +41,9 @@ final class Relay implements AutoCloseable {
           client.getOutputStream().write(head);
           client.getOutputStream().write(record);
         }
+      }
+      if (staysOpen) {
+        sending.join();
       }
       client.shutdownOutput();
       return true;

@@ -146,6 +146,25 @@ class TlsCallsTest extends Rig {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {MUTUAL, ONE_WAY})
+  void aServersGoodbyeEndsItsReplyThoughItsSocketStaysOpen(String field) throws Exception {
+    tls = field;
+    String url = serveTls("127.0.0.1");
+    server.script =
+        request -> {
+          request.write("HTTP/1.0 200 OK\r\nContent-Type: text/plain\r\n\r\nwhole");
+          request.socket().shutdownOutput();
+        };
+
+    try (var relay = new Relay(server.port(), false)) {
+      relay.staysOpen = true;
+      Json tool =
+          StandInLeader.tool("write", url.replace(":" + server.port(), ":" + relay.port()), tls);
+      assertThat(leader.write(tool, "{}")).isEqualTo(success("\"whole\""));
+    }
+  }
+
   private String serveTls(String host) throws IOException {
     var authority = CertificateAuthority.in(directory.resolve("certs"));
     TlsFiles own = authority.issue("tool", List.of());

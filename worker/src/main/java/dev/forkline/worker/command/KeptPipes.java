@@ -80,6 +80,11 @@ final class KeptPipes implements AutoCloseable {
     }
   }
 
+  /** Whether a process holds the output open, and all that it has printed has left the pipe. */
+  boolean isOutputIdle() {
+    return outputPipe.reading().isIdle();
+  }
+
   /** Stops reading, and leaves alone what still runs. A server's input ends. */
   synchronized void letGo() {
     if (will == null) {

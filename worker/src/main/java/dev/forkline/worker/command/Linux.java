@@ -3,6 +3,7 @@ package dev.forkline.worker.command;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
@@ -26,6 +27,8 @@ final class Linux {
   private static final long PIDFD_OPEN = 434;
   private static final long PIDFD_GET_INFO = 0xC040FF0BL;
   private static final long PIDFD_INFO_EXIT = 8;
+
+  private static final short POLLIN = 1;
 
   private static final MethodHandle KILL = function("kill", List.of(JAVA_INT, JAVA_INT));
   private static final MethodHandle PIPE = function("pipe2", List.of(ADDRESS, JAVA_INT));
@@ -100,9 +103,19 @@ final class Linux {
 
   /** Whether no process has the other end of this pipe. */
   static boolean isHungUp(int descriptor) {
+    return poll(descriptor, (short) 0) > 0; // One that asks for no event still hears of this.
+  }
+
+  /** Whether this pipe is empty, and not hung up. */
+  static boolean isIdle(int descriptor) {
+    return poll(descriptor, POLLIN) == 0;
+  }
+
+  private static int poll(int descriptor, short events) {
     try (Arena arena = Arena.ofConfined()) {
-      // A poll that asks for no event still hears of this one.
-      return call(POLL, arena.allocateFrom(JAVA_INT, descriptor, 0), 1L, 0) > 0;
+      MemorySegment asked = arena.allocateFrom(JAVA_INT, descriptor, 0);
+      asked.set(JAVA_SHORT, Integer.BYTES, events);
+      return call(POLL, asked, 1L, 0);
     }
   }
 

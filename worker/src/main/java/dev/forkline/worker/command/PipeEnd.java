@@ -53,6 +53,10 @@ final class PipeEnd implements AutoCloseable {
     return Linux.isHungUp(descriptor);
   }
 
+  boolean isIdle() {
+    return Linux.isIdle(descriptor);
+  }
+
   /** Leaves the pipe to a reader that lasts for as long as any process can write to it. */
   void discardTheRest() throws IOException {
     new ProcessBuilder("setsid", "cat")

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a program, with its arguments on standard input and its reply on standard output. */
@@ -108,7 +109,7 @@ final class ProgramCall {
   }
 
   private Outcome success(ProcessSession session) throws InterruptedException {
-    if (!awaitWholeOutput()) {
+    if (!awaitEndOfOutput(() -> showsItsOwnEnd(session.pipes))) {
       if (!verdicts.write()) {
         session.kill(session.tree);
         return new Outcome.Unknown(HELD_OPEN, 0);
@@ -116,6 +117,10 @@ final class ProgramCall {
       unreadable = HELD_OPEN;
     }
     session.pipes.letGo();
+    // Its reader may have a last piece in hand, for which it has yet to get room.
+    if (unreadable == null && !awaitEndOfOutput(() -> false)) {
+      unreadable = HELD_OPEN;
+    }
     Outcome outcome = judgeOutput();
     if (!(outcome instanceof Outcome.Succeeded)) {
       session.kill(session.tree);
@@ -137,10 +142,15 @@ final class ProgramCall {
   /**
    * A child such as tee may have more to say. A daemon never ends it, but JSON shows its own end.
    */
-  private boolean awaitWholeOutput() throws InterruptedException {
+  private boolean showsItsOwnEnd(KeptPipes pipes) {
+    return pipes.isOutputIdle()
+        && !verdicts.tool().endpoint().textReplies()
+        && Payload.isOneStructure(MediaType.of(null), output.toByteArray());
+  }
+
+  private boolean awaitEndOfOutput(BooleanSupplier isEnough) throws InterruptedException {
     while (!outputEnded.await(LAST_OUTPUT_MILLIS, MILLISECONDS)) {
-      if (!verdicts.tool().endpoint().textReplies()
-          && Payload.isOneStructure(MediaType.of(null), output.toByteArray())) {
+      if (isEnough.getAsBoolean()) {
         return true;
       }
       if (time.leftMillis() <= 0) {

@@ -243,8 +243,10 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
     } else if (event instanceof ProxyConnectionEvent && tls == null) {
       becomeReady();
-    } else if (event instanceof SslCloseCompletionEvent close) {
-      saidGoodbye |= close.isSuccess();
+    } else if (event instanceof SslCloseCompletionEvent close && close.isSuccess()) {
+      saidGoodbye = true;
+      // Nothing more can come, but the server may wait for our goodbye before it closes.
+      context.executor().execute(context::close);
     }
   }
 
