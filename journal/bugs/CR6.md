@@ -8,3 +8,4 @@ Found by the tester of the core.
 - **Test.** `CrowdedServerTest.aReadThatIsThrottledSoonAfterWastedGuessesWasCrowdedOut`, which failed before. The case sent 180 of 180 pages.
 - **Cost.** An optional read that would have been throttled anyway holds up its workflow for that much longer.
 - **Why only a minute.** The refusal is the same whether the guesses or the server's other callers spent the rate. In the second history, to wait an hour breaks `retry_for`, and holds up the page that it was set for.
+- **Writes.** One with a short `retry_for` was lost in the same way, and now has that minute too. An optional one, or the holder of a shared key, gets a tenth of a deadline at most. A new leader can grant the minute again. `ThrottledByGuessesTest.aWriteHasAMinuteMore` failed before.

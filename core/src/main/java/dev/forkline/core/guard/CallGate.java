@@ -84,6 +84,8 @@ public interface CallGate {
    * The call that is asked for.
    *
    * @param patientUntil for a write, until when it may wait for guesses to leave its server
+   * @param step for a read, its step's index. Of one workflow's queued calls, the lowest goes
+   *     first.
    */
   record Target(
       String namespace,
@@ -91,7 +93,18 @@ public interface CallGate {
       Tool tool,
       Json args,
       Priority priority,
-      long patientUntil) {
+      long patientUntil,
+      int step) {
+    public Target(
+        String namespace,
+        String runbook,
+        Tool tool,
+        Json args,
+        Priority priority,
+        long patientUntil) {
+      this(namespace, runbook, tool, args, priority, patientUntil, 0);
+    }
+
     public Target(String namespace, String runbook, Tool tool, Json args, Priority priority) {
       this(namespace, runbook, tool, args, priority, Long.MAX_VALUE);
     }

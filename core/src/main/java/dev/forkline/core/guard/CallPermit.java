@@ -13,6 +13,7 @@ final class CallPermit implements CallGate.Permit {
   String namespace = "";
   Priority priority = Priority.NORMAL;
   long workflowStartedAt;
+  int step;
   Runnable onGrant = () -> {};
 
   /** The queue that it waits in, until it is granted. */

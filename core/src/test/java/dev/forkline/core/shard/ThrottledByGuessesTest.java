@@ -3,10 +3,13 @@ package dev.forkline.core.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.Status;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A server that has lately had guesses keeps refusing a read that its workflow can do without. */
+/** A server that has lately had guesses keeps refusing a call that has little time. */
 class ThrottledByGuessesTest {
   @ParameterizedTest
   @ValueSource(longs = {1_000, 45_000})
@@ -27,5 +30,41 @@ class ThrottledByGuessesTest {
 
     assertThat(story.writes).hasSize(1);
     assertThat(story.permits.blamed).isEqualTo(retryAfterMillis > 3_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 2, COMPLETED", "true, 4, FAILED", "false, 1, FAILED"})
+  void aWriteHasAMinuteMore(boolean crowded, int refusals, Status status) {
+    var story = new Story("steps: [{id: act, tool: page}]");
+    story.permits.crowded = crowded;
+    story.stage.planning = false;
+    story.submit("a");
+
+    for (int refusal = 0; refusal < refusals; refusal++) {
+      story.endWrite(new Outcome.NotApplied("429", 19_000, true));
+      story.pass(19_100);
+    }
+    if (story.writes.size() > refusals) {
+      story.endWrite(Story.success("{}"));
+    }
+
+    assertThat(story.status("a")).isEqualTo(status);
+  }
+
+  @Test
+  void butAnOptionalOneDoesNotUseUpADeadline() {
+    var story =
+        new Story(
+            """
+            deadline: 30s
+            steps: [{id: tell, tool: page, on_error: continue}, {id: act, tool: ticket}]
+            """);
+    story.permits.crowded = true;
+    story.submit("a");
+
+    story.endWrite(new Outcome.NotApplied("429", 45_000, true));
+    story.pass(100);
+
+    assertThat(story.writes).hasSize(2);
   }
 }

@@ -89,6 +89,10 @@ public final class AttemptPermit {
     }
   }
 
+  public boolean wasCrowdedOut() {
+    return permit.wasCrowdedOut();
+  }
+
   public boolean isAt(WorkerId worker) {
     return place != null && place.worker().equals(worker);
   }

@@ -9,6 +9,7 @@ import dev.forkline.core.protocol.Version;
 import dev.forkline.core.shard.planning.RationedLookahead;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.progress.ProgressLog;
+import dev.forkline.core.shard.reads.EarlyReads;
 import dev.forkline.core.shard.reads.ReadCall;
 import dev.forkline.core.shard.reads.ReadsOwner;
 import dev.forkline.core.shard.reads.WorkflowReads;
@@ -264,6 +265,10 @@ public final class Run implements ReadsOwner, TurnHost {
     if (!over) {
       reads.logPauses(progressLog);
     }
+    if (!over && progress().stop() != null) {
+      // An open or doubted write can put the end off for long.
+      reads.retire(call -> !call.isInTurn(), List.of());
+    }
     if (turn == null && room.isAwaited()) {
       prefix.rest();
       return;
@@ -283,7 +288,7 @@ public final class Run implements ReadsOwner, TurnHost {
       }
       planned = true;
       Planner.Plan plan = lookahead().plan(context.now());
-      plan.wants().forEach(reads::start);
+      EarlyReads.harmless(plan.wants(), reads, prefix, context.node.gate()).forEach(reads::start);
       if (turn != null && isReading() && !prefix.submission().dryRun()) {
         warming.prepare(prefix);
       }

@@ -171,12 +171,14 @@ final class Senders {
     }
   }
 
-  void onEnded(CallId call, Outcome outcome, long tookMillis) {
+  /** Returns whether guesses may have crowded the attempt out. */
+  boolean onEnded(CallId call, Outcome outcome, long tookMillis) {
     Contact contact = contacts.remove(call);
     if (contact != null) {
       contact.lease.end(outcome, tookMillis);
       wake.run();
     }
+    return contact != null && contact.lease.wasCrowdedOut();
   }
 
   /** Whether an attempt that may be at the tool counts against a declared limit. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.guard.servers.ServerGate;
 import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
@@ -90,6 +91,7 @@ public final class WriteDriver {
   private long queuedAt;
   private int lateAttempts;
   private long lastWithinMillis;
+  private long sparedMillis;
   private long boundWorkerDueBy = Alarms.NEVER;
 
   /** For how long its pool has had no worker for it, and when that was last seen. */
@@ -232,12 +234,19 @@ public final class WriteDriver {
         state.doubted()
             && (tookMillis >= tool().timeoutMillis()
                 || senders.isOverdue(call, limitsOfTool(), alarm));
-    senders.onEnded(call, outcome, tookMillis);
+    boolean crowdedOut = senders.onEnded(call, outcome, tookMillis);
     // A shared key's window runs from the reply, which may have waited out an outage at its worker.
     long at = context.now() - (outcome instanceof Outcome.Succeeded ? ageMillis : 0);
     change(
         machine -> {
           machine.excuseDelay(call, tookMillis, context.now());
+          if (crowdedOut
+              && outcome instanceof Outcome.NotApplied(_, long asked, boolean throttled)
+              && (throttled || asked > 0)) {
+            sparedMillis +=
+                machine.excuseRefusal(
+                    call, tookMillis, asked, spareMillis() - sparedMillis, context.now());
+          }
           if (!(late && outcome instanceof Outcome.NotApplied(String reason, long pause, _))) {
             machine.onOutcome(call, outcome, at);
           } else if (context.hasFormat(Formats.FIFTH)) {
@@ -878,6 +887,22 @@ public final class WriteDriver {
     }
     long safe = machine().lastSafeAt();
     return safe == Alarms.NEVER ? safe : now + (safe - now) / 2;
+  }
+
+  /**
+   * The time that it gets for refusals that guesses may have caused. Deadlines must still be met.
+   */
+  private long spareMillis() {
+    long now = context.now();
+    boolean optional = step != null && (step.continuesOnError() || step.continuesPerItem());
+    long deadline = optional ? workflowDeadline : Alarms.NEVER;
+    if (order().sharedKey() != null && mayHoldUpADeadline()) {
+      deadline =
+          Math.min(
+              deadline,
+              now + context.node.catalog().shortestDeadlineMillis(namespace(), tool().name()));
+    }
+    return Math.min(Backoff.patientUntil(now, deadline) - now, ServerGate.AFTERMATH_MILLIS);
   }
 
   /** Whether another workflow that has one may be waiting for its key or its place. */

@@ -366,6 +366,21 @@ final class WriteMachine {
     }
   }
 
+  /**
+   * Charges neither the open attempt nor the pause after it, if that much time is spare. Returns
+   * what it has taken of that.
+   */
+  long excuseRefusal(CallId call, long toolMillis, long pauseMillis, long spareMillis, long now) {
+    long retryAt = Backoff.retryAt(call, attempts, pauseMillis, now, Alarms.NEVER);
+    boolean open = stage instanceof Write.Stage.Released r && r.attempt().call().equals(call);
+    if (!open || retryAt - now > spareMillis - toolMillis) {
+      return 0;
+    }
+    long millis = toolMillis + retryAt - now;
+    retryUntil += millis;
+    return millis;
+  }
+
   void onLate(CallId call) {
     if (senders.stream().anyMatch(sender -> sender.call().equals(call))) {
       answeredLate = true;

@@ -147,6 +147,10 @@ record RetryRules(World world, History history) {
 
   /** A node hears late of other nodes' guesses and hedges, so any earlier one may excuse a read. */
   private boolean mayBeCrowdedOut(Exchange failed) {
-    return failed.call.idempotencyKey() == null && history.firstSpeculatedAt <= failed.endedAt;
+    boolean throttled =
+        failed.outcome instanceof Outcome.NotApplied(_, long pause, boolean limited)
+            && (limited || pause > 0);
+    return (failed.call.idempotencyKey() == null || throttled)
+        && history.firstSpeculatedAt <= failed.endedAt;
   }
 }

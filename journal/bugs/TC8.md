@@ -1,6 +1,6 @@
-# A `never_guess` path through a key with a dot marked nothing
+# TC8. A `never_guess` path through a key with a dot marked nothing
 
-Found by a tester of the fixes, by reading.
+Found by a tester of the fixes, by reading, and shown on real processes by the tester of the core.
 
 - **Showed.** `output: [hit.user.name]` was accepted, and the member `"user.name"` of `hit` was still guessed. So was the argument `filter` under `args: [filter.user]`.
 - **Cause.** The path was cut at each dot, and the keys were not.
