@@ -19,5 +19,5 @@ What it cannot do:
 
 - Before Linux 6.15, only a parent learns the code of a process that has been reaped. What such a program leaves is spared, since it may be a success's. Its doubt has no `sender_stopped`.
 - Some process must survive. If a keeper is picked out and killed along with its worker, the pipes break. A container's end kills the commands too.
-- If the worker's jars have been deleted by the time-out, the keeper still drains the pipes, but kills nothing.
+- If the worker's jars have been deleted by the time-out, the keeper still drains the pipes, but kills only a script's process group.
 - Linux hides the pipes of a JVM that has file capabilities. Its commands are then not started.

@@ -7,3 +7,19 @@ Each such place is a bug, unless no fix is possible or it is a setting that work
 | --- | --- | --- |
 | Equal to a serial run | A read may be a minute older than its turn. Shared and prepared reads are older still. | Settings that work as documented: `fresh_for`, `share_for` and `prepare`. |
 | A committed step survives | History goes after 7 days, or sooner by the disk budget. | Settings that work as documented: `history` and `disk_budget`. |
+| A tool that deduplicates gets a resend | Not a pool's write with a loop and an object in one expression | [Mended](bugs/WI14.md) |
+| P73: a refused write is retried until `retry_for` is over | It fails at once if its tool has left its pool. | No fix. A retry at the old site is [SI4](bugs/SI4.md). One at the new site breaks P201, that all attempts use the first's definition. To wait would only delay the failure and its notice. |
+| P77: a reply that cannot be used completes a write, unless it is a page | An undecodable one of a vague type is a doubt. | [Mended](bugs/unreadable-page.md) for `br` and `zstd`. Where no byte can be decoded, a page and an answer look the same, so the doubt stays. |
+| P29, P141: one key, one set of bytes | After a rotation and a person's word, the key goes with other bytes. | No fix. The old secret is stored nowhere. A new key would let the tool apply the write twice if the person is wrong, and to send nothing would overrule them. |
+| P32: a late outcome settles a doubt | Only for 60 s, not in a drain, and no refusal does. | Every reply that arrives counts, but for [a final refusal](bugs/KN35.md). None can once the socket is closed, and until then the sender has not stopped and a drain cannot end. Some bound is needed. Its length is a choice. |
+| P104, P105: a job is counted, and cancelled | Not if its submit's reply is lost, its host is barred or its namespace deleted | No fix. Only that reply names the job. A cancel to a barred host breaks P126, and a deleted namespace has no allowed hosts. |
+| P125: secrets are masked | One of under 6 characters only in some places. Tools can send secrets to allowed hosts. | No fix. `1234` inside a text is the same bytes as data, so to mask it would spoil right answers. Sending a secret to an allowed host is its purpose. |
+| P126: only allowed hosts | A pool's worker goes by its own `allow`. | A setting that works as documented. The cluster cannot bind a machine that the tenant owns, where a command can call anything. |
+| P157: a time-out kills all that a command started | A detached daemon escapes, and a command outlives a killed worker. | The second is [mended](bugs/SI1.md). The daemon is still spared, since other writes may run through it, but it now [holds back `sender_stopped`](bugs/daemon-still-sends.md). |
+| P173: no link-local address | A name that a proxy looks up is not judged. | No fix in the worker. It never sees the proxy's answer, which may differ from its own. To name an address instead fails where the worker cannot look names up, or the proxy goes by names. |
+| P194: no resend after the window | A worker that is frozen before its first byte can send later. | No fix while resends are wanted. A process can be frozen between any check and its send, and looks like a dead one. |
+| P218: a revoked token loses its links at once | Not at a coordinator that is cut off | No fix. That node sees the same whether or not a token was revoked. To close all links in each such outage would break P33. It releases no write meanwhile. |
+| P33: losing a coordinator puts no write in doubt | For a pool, only for 15 s | Two ways to miss that are [mended](leads-of-workers.md): a slow proxy, and a drain. A worker that reaches no coordinator for longer looks like a dead one, and its report settles the doubt. |
+| P112: a drain exits with 0 | The advised grace period was shorter than a drain, which can exit with 1. | The advice and the unit now cover the longest drain. While no leader takes an outcome, an exit with 0 would be false. |
+| KN14: jobs are followed, and only real failures fail a step | 2 of 83 jobs were abandoned, and seven steps timed out. | The jobs were [late-job-clock](bugs/late-job-clock.md). The time-outs were not traced, for want of their record. [Later ones](testing-the-fixes.md#failed-runs) were real, at starved tools. |
+| KN15: workers keep their links | They dropped two for 4 to 8 s after a power cut. | By reading, mended in c5c96db5, a day after that run: a restarted coordinator sent its founding's list. No test shows it. |

@@ -6,5 +6,6 @@ It was left over from [F218](F218.md). It cost a doubt, and never a second write
 - **Fix.** From format 5, each coordinator keeps the keys of its last four former tokens in the file `digest-keys`, and gives workers those too. A worker compares under the keys of all its coordinators, so one disk that survives is enough. A pool's worker uses [its pool's token](SI7.md) instead.
 - **Not chosen.** A random key that coordinators pass to each other needs a protocol to agree on it. A key in the log would be in every backup, which could then test guesses at the secret.
 - **Cost.** Whoever copies a whole data directory gets the key with the digests, as whoever had the token's file did.
-- **Still open.** A pool's resend is in doubt if the pool is made anew, or it passes between an older worker and a newer one. Both came with the pool's own key. Comparing under a coordinator's key too would let that coordinator test guesses again. `alsoIfItsPoolIsMadeAnew` is expected to fail.
+- **Still open.** A pool's resend is in doubt if the pool is made anew, or it passes between an older worker and a newer one. Both came with the pool's own key. `alsoIfItsPoolIsMadeAnew` is expected to fail.
+- **Why no fix is possible.** The new pool's worker has only the secret, a token that a coordinator made, and what coordinators tell it. If it could compare from those, that coordinator could do the same for any guess at the secret, which is SI7. An older worker's digest has a coordinator's key, so a newer one cannot tell it from a guess's, and an older worker cannot make the newer digest. To resend without comparing could give one key to other bytes. The doubt is the only safe answer.
 - **Test.** `ReplacedTokenTest`.
