@@ -3,6 +3,7 @@ package dev.forkline.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.testkit.KnownBug;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,6 +179,22 @@ class ResolvedOutputTest {
 
     assertThat(resolve("w", ", 'output': {'n': " + wrong + "}").detail(400)).contains("would fail");
     resolve("w", ", 'output': {'n': " + right + "}").expect(200);
+  }
+
+  @Test
+  @KnownBug("blamed-item")
+  void anItemIsNotBlamedForASkipThatNoOutputOfItsCouldPrevent() {
+    define(
+        "own",
+        """
+        steps:
+          - {id: wake, tool: flaky, for_each: [a]}
+          - {id: q, tool: echo, if: size(steps.wake) > 1}
+          - {id: z, tool: echo, if: steps.q.team == 1}
+        """);
+    team.run("w", "own");
+
+    resolve("w", ", 'output': {'n': 1}").expect(200);
   }
 
   @Test
