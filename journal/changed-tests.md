@@ -225,3 +225,7 @@ The simulator's `Exchange.isRequestOf` compares `pool` as it does `url`, since [
 
 `MembershipTest.aLeaderElectedInMidChangeCannotSplitTheGroup` failed once in CI with c leading, before its story had begun. No vote for c passes once its rules are set, so c was elected while d started.
 It now gives the lead back to a before it drops any entry. Its checks are the same.
+
+## The copies of older receipts
+
+`GrowthFactsTest.theCopiesOfOlderReceiptsFitTheAdvisedDisk` was expected to fail. It forced a growth that a node [now abandons](bugs/FD2.md). Its successor checks that the same 32 receipts are found not to fit.

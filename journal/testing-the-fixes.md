@@ -42,7 +42,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | | Seeds 5795, 29377, 6845 and 32186 | Three faults of the oracle, and one error's wording. Mended. |
 | CI, 343b76b7, on shared cores, stopped early | [Seed 22879](bugs/seed-22879.md) and [seed 24515](bugs/seed-24515.md) | Mended |
 | CI, df561258, on idle cores, stopped after its tests | `ManyNamespacesTest` | It polls for a refusal just after a restart, and got the 503 that the router must give if an earlier try is astray. We take the cause to be the node's taking its shards back, which the log does not show. It now asks up to twice more on that answer alone, as a client must. A second reader checked that, and asked for the cap. |
-| `RandomFaultsTest` on one starved core | 5 of 8 runs, and 7 of 8 before its fix | **Open** |
+| `RandomFaultsTest` on one starved core | 5 of 8 runs, and 7 of 8 before its fix | See [KN12](bugs/KN12.md). |
 | Testers' and developers' own runs | Two paused nodes had ended; a pool's worker [did not link](leads-of-workers.md#no-bugs) in 60 s; `CachedGuessesTest` failed whole until a rebuild | **Not traced** |
 | The cases of HE6 and ON4, 409ebd38 | The node died; the refusal did not name its field. | Mended, after the last run of CI |
 | The first upgrade from 76b0e516 | The rig demanded a higher format. | Mended |
@@ -62,9 +62,7 @@ On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each p
 Those about writes are [followed up](leads-of-writes.md).
 
 - Seen in a unit test: a workflow guesses again after a `wait`, though it has seen a tool change pool. By reading, a guess could then echo the old pool's value to the new one.
-- Read: `Engine.trimLog` takes the whole log for held if its leader steps down between two lines. An absent replica then needs a snapshot.
 - Read: a `never_guess` path cannot name a key with a dot, and then marks nothing. A shared key has only its sender's window, though a sharer declares a longer one.
-- Read: `Expiry.clearIndex` may never get room if receipts fill most of the budget.
 - Read: CR6 may remain for a write with a short `retry_for`, and CR4 where the lost copy outlasts a step's own `timeout`. `DeadlineCare` sees only current versions of runbooks.
 - Seen on starved cores: with 600 workers, coordinators' handshakes with each other timed out after a restart.
 - Seen once: a resolve with 1.8 MB of tiny objects takes 5 to 7 s.

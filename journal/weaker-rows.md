@@ -23,3 +23,11 @@ Each such place is a bug, unless no fix is possible or it is a setting that work
 | P112: a drain exits with 0 | The advised grace period was shorter than a drain, which can exit with 1. | The advice and the unit now cover the longest drain. While no leader takes an outcome, an exit with 0 would be false. |
 | KN14: jobs are followed, and only real failures fail a step | 2 of 83 jobs were abandoned, and seven steps timed out. | The jobs were [late-job-clock](bugs/late-job-clock.md). The time-outs were not traced, for want of their record. [Later ones](testing-the-fixes.md#failed-runs) were real, at starved tools. |
 | KN15: workers keep their links | They dropped two for 4 to 8 s after a power cut. | By reading, mended in c5c96db5, a day after that run: a restarted coordinator sent its founding's list. No test shows it. |
+| No timer or key window is cut short | They end early when most clocks jump forward. | No fix is possible. A sleep of all nodes looks the same, and to stay behind then [swallows pages](clocks.md#following-the-wall-clocks). |
+| A wrong clock on a minority changes nothing | If only some start, one wrong clock stops the shards, and clocks that are wrong alike set the time. | No fix is possible. Of two clocks with no witness, either may be the wrong one, and a guess repeats or swallows pages. Clocks that are wrong alike look like a longer outage, and are a majority. |
+| Nodes become ready by themselves | With one replica dead, a power cut of another makes the shard wait. | No fix is possible while an old disk must be survived. After a boot, it looks like a current one, and the dead replica may have the only other copy of a step. |
+| An old disk of a founder runs nothing before it has asked | With its config rolled back too, it can run alone. | No fix is possible. That machine is, byte for byte, a cluster of one that never grew, which must start. It does listen for 1.2 s first. |
+| 0.1.0 upgrades node by node | All must stop, unless they go through 0.2. | It was 0.2.0's promise, and holds for the upgrade to 0.2. 76b0e516 ended direct links to 0.1, with an upgrade step. They could be brought back, but were not. |
+| A failed coordinator holds a shard up for at most 5 s | 6 to 8 s on overloaded cores | [Mended](bugs/KN12.md), down to the silence and four answers. No election can keep a bound however slow the answers are. |
+| A restart is no outage | With one replica dead, the shard pauses, and may wait if no farewell or mark is confirmed. | No fix is possible. One disk of three cannot commit, and an unconfirmed replica may have an old disk. |
+| Every promise holds through a growth | `disk_budget` is not enforced, and history may go early. | Mended: [RE3](bugs/RE3.md), [FD2](bugs/FD2.md). What moves must be held twice if the growth can be abandoned, and it is abandoned before a disk fills. |

@@ -1,9 +1,20 @@
 # KN12: stalls of over 5 s on starved cores
 
-**Open.** It costs time, and no right answer.
+It cost time, and no right answer. **Four causes are mended, and a floor remains.**
 
-- **Found by.** The fault runs' `NO_STALL`, also in two runs of CI that shared their cores.
-- **Trace.** In the logs of those runs, nodes report that a thread waited up to 1.1 s for a core. Of three bursts of stalls in the second, two met a hand-over that timed out and left its shard with no leader, and one of those began before its fault. In the third, a starved node took 2.8 s to call a paused peer silent. A later run stalled for 6 s as three hand-overs to a cold, starved node timed out. No log says which shard a stalled request was for.
-- **Cause, as far as it is shown.** A failover is a pre-vote, a vote and two commits, one after another. With answers that take 1 s, it took 9.3 s: a follower learns how slow its peers are only from the pre-votes that it loses. Before [slow-answers](slow-answers.md), it never ended.
-- **Not tried.** Timing peers for the whole node, so that a follower knows beforehand; and handing nothing over while all nodes are starved.
-- **Test.** `SlowAnswersTest.aFailoverTakesAtMostFiveSeconds`, marked.
+- **Found by.** The fault runs' `NO_STALL` in CI, with stalls of 6 to 8 s. Most met a hand-over that timed out.
+- **Trace.** We printed every message of a failover whose answers took 1 s each. It had taken 9.3 s.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A round of votes timed out before its answers came, and threw them away. A candidate also took no entries until its round had ended. | `VoteRound` waits 2 s longer while nobody has refused, and ends with the candidacy. | `SlowAnswersTest#aCandidateStandsOnTheAnswerToItsFirstPreVote` |
+| A leader stepped down after 0.75 s, with its followers' answers on their way. | It waits while their calls are open and their nodes are heard. | `SlowAnswersTest#anHeirLeadsAfterItsFirstCallForVotes` |
+| Nothing kept two followers from standing at once. | `Rivalry`: one gives way for 1.5 s, once a term. | `RivalryTest` |
+| A heartbeat followed each slow answer at once, so the next entry waited for it. | The sender pauses for 83 ms after entries. | Only the timed test below |
+
+- **Result.** That failover took 4.7 to 5.2 s in six runs. Beside a fault run and CI, 16 runs of `RandomFaultsTest` passed. Of the old build's 16 at the same time, two gave up on a hand-over, in terms 17 and 19.
+- **The floor.** A failover is the silence, a pre-vote, a vote and two commits. So it passes 5 s once an answer takes about 1 s. `SlowAnswersTest#aFailoverTakesAtMostFiveSeconds` sits on that edge, and stays marked.
+- **`RandomFaultsTest` can still be starved.** Eight cold JVMs on one core passed, with either build. Sixteen, beside CI, all failed to found their group in a minute. Each had under 4 s of CPU in that time, and a whole run needs 9 to 17 s.
+- **What failed.** At first only the lesser of two rivals gave way, even if it had begun a whole answer earlier. That lost a second.
+- **Not the cause here.** Threads that wait for a virtual thread's monitor: the longest wait that JFR recorded in a fault run on four cores was 0.3 s.
+- **Cost.** A cut-off leader steps down up to a second later. A candidate that dies just after its pre-vote delays the next by 1.5 s.

@@ -12,3 +12,10 @@ Found by a tester of the operator's tools.
   - The death falls between the two entries that admit a third. The change is then ended without the dead one. Going on alone was the first idea, but a partner that is only cut off could commit with the third.
   - The founder hears of a node with shards, and at its next start would take its metadata for an old disk. It now notes that it has survived, and then asks for the others' logs instead.
 - **Cost.** One more reach into Ratis's private parts. A replica that has survived so, and is alone, starts with one silent address in its config.
+
+## Why a group of two waits for `recover`
+
+The promises hold while a majority is well, and one of two is none. A repair leaves two only after a first death, and a new cluster takes no work until it has the replicas that its config names.
+
+No rule can let the survivor go on safely. It sees the same whether its partner is dead or cut off, and a removal stops no process. A partner that lives keeps a log which names only the two.
+If the survivor then loses its disk while its newcomer is silent, those two are a whole group again, without what was confirmed meanwhile: that is [ND1](ND1.md). Only a person can say that the partner is stopped.
