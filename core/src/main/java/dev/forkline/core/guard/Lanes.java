@@ -1,12 +1,17 @@
 package dev.forkline.core.guard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.guard.Mail.Need;
 import dev.forkline.core.guard.WaitingCalls.Backlog;
 import dev.forkline.core.state.Priority;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +23,10 @@ final class Lanes {
   private static final int MAX_FOR_GUESSES = 1_000;
 
   private final Map<String, Lane> lanes = new LinkedHashMap<>();
+
+  /** The same calls by their workflow's start. The workflow whose turn it is comes first. */
+  private final SequencedMap<Long, SequencedSet<CallPermit>> byWorkflow = new LinkedHashMap<>();
+
   private boolean metered;
   private int queued;
 
@@ -70,6 +79,7 @@ final class Lanes {
   void join(Lane lane, CallPermit pass) {
     pass.lane = lane;
     lane.waiting.add(pass);
+    byWorkflow.computeIfAbsent(pass.workflowStartedAt, _ -> new LinkedHashSet<>(2)).add(pass);
     queued++;
   }
 
@@ -77,6 +87,9 @@ final class Lanes {
     if (pass.lane != null) {
       pass.lane.waiting.remove(pass);
       pass.lane = null;
+      byWorkflow.computeIfPresent(
+          pass.workflowStartedAt,
+          (_, calls) -> calls.remove(pass) && calls.isEmpty() ? null : calls);
       queued--;
     }
   }
@@ -84,11 +97,23 @@ final class Lanes {
   /** Takes out the first call that has a token, and spends that. */
   @Nullable CallPermit next(long now) {
     Lane first = first(now);
-    if (first == null) {
+    return first == null ? null : takeOut(first, first.waiting.first(now));
+  }
+
+  /** The same, but workflows take turns, whatever their age and priority. */
+  @Nullable CallPermit nextInTurn(long now) {
+    var turn = byWorkflow.firstEntry();
+    if (turn == null) {
       return null;
     }
-    CallPermit pass = first.waiting.first(now);
-    spend(first, pass);
+    byWorkflow.putLast(turn.getKey(), turn.getValue());
+    CallPermit pass = turn.getValue().getFirst();
+    Lane lane = requireNonNull(pass.lane);
+    return hasToken(lane) ? takeOut(lane, pass) : next(now);
+  }
+
+  private CallPermit takeOut(Lane lane, CallPermit pass) {
+    spend(lane, pass);
     leave(pass);
     return pass;
   }

@@ -24,6 +24,7 @@ final class Refusals {
   private final FadingSum answeredMillis = new FadingSum(MEMORY_MILLIS);
   private double limit;
   private long throttledAt;
+  private boolean inTurn;
 
   void answered(long tookMillis, long now) {
     answered.add(1, now);
@@ -52,6 +53,15 @@ final class Refusals {
   long restMillis(long now) {
     double callMillis = answeredMillis.get(now) / Math.max(Double.MIN_NORMAL, answered.get(now));
     return Math.clamp((long) callMillis, Pacing.BUSY_MILLIS, 2 * MEMORY_MILLIS / 3);
+  }
+
+  /**
+   * Asked once for each place. Down at one place, the 429s may be about the oldest calls and not
+   * about load. So every other time it goes to the workflows in turn.
+   */
+  boolean givesNextPlaceInTurn(long now) {
+    inTurn = !inTurn && limit(now) == 1;
+    return inTurn;
   }
 
   /** It is lifted as soon as the 429s have stopped. */

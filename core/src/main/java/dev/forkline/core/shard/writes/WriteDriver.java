@@ -219,11 +219,7 @@ public final class WriteDriver {
         && machine().hadLongestPatience(call, lateAttempts, lastWithinMillis, context.now())) {
       // This delay is the site's, so it uses up the retry time.
       senders.onEnded(call, outcome, tookMillis);
-      String why =
-          "no worker of pool "
-              + tool().pool()
-              + " could send it in time; their line may be too slow for its arguments";
-      var tooSlow = new Outcome.NotApplied(why, 0, false);
+      var tooSlow = new Outcome.NotApplied(Backoff.tooSlowFor(tool()), 0, false);
       change(machine -> machine.onOutcome(call, tooSlow, context.now()));
       return;
     }
