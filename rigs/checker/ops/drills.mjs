@@ -9,6 +9,7 @@ export const tools = (port) => ({
   keep: writeTool(port),
   gated: writeTool(port),
   plain: { effect: "write", url: urlOf(port, "/plain/0") },
+  hides: { effect: "write", url: urlOf(port, "/raw/half_gzip") },
   redirects: { effect: "write", url: urlOf(port, "/raw/away") },
 });
 export const RUNBOOKS = {
@@ -16,6 +17,7 @@ export const RUNBOOKS = {
   pair: { steps: [{ together: [write("held", "gated"), write("free")] }] },
   reads: { steps: [write("w", "plain")], output: { n: cel("steps.w.n") } },
   risky: { steps: [write("w", "plain")] },
+  hidden: { steps: [write("w", "hides")] },
   redirected: { steps: [write("w", "redirects")] },
   keyed: { steps: [write("w", "keep", keyed)] },
   "keyed-too": { steps: [write("w", "keep", keyed)] },
@@ -38,6 +40,16 @@ async function holding(p, path, work) {
   await work();
   await p.change("release", "DELETE", `${path}/hold`);
 }
+
+const unknown = (runbook) => ({
+  async play(p) {
+    await p.submit(p.id, runbook);
+    p.facts.doubted = Boolean(await doubtOf(p));
+    await p.post("cancel", p.id);
+  },
+  holds: ({ facts, calls }) => facts.doubted && calls.length <= 1,
+  forge: ({ calls, add }) => add(calls[0]),
+});
 
 const DRILLS = {
   "no member waits for another's hold or doubt": {
@@ -99,15 +111,8 @@ const DRILLS = {
     forge: ({ calls, add }) => add(calls[0]),
   },
 
-  "a redirect leaves a write unknown": {
-    async play(p) {
-      await p.submit(p.id, "redirected");
-      p.facts.doubted = Boolean(await doubtOf(p));
-      await p.post("cancel", p.id);
-    },
-    holds: ({ facts, calls }) => facts.doubted && calls.length <= 1,
-    forge: ({ calls, add }) => add(calls[0]),
-  },
+  "a redirect leaves a write unknown": unknown("redirected"),
+  "a reply that could hide a page leaves a write unknown": unknown("hidden"),
 
   "a key with a null in it fails unsent": {
     play: (p) => p.submit(p.id, "keyed", { key: null }),
