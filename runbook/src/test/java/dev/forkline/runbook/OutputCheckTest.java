@@ -229,9 +229,10 @@ class OutputCheckTest {
   @Test
   void aSkippedStepMayBeReadBehindAConditionThatIsNotKnownYet() {
     String runbook =
-        "steps: [%s, %s, {id: q, tool: t, if: steps.w > 0}, {id: z, tool: t, if: steps.l.ok, args: {a: '${{ steps.q.team }}'}}]";
+        "steps: [%s, %s, {id: q, tool: t, if: steps.w > 0}, {id: z, tool: t, if: steps.l.ok, args: {a: '${{ steps.q.team }}'}}]"
+            .formatted(WRITE, LATER);
 
-    assertThat(flaw(runbook.formatted(WRITE, LATER), "0")).isNull();
+    assertThat(flaw(runbook, "0")).isNull();
   }
 
   @Test
