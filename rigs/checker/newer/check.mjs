@@ -653,10 +653,12 @@ function effects({ rule, calls, byKey, triesOf, history }) {
   for (const [name, tries] of triesOf) {
     const { state, answered } = tries.find((entry) => entry.state?.in_doubt && !entry.state.in_doubt.shared_from) ?? {};
     if (!state) continue;
+    // It arose after this. An outage may then have kept it from being shown.
+    const since = (tries.findLast((entry) => entry.state && entry.answered < answered) ?? tries[0]).answered;
     // A cancel forbids the resend of a write that has passed its step's time-out.
     rule(
       "only a lost worker puts a write in doubt",
-      history.harmedWorkers(answered - 60_000, answered) || (state.cancelled && state.runbook === "hurried"),
+      history.harmedWorkers(since - 60_000, answered) || (state.cancelled && state.runbook === "hurried"),
       () => `${name} at ${seconds(answered)} s: ${canon(state.in_doubt)}`,
     );
   }

@@ -1,0 +1,55 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.Status;
+import dev.forkline.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
+
+/** A coordinator's fault must not lengthen a window, or a time that is spared. */
+class StretchedTimesTest {
+  @Test
+  @KnownBug("V38")
+  void aKeysWindowRunsWhileItsReportWaitsInAPausedLeader() {
+    var story =
+        new Story("steps: [{id: w, tool: page, idempotency_key: k, idempotency_window: 3s}]");
+    story.submit("a");
+    var write = story.writes.getLast();
+    var report =
+        new FromWorker.WriteEnded(write.call().id(), write.write(), Story.success("{}"), 1);
+    story.passUnnoticed(10_000);
+    story.report(report);
+
+    story.submit("b");
+    story.pass(2000);
+
+    assertThat(story.writes).hasSize(2);
+  }
+
+  @Test
+  void aReadIsSparedForAMinute() {
+    assertThat(afterTwoMinutesOfRefusals(false)).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  @KnownBug("V89")
+  void aNewLeaderDoesNotStartThatMinuteAgain() {
+    assertThat(afterTwoMinutesOfRefusals(true)).isEqualTo(Status.FAILED);
+  }
+
+  private static Status afterTwoMinutesOfRefusals(boolean failsOver) {
+    var story = new Story("steps: [{id: look, tool: logs}]");
+    story.permits.crowded = true;
+    story.submit("a");
+    for (int second = 1; second <= 120; second++) {
+      story.end(story.reads.getLast(), new Outcome.NotApplied("429", 0, true));
+      if (failsOver && second % 50 == 0) {
+        story.failOver();
+      }
+      story.pass(1000);
+    }
+    return story.status("a");
+  }
+}
