@@ -28,7 +28,7 @@ The other files here are its new design entries, unchanged. They describe 59afbe
 | --- | --- |
 | `SmallHeapTest` and `FullDiskTest` | [HE6](../bugs/HE6.md) and [DU2](../bugs/DU2.md). CI's last log has HE6's sign: the node is first found dead in `deliveriesOfManySmallAlerts`. |
 | A read's `Retry-After` is lost with its leader | By reading, only below format 4, and with its worker lost too |
-| A first lead stalls; a crowd is let in at once; connection attempts pile up; starved coordinators pass shards on | Not yet tried on 76b0e516 |
+| A first lead stalls; a crowd is let in at once; connection attempts pile up; starved coordinators pass shards on | [Tried](../slow-starts.md). Two are mended. |
 | Two false texts of the console | One is about undo. "Attempt 0 failed" for a parked workflow is not yet tried. |
 | Seeds 50380685 and 50278576, and 4 of 200,000 others | They cannot be replayed without their builds. |
-| The runs at 12,000 and 17,000 a second, the cold peak and the power cuts | Not yet tried on 76b0e516 |
+| The runs at 12,000 and 17,000 a second, the cold peak and the power cuts | Not yet tried on 76b0e516, but for [kills of all nodes](../slow-starts.md) |
