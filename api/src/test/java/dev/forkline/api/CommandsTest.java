@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -145,6 +146,18 @@ class CommandsTest {
 
     ProcessHandle.of(Long.parseLong(site.awaitLine("daemon"))).orElseThrow().destroyForcibly();
     site.awaitSenderStopped(id);
+  }
+
+  @Test
+  void theLaunchersLocaleDoesNotOutrankACommandsOwn() throws IOException {
+    site.launch(
+        site.configure(
+            "echo $LANG ${LC_ALL:-$LC_TIME}", "effect: read, run: [./it], env: {LC_TIME: POSIX}"),
+        List.of(),
+        "LC_ALL=C.UTF-8");
+
+    assertThat(site.run("effect: read").at("/steps/0/output").asText())
+        .isEqualTo("C.UTF-8 POSIX\n");
   }
 
   @Test

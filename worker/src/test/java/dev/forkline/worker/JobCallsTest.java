@@ -55,6 +55,29 @@ class JobCallsTest extends Rig {
   }
 
   @Test
+  void aResentSubmitThatMeetsTheFirstIsSentOnceMore() throws Exception {
+    server.script =
+        request ->
+            request.reply(
+                switch (server.seen.size()) {
+                  case 1 -> 502;
+                  case 2 -> 409;
+                  default -> 200;
+                },
+                "{\"id\": 1}");
+
+    assertThat(
+            leader.read(
+                tool(
+                    "read",
+                    "body: {key: '${{ idempotency_key }}'}",
+                    "job: {id: body.id, done: 'true', poll: {path: '/${{ job_id }}'}}"),
+                "{}"))
+        .isInstanceOf(Outcome.Succeeded.class);
+    assertThat(server.seen.get(2).body()).isEqualTo(server.seen.getFirst().body());
+  }
+
+  @Test
   void aJobIsSubmittedOnceWhateverItsPollsAndFetchesMeet() throws Exception {
     serve(
         request -> {

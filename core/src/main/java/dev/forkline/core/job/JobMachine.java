@@ -138,7 +138,9 @@ public final class JobMachine {
 
   private void onSubmitFailed(Outcome why, long now) {
     mayExist |= why instanceof Outcome.Unknown;
-    if (mayExist && job.deduplicates() && !(why instanceof Outcome.Rejected) && !timedOut) {
+    // A 409 may say that the tool is still working on the earlier submit.
+    boolean refused = why instanceof Outcome.Rejected rejected && !rejected.conflict();
+    if (mayExist && job.deduplicates() && !refused && !timedOut) {
       stageAt = retryAt(why, now);
     } else {
       end(why);

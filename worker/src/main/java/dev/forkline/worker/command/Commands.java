@@ -117,6 +117,11 @@ public final class Commands implements AutoCloseable {
     Runner(String name, CommandConfig command, Map<String, String> inherited) {
       this.command = command;
       environment = new HashMap<>(inherited);
+      // The launcher sets this for Java, and it would outrank the command's own locale.
+      if (command.environment().keySet().stream().anyMatch(it -> it.matches("LANG|LC_.*"))
+          && environment.remove("LC_ALL", "C.UTF-8")) {
+        environment.put("LANG", "C.UTF-8");
+      }
       environment.putAll(command.environment());
       servers = new StdioServers(command, environment, kept);
       threads =
