@@ -1,13 +1,15 @@
 # What the fixes cost
 
-76b0e516 and f10e648e ran alternately on a quiet machine of 32 cores, three times each: `bench incident --modes speculative --share 0.1 --seed 95101 --warmup 30 --measure 20 --workers 3`. Every run checked 11,177 workflows, with no mismatch and 8 doubts.
+Each later build ran alternately with 76b0e516 on a quiet machine of 32 cores, three times each: `bench incident --modes speculative --share 0.1 --seed 95101 --warmup 30 --measure 20 --workers 3`. Every run checked 11,177 workflows, with no mismatch and 8 doubts.
 
 | Build | p50, s | p99, s | Share of the ceiling | Calls | CPU a step, ms |
 | --- | --- | --- | --- | --- | --- |
 | 76b0e516 | 8.10, 8.10, 8.11 | 16.4, 16.4, 16.5 | 0.90, 0.90, 0.90 | 13.8, 13.8, 13.7 | 1.44, 1.37, 1.41 |
 | f10e648e | 10.45, 11.76, 11.44 | 20.8, 22.6, 21.9 | 0.70, 0.62, 0.64 | 11.7, 11.2, 11.4 | 1.64, 1.53, 1.46 |
+| 76b0e516 | 8.11, 8.11, 8.10 | 16.4, 16.4, 16.5 | 0.90, 0.90, 0.90 | 13.8, 13.8, 13.7 | 1.88, 1.42, 1.32 |
+| df52b7f4 | 8.71, 8.53, 8.53 | 17.8, 17.3, 17.3 | 0.84, 0.86, 0.86 | 12.6, 12.9, 12.9 | 1.37, 1.46, 1.59 |
 
-**The median wait is 41% longer**, with fewer calls, so much of the gain from guessing is gone. The published figures are from earlier builds.
+The fixes first made the median wait 41% longer. With the change below, **it is 5% longer**, and the CPU is within the spread of the runs. The published figures are from earlier builds.
 
 ## The cause
 

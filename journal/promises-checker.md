@@ -1,6 +1,6 @@
 # The promises checker in the repository
 
-Models that had not written the product made [the checker](../rigs/checker/README.md) and its list of promises from the documents. Others mended it as the product changed.
+Models that had not written the product made the checker in `rigs/checker` and its list of promises from the documents. Others mended it as the product changed.
 A further model, which wrote none of those mends, read each against its promise before it was taken in.
 
 | Mend | Verdict |

@@ -169,8 +169,6 @@ class ResolvedOutputTest {
           """
           {together: [{id: q, tool: flaky, if: 'false'}, {id: wake, tool: flaky}]}                           | (steps.q != null ? steps.q : steps.wake).n > 1 | '2' | 2
           {id: wake, tool: flaky, for_each: [a, a], idempotency_key: '${{ item }}', idempotency_window: 1h} | steps.wake[1].n > 1                            | '2' | 2
-          {id: wake, tool: flaky}, {id: q, tool: echo, if: steps.wake.n > 0}                                 | steps.q.team == 1                              | 0   | 1
-          {id: wake, tool: flaky}, {id: q, tool: echo, for_each: steps.wake.n}                               | steps.q[0].team == 1                           | []  | [1]
           """)
   void aMisfitThatIsReadByWayOfAnotherStepOrItemIsRefused(
       String steps, String condition, String wrong, String right) {

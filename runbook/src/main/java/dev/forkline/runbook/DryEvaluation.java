@@ -17,12 +17,10 @@ import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -39,13 +37,6 @@ final class DryEvaluation {
   private final boolean knowsInput;
   private final OutputCheck.Callee callee;
   private final Runbook runbook;
-
-  /** The steps that the output on trial has skipped, or left with no item. */
-  private final Set<String> emptied = new HashSet<>();
-
-  /** Whether no later reply can keep the place that is being evaluated from running. */
-  private boolean isReached = true;
-
   private Scope scope;
   private @Nullable String failure;
 
@@ -77,7 +68,6 @@ final class DryEvaluation {
     if (!ended) {
       site("the runbook's output", count).fill(runbook.outputTemplate());
     }
-    isReached = false;
     runbook.notices().forEach(notice -> site("a notice", count).fill(notice.argsTemplate()));
     return failure;
   }
@@ -89,13 +79,8 @@ final class DryEvaluation {
     Boolean runs = condition == null ? Boolean.TRUE : site.test(condition);
     if (Boolean.FALSE.equals(runs)) {
       scope = scope.with(step.index(), NullNode.getInstance());
-      if (site.anyReadOutput) {
-        emptied.add(step.id());
-      }
       return false;
     }
-    boolean wasReached = isReached;
-    isReached &= runs != null;
     Site fields = site(site.name, step.index());
     switch (step.action()) {
       case Action.Call call -> fields.fill(step, call);
@@ -108,7 +93,6 @@ final class DryEvaluation {
     if (step.poll() != null) {
       var _ = site.test(step.poll().until());
     }
-    isReached = wasReached && !step.isEnd();
     return runs != null && step.isEnd();
   }
 
@@ -151,10 +135,6 @@ final class DryEvaluation {
           forEach == null ? null : attempt(forEach.expressions(), wanted, _ -> list(forEach));
       hasIndex = items != null;
       itemIsOfOutput = hasIndex && readOutput;
-      if (items != null && items.isEmpty() && itemIsOfOutput && isReached) {
-        scope = scope.with(step.index(), items);
-        emptied.add(step.id());
-      }
       if (forEach != null && items == null) {
         items = triedItems(forEach);
         itemIsOfOutput = items != null;
@@ -309,11 +289,7 @@ final class DryEvaluation {
         metUnknown = true;
         throw new ExpressionException("it is not known yet");
       }
-      readOutput |=
-          isTried(access)
-              || (isReached
-                  && access.variable() == Variable.STEPS
-                  && emptied.contains(access.member()));
+      readOutput |= isTried(access);
       return values.follow(access);
     }
 

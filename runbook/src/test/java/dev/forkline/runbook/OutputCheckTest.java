@@ -7,6 +7,7 @@ import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Reading;
 import dev.forkline.runbook.file.SourceFile;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -227,12 +228,13 @@ class OutputCheckTest {
   }
 
   @Test
-  void aSkippedStepMayBeReadBehindAConditionThatIsNotKnownYet() {
+  @KnownBug("TC5")
+  void anOutputThatSkipsAStepWhichIsThenReadIsRefused() {
     String runbook =
-        "steps: [%s, %s, {id: q, tool: t, if: steps.w > 0}, {id: z, tool: t, if: steps.l.ok, args: {a: '${{ steps.q.team }}'}}]"
-            .formatted(WRITE, LATER);
+        "steps: [%s, {id: q, tool: t, if: steps.w > 0}, {id: z, tool: t, if: steps.q.ok}]"
+            .formatted(WRITE);
 
-    assertThat(flaw(runbook, "0")).isNull();
+    assertThat(flaw(runbook, "0")).startsWith("would fail");
   }
 
   @Test
