@@ -3,7 +3,6 @@ package dev.forkline.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -180,7 +179,6 @@ class ResolvedOutputTest {
   }
 
   @Test
-  @KnownBug("blamed-item")
   void anItemIsNotBlamedForASkipThatNoOutputOfItsCouldPrevent() {
     define(
         "own",

@@ -6,16 +6,10 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.sim.script.Expr;
-import dev.forkline.sim.script.Script;
-import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.Violation;
 import dev.forkline.sim.world.World;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Rules 6 and 7, for what a client is told. */
 record AnswerRules(World world, History history) {
@@ -73,43 +67,9 @@ record AnswerRules(World world, History history) {
         Race.CANCEL_AGAINST_RELEASE);
   }
 
-  /** Even a true output does, if it skips a step that another reads with no guard. */
-  private boolean mayBreakALaterExpression(Request request) {
-    if (!(request instanceof Request.Resolve word) || word.force() || word.output() == null) {
-      return false;
-    }
-    Script script = history.course(word.key()).script;
-    int resolved = ScriptStep.indexOf(word.step());
-    // Another item may be what skips it: journal/bugs/blamed-item.md.
-    boolean isItem =
-        resolved >= 0
-            && script.steps().get(resolved).action() instanceof ScriptStep.Use write
-            && write.eachOf() != null;
-    if (!isItem && !word.output().tree().path("value").asText().equals(ScriptStep.RARE)) {
-      return false;
-    }
-    var expressions = new ArrayList<Expr>(List.of(script.output()));
-    for (ScriptStep step : script.steps()) {
-      Stream.ofNullable(step.unless()).forEach(expressions::add);
-      if (step.action() instanceof ScriptStep.Use use) {
-        expressions.addAll(use.args());
-      }
-    }
-    return expressions.stream()
-        .anyMatch(
-            it ->
-                it instanceof Expr.Part part
-                    && !part.guarded()
-                    && part.step() > resolved
-                    && script.steps().get(part.step()).unless() != null);
-  }
-
   private void checkRefusal(Request request, Reply.Cause cause, int statesWhenAsked) {
     WorkflowKey key = request.key();
-    require(
-        cause != Reply.Cause.INVALID || mayBreakALaterExpression(request),
-        "a valid request is not called invalid",
-        key);
+    require(cause != Reply.Cause.INVALID, "a valid request is not called invalid", key);
     require(
         cause != Reply.Cause.NOT_FOUND || statesWhenAsked == 0,
         "rule 7: an accepted workflow is found",
