@@ -18,6 +18,10 @@ public record Version(
     return new Version(workflow, nonce, step, round, tool, other, after);
   }
 
+  public Version withTool(String other) {
+    return new Version(workflow, nonce, step, round, other, args, after);
+  }
+
   public Version inRound(int other) {
     return new Version(workflow, nonce, step, other, tool, args, after);
   }

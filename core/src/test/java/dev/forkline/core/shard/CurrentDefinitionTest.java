@@ -8,6 +8,8 @@ import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.state.Status;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A read that leaves after a change of its tool was answered uses that change. */
 class CurrentDefinitionTest {
@@ -92,5 +94,38 @@ class CurrentDefinitionTest {
     story.pass(10);
 
     assertThat(story.readsOf("next")).extracting(read -> url(read)).containsExactly(MENDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"description, new, 3", "timeout, 3m, 4", "output, body.hits, 6"})
+  void aChangeInAStepsTurnRepeatsOnlyTheReadsThatItConcerns(String field, String value, int calls) {
+    var story =
+        new Story("steps: [{id: look, tool: logs, for_each: [1,2,3], args: {n: '${{ item }}'}}]");
+    story.submit("a");
+    story.end(story.reads.getFirst(), Story.success("1"));
+
+    story.stage.redefine("logs", field, value);
+    for (int read = 1; read < story.reads.size(); read++) {
+      story.end(story.reads.get(read), Story.success("2"));
+    }
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+    assertThat(story.reads).hasSize(calls);
+  }
+
+  @Test
+  void aRaisedLimitGivesAReadNoMoreTime() {
+    var story = new Story("steps: [{id: look, tool: logs}]");
+    story.submit("a");
+    for (int tick = 0; tick < 60; tick++) {
+      if (tick == 30) {
+        story.stage.redefine("logs", "max_concurrency", 20);
+      }
+      story.end(story.reads.getLast(), new Outcome.Unknown("HTTP 500", 0));
+      story.pass(100);
+    }
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(story.reads.getLast().call().tool().toString()).contains("max_concurrency");
   }
 }

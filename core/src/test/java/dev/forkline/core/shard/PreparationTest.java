@@ -250,6 +250,25 @@ class PreparationTest {
     assertThat(story.writtenArgs()).containsExactly("{'who':'bob'}");
   }
 
+  @Test
+  void norDoesOneThatCameBesideACopyOfItsRequest() {
+    Story story =
+        story(
+            """
+            prepare: true
+            steps: [{id: who, tool: owners}, {id: one, tool: logs}, {id: two, tool: logs}]
+            """);
+    story.ask(preparation("a"));
+    story.reply("who", "1");
+    story.end(story.readsOf("one").getLast(), new Outcome.Rejected("404", false));
+    story.end(story.readsOf("two").getLast(), new Outcome.Rejected("404", false));
+    story.pass(3_000);
+
+    submit(story);
+
+    assertThat(story.readsOf("one")).hasSize(2);
+  }
+
   private static void assertNotAdopted(Consumer<Story> meanwhile, Request.Submit submit) {
     Story story = afterBothReads(preparation("a"));
     meanwhile.accept(story);

@@ -26,6 +26,15 @@ public final class ItemCalls {
     calls = new ArrayList<>(Math.min(items, 16));
   }
 
+  /**
+   * After a change of their tool, which may have left some calls as they are and replaced others.
+   */
+  public void findAgain() {
+    for (int item = 0; item < calls.size(); item++) {
+      calls.set(item, callOfItem.apply(item)).leaveQueue();
+    }
+  }
+
   /** Gives the calls their turn, and returns those of the first items. */
   public List<ReadCall> advance(Consumer<ReadCall> giveTurn) {
     if (items == 0) {

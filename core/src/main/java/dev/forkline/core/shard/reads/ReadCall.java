@@ -15,6 +15,7 @@ import dev.forkline.core.shard.permits.GateQueue;
 import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.Pause;
+import dev.forkline.core.shard.term.RequestDigest;
 import dev.forkline.core.shard.term.Seals;
 import dev.forkline.core.sharing.Requirement;
 import dev.forkline.core.speculation.Outlook;
@@ -43,9 +44,9 @@ public final class ReadCall implements Outlook.Call {
   private final WorkflowReads reads;
   private final Context context;
   private final Step step;
-  private final Tool tool;
-  private final CallLimits limits;
-  private final Version version;
+  private Tool tool;
+  private CallLimits limits;
+  private Version version;
   private final CallRoom room;
   private final ReadAttempts attempts = new ReadAttempts();
   private final ReadRetries retries;
@@ -118,6 +119,26 @@ public final class ReadCall implements Outlook.Call {
       }
     }
     require();
+  }
+
+  /** Whether all that it has, and is waiting for, holds under this definition too. */
+  boolean suits(Tool changed) {
+    return output() != null
+        ? RequestDigest.givesTheSame(tool, changed)
+        : RequestDigest.isCalledAlike(tool, changed);
+  }
+
+  /** Its next attempt, if it needs one, queues and is made by this definition. */
+  void follow(Tool changed) {
+    leaveQueue();
+    tool = changed;
+    limits = step.limits(changed);
+    version = version.withTool(changed.digest());
+  }
+
+  /** Whether it has failed, or will unless a copy excuses its rejection. */
+  public boolean wasRefused() {
+    return hasFailed() || suspect != null;
   }
 
   private void dropResult() {

@@ -121,6 +121,24 @@ public final class WorkflowReads {
         version, _ -> new ReadCall(this, context, step, prefix.tool(step), version));
   }
 
+  /**
+   * A step's tool has changed in its turn. The calls that this leaves as they are take its new
+   * name, with their replies, their open attempts and the time that they have used.
+   */
+  public void follow(Step step, Tool changed) {
+    for (ReadCall call : List.copyOf(calls.values())) {
+      Version renamed = call.version().withTool(changed.digest());
+      if (renamed.step() == step.index()
+          && call.isInTurn()
+          && !calls.containsKey(renamed)
+          && call.suits(changed)) {
+        calls.remove(call.version());
+        calls.put(renamed, call);
+        call.follow(changed);
+      }
+    }
+  }
+
   GateQueue queue() {
     return parts.queue();
   }

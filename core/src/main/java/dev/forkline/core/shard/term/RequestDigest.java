@@ -31,6 +31,17 @@ public final class RequestDigest {
           "timeout",
           "uncached");
 
+  /** Those of them that change nothing about a read once its turn has come, but when it leaves. */
+  private static final List<String> NOT_OF_A_CALL =
+      List.of(
+          "description",
+          "fresh_for",
+          "max_burst",
+          "max_concurrency",
+          "max_rate",
+          "max_rate_per",
+          "never_guess");
+
   private static final Cache<String, String> NAMELESS =
       CacheBuilder.newBuilder().maximumSize(4_096).build();
 
@@ -49,5 +60,20 @@ public final class RequestDigest {
       NAMELESS.put(tool.digest(), known);
     }
     return known;
+  }
+
+  /** Whether a read in its turn can go on under the second definition. */
+  public static boolean isCalledAlike(Tool one, Tool other) {
+    return callOf(one).equals(callOf(other));
+  }
+
+  /** Whether a reply that such a read has got holds under the second definition. */
+  public static boolean givesTheSame(Tool one, Tool other) {
+    List<String> times = List.of("retry_for", "timeout");
+    return callOf(one).remove(times).equals(callOf(other).remove(times));
+  }
+
+  private static ObjectNode callOf(Tool tool) {
+    return ((ObjectNode) tool.source().tree()).remove(NOT_OF_A_CALL);
   }
 }

@@ -20,6 +20,7 @@ import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Poll;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ final class ReadTurn implements Turn {
 
   private Demand.Calls demand;
   private ItemCalls items;
+  private String definition;
   private @Nullable ReadCall awaited;
   private int round;
   private long roundAt;
@@ -69,6 +71,7 @@ final class ReadTurn implements Turn {
     this.entry = entry;
     this.step = entry.step();
     this.demand = demand;
+    definition = host.prefix().tool(step).digest();
     log = new RetryLog(entry.context(), host.progressLog(), host.prefix().confirmedAt());
     Progress.Round reached = log.round();
     round = reached == null ? 0 : reached.number();
@@ -89,6 +92,7 @@ final class ReadTurn implements Turn {
 
   @Override
   public Verdict poll() {
+    followTool();
     if (entry.context().now() < roundAt) {
       host.wakeAt(roundAt);
       return rest();
@@ -153,6 +157,15 @@ final class ReadTurn implements Turn {
       return new Verdict.Confirmed(record, calls);
     }
     return onOutput(demand.forEach() ? Json.array(outputs) : outputs.getFirst(), calls);
+  }
+
+  private void followTool() {
+    Tool tool = host.prefix().tool(step);
+    if (!tool.digest().equals(definition)) {
+      definition = tool.digest();
+      host.reads().follow(step, tool);
+      items.findAgain();
+    }
   }
 
   /** An earlier leader may have made a call of this round's name before that. */
