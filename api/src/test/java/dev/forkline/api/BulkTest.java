@@ -148,6 +148,29 @@ class BulkTest {
   }
 
   @Test
+  void aDoubtThatHoldsAKeyIsListedWhileItsSenderGoesOn() {
+    team.put(
+            "/runbooks/goes-on",
+            """
+    steps: [{id: wake, tool: flaky, on_doubt: continue, idempotency_key: k, idempotency_window: 1s},
+            {id: ask, approval: {message: Go on}}]
+    """)
+        .expect(201);
+    team.run("w", "goes-on");
+    assertThat(status("w")).isEqualTo("waiting");
+
+    var doubts = team.get("/workflows?status=in_doubt").expect(200);
+    assertThat(doubts.at("/workflows/0/in_doubt/step").asText()).isEqualTo("wake");
+    assertThat(team.get("/workflows").expect(200).findValuesAsText("for"))
+        .containsExactly("approval");
+    var listed = team.post("/bulk/resolve", "{}").expect(200).get("workflows");
+    team.post("/bulk/resolve", "{'outcome': 'applied', 'workflows': %s}".formatted(listed))
+        .expect(200);
+
+    assertThat(team.get("/workflows?status=in_doubt").expect(200).get("workflows")).isEmpty();
+  }
+
+  @Test
   void aSharerThatHasCarriedOnNeedsItsSenderInTheList() {
     team.put(
             "/runbooks/goes-on",

@@ -73,6 +73,11 @@ public record Summary(
         phase);
   }
 
+  Summary showing(Doubt left) {
+    var doubting = new Phase.Doubting(left.write().step(), left);
+    return new Summary(key, runbook, status, startedAt, endedAt, committed, doubting);
+  }
+
   /** Whether it waits for an approval, a resolution or the release of a hold. */
   public boolean needsPerson() {
     return phase instanceof Phase.Approving
