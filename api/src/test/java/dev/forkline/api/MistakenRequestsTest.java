@@ -92,4 +92,16 @@ class MistakenRequestsTest {
     team.put("/runbooks/r", calls.formatted("echo")).expect(201);
     assertThat(team.put("/tools/echo", large).detail(409)).contains("16 MiB");
   }
+
+  @Test
+  void anEmptyNameLeadsToNoOtherRoute() {
+    team.put("/runbooks/nap", "steps: [{id: nap, wait: 1h}]").expect(201);
+
+    for (String id : List.of("", ".", "%2E")) {
+      team.put("/workflows/" + id + "/preparation", "{'runbook': 'nap'}").expect(404);
+    }
+    team.put("/runbooks/../hold", "{}").expect(404);
+
+    assertThat(team.get("/workflows").expect(200).get("workflows")).isEmpty();
+  }
 }

@@ -69,6 +69,9 @@ final class Dispatcher {
     var finished = new CompletableFuture<Boolean>();
     CompletableFuture<ApiAnswer> answer;
     try {
+      if (route.lacksAName(request.path())) {
+        throw new ProblemException(404, "A name in the path is empty, or only dots.");
+      }
       String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
       Token token = tokenFor(route, authorization, namespace);
       Runnable admission =

@@ -1,5 +1,6 @@
 package dev.forkline.api.http;
 
+import com.google.common.base.Splitter;
 import dev.forkline.coordinator.catalog.Role;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
@@ -107,5 +108,23 @@ public record Route(
   @Override
   public String toString() {
     return method + " " + path;
+  }
+
+  /**
+   * The router folds empty and dotted parts away, and may then take the next word for a name. A
+   * spare slash anywhere else is harmless.
+   */
+  boolean lacksAName(String asked) {
+    List<String> parts = Splitter.on('/').omitEmptyStrings().splitToList(path);
+    int next = 0;
+    for (String part : Splitter.on('/').split(asked.replace("%2e", ".").replace("%2E", "."))) {
+      boolean folded = part.isEmpty() || part.equals(".");
+      if (part.equals("..")
+          || (folded && next < parts.size() && next > 0 && parts.get(next).startsWith("{"))) {
+        return true;
+      }
+      next += folded ? 0 : 1;
+    }
+    return false;
   }
 }
