@@ -8,5 +8,6 @@ Found by the tester of the core.
 - **Tests.** `ConflictTest.aReadThatMeetsARefutedGuessAtItsRequestIsSentAgain` and the next, which failed before.
 - **Cost.** A bad request fails only once its copies have ended.
 - **More of the kind.** A guess that was lost with its worker or leader is covered by [CR4](CR4.md). A 409 is tried again for a `timeout` if any workflow had a guess open at the tool.
-- **Other statuses.** A busy tool always has some guess open, so the rule for a 409 would delay every 404 by a `timeout`. Each node now tells the server's ledger a hash of each guessed request, and asks it before a rejection stands. Only a guess with that hash, which was not itself rejected, brings a retry. `GuessedCopyTest` and `ConflictTest.norDoesA400ForIt` show it.
-- **Their cost.** Every rejection of a read stands about 0.2 s later, or 3 s if the ledger's shard has no leader. Reports of format 5 name each guess twice, and once more for each second that it is open. Earlier formats do not ask.
+- **Still open.** Another status for another workflow's guess: `ConflictTest.norDoesA400ForIt`. A busy tool always has some guess open, so the rule for a 409 would delay every 404 by a `timeout`.
+- **Tried, and undone (UC1, UC3).** In ebeb762d each node told the server's ledger a hash of each guessed request, and asked it before a rejection stood. We had expected guesses at a bad request to be too brief to count. A tester showed that in a storm one is always open: a true 404 held each page for 22 s, against 1.9 s in `parallel`. It also missed the guesses of a node that had stopped.
+- **What another try needs.** To count only guesses from before the rejection, wait for their outcomes, and outlast their node.

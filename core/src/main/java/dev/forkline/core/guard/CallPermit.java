@@ -1,6 +1,5 @@
 package dev.forkline.core.guard;
 
-import dev.forkline.core.guard.servers.GuessedCopy;
 import dev.forkline.core.guard.servers.ServerCall;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
@@ -76,11 +75,6 @@ final class CallPermit implements CallGate.Permit {
   @Override
   public boolean wasCrowdedOut() {
     return visit != null && visit.wasCrowdedOut();
-  }
-
-  @Override
-  public GuessedCopy copy(long now) {
-    return visit == null ? GuessedCopy.NONE : visit.copy(now);
   }
 
   @Override

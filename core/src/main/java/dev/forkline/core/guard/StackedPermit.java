@@ -1,6 +1,5 @@
 package dev.forkline.core.guard;
 
-import dev.forkline.core.guard.servers.GuessedCopy;
 import dev.forkline.core.protocol.Outcome;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -52,11 +51,6 @@ final class StackedPermit implements CallGate.Permit {
   @Override
   public boolean wasCrowdedOut() {
     return server != null && server.wasCrowdedOut();
-  }
-
-  @Override
-  public GuessedCopy copy(long now) {
-    return server == null ? GuessedCopy.NONE : server.copy(now);
   }
 
   @Override

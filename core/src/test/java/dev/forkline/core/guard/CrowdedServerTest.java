@@ -266,4 +266,16 @@ class CrowdedServerTest {
 
     assertThat(site.open).hasSizeBetween(15, 23);
   }
+
+  @Test
+  void guessesThatHaveCostAStepStopForTenMinutes() {
+    var bid = new CallGate.Bid(0.9, 900, false);
+    requireNonNull(site.confirmed(0, "cart").permit).blameGuesses(site.now);
+
+    site.run(590_000, 5, () -> assertThat(site.guess(0, bid, true)).isFalse());
+    site.run(10_000);
+    site.confirmed(0, "cart");
+    site.run(200);
+    assertThat(site.guess(0, bid, true)).isTrue();
+  }
 }

@@ -3,7 +3,6 @@ package dev.forkline.core.shard;
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.guard.Quota;
 import dev.forkline.core.guard.ToolId;
-import dev.forkline.core.guard.servers.GuessedCopy;
 import dev.forkline.core.protocol.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +29,6 @@ final class Permits implements CallGate {
   boolean crowded;
   boolean guessed;
   boolean blamed;
-  GuessedCopy copy = GuessedCopy.NONE;
   boolean takingRetries = true;
   boolean tookOver;
 
@@ -126,11 +124,6 @@ final class Permits implements CallGate {
     public boolean wasCrowdedOut() {
       failIfBroken();
       return crowded;
-    }
-
-    @Override
-    public GuessedCopy copy(long now) {
-      return copy;
     }
 
     @Override

@@ -39,16 +39,6 @@ public final class ServerCall {
 
   volatile boolean crowdedOut;
 
-  /** Its place among the calls that {@link CopyInquiries} follows, or 0. */
-  long number;
-
-  /** The hash of a read's path and arguments. */
-  int request;
-
-  boolean rejected;
-  long rejectedAt;
-  volatile GuessedCopy copy = GuessedCopy.NONE;
-
   LossAtStake care = LossAtStake.NONE;
   long patientUntil;
   long tookMillis = OPEN;
@@ -90,19 +80,6 @@ public final class ServerCall {
 
   public boolean wasCrowdedOut() {
     return crowdedOut;
-  }
-
-  /** Ask only once it has ended. */
-  public GuessedCopy copy(long now) {
-    GuessedCopy known = copy;
-    boolean unanswered =
-        known == GuessedCopy.ASKING && now - rejectedAt > ReportInterval.SILENT_MILLIS;
-    if (!unanswered) {
-      return known;
-    }
-    return gate.hadGuessesSince(path.name, sentAt - ServerGate.AFTERMATH_MILLIS)
-        ? GuessedCopy.POSSIBLE
-        : GuessedCopy.NONE;
   }
 
   public void blameGuesses(long now) {

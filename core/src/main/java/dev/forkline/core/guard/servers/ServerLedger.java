@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.guard.servers.ServerMail.Calls;
 import dev.forkline.core.guard.servers.ServerMail.Census;
-import dev.forkline.core.guard.servers.ServerMail.Finding;
 import dev.forkline.core.guard.servers.ServerMail.Load;
 import dev.forkline.core.guard.servers.ServerMail.PathView;
 import dev.forkline.core.guard.servers.ServerMail.Report;
@@ -65,7 +64,6 @@ final class ServerLedger {
   private final RoundClock clock = new RoundClock();
   private final ProvedLoad proved = new ProvedLoad();
   private final LatestGuess guessed = new LatestGuess();
-  private final GuessedRequests requests = new GuessedRequests();
   private boolean recalled;
   private int answered;
   private double rounds;
@@ -100,11 +98,7 @@ final class ServerLedger {
     rounds += clock.rounds(roundMillis, now);
     nodes.remove(node);
     nodes.values().removeIf(heard -> now - heard.at > ReportInterval.SILENT_MILLIS);
-    View view =
-        view(
-            report,
-            report.copies() == null ? null : requests.hear(node, report.copies(), now),
-            now);
+    View view = view(report, now);
     nodes.put(
         node, new Heard(report, report.paths().values().stream().mapToInt(Calls::open).sum(), now));
     return view;
@@ -185,7 +179,7 @@ final class ServerLedger {
     }
   }
 
-  private View view(Report report, @Nullable List<Finding> findings, long now) {
+  private View view(Report report, long now) {
     Capacity server = whole.capacity(now);
     Census census = report.census(); // A gate that sends none may not read the newer fields.
     var views = new TreeMap<String, PathView>();
@@ -213,8 +207,7 @@ final class ServerLedger {
         views,
         census == null ? null : proved.most(),
         census == null ? null : census.at(),
-        census == null ? null : guessed.agoMillis(now),
-        findings);
+        census == null ? null : guessed.agoMillis(now));
   }
 
   /** At one steady load, a queue looks like a server's usual time. So the window is varied. */

@@ -24,24 +24,7 @@ public record ServerMail(List<Report> reports, List<View> views) {
       int answered,
       Map<String, Calls> paths,
       @Nullable View memory,
-      @Since(Formats.FIFTH) @Nullable Census census,
-      @Since(Formats.FIFTH) @Nullable Copies copies) {}
-
-  /**
-   * For the {@link GuessedRequests}. A request is known by a hash, and a call by its gate's count.
-   */
-  @Since(Formats.FIFTH)
-  public record Copies(List<GuessNews> guesses, List<Rejection> rejections) {}
-
-  @Since(Formats.FIFTH)
-  public record GuessNews(long number, int request, boolean open, boolean rejected) {}
-
-  @Since(Formats.FIFTH)
-  public record Rejection(long number, int request, long sentAgoMillis) {}
-
-  /** The answer to a {@link Rejection}. */
-  @Since(Formats.FIFTH)
-  public record Finding(long number, boolean metAGuess) {}
+      @Since(Formats.FIFTH) @Nullable Census census) {}
 
   /**
    * The calls that have been answered since a gate's last report.
@@ -98,8 +81,7 @@ public record ServerMail(List<Report> reports, List<View> views) {
       Map<String, PathView> paths,
       @Since(Formats.FIFTH) @Nullable Integer proved,
       @Since(Formats.FIFTH) @Nullable Long askedAt,
-      @Since(Formats.FIFTH) @Nullable Long guessedAgoMillis,
-      @Since(Formats.FIFTH) @Nullable List<Finding> findings) {
+      @Since(Formats.FIFTH) @Nullable Long guessedAgoMillis) {
     /** The highest load at which the server seems to have answered. */
     int shown() {
       return proved == null ? answered : Math.max(answered, proved);
@@ -119,8 +101,7 @@ public record ServerMail(List<Report> reports, List<View> views) {
           paths,
           proved,
           askedAt,
-          guessedAgoMillis,
-          findings);
+          guessedAgoMillis);
     }
   }
 

@@ -6,7 +6,6 @@ import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.guard.Quota;
 import dev.forkline.core.guard.SeatLog;
 import dev.forkline.core.guard.ToolId;
-import dev.forkline.core.guard.servers.GuessedCopy;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Tool;
@@ -140,11 +139,6 @@ final class CountedGate implements CallGate {
     @Override
     public boolean wasCrowdedOut() {
       return permit.wasCrowdedOut();
-    }
-
-    @Override
-    public GuessedCopy copy(long now) {
-      return permit.copy(now);
     }
 
     @Override
