@@ -7,6 +7,18 @@ Each such place is a bug, unless no fix is possible or it is a setting that work
 | --- | --- | --- |
 | Equal to a serial run | A read may be a minute older than its turn. Shared and prepared reads are older still. | Settings that work as documented: `fresh_for`, `share_for` and `prepare`. |
 | A committed step survives | History goes after 7 days, or sooner by the disk budget. | Settings that work as documented: `history` and `disk_budget`. |
+| P28, P42 | A shared key of garbled text can repeat its write once after the upgrade. | Reasoned: the garbled text and the right one are two keys, and each holds. Only a key's digest is stored, with no word of how its reply was decoded, so nothing can pair them. |
+| P40, P169 | A notice can be lost. A workflow that cannot be loaded sends none. | No fix is possible. A notice is a write, so one whose outcome is unknown cannot be sent again, and one that cannot be evaluated has no arguments. Both are reported as lost. |
+| P169 | The end of a workflow that is set aside may leave writes unshown. | **Open**, with no fix tried and no marked test. Its error says so, and a resume that could repeat one is refused. |
+| P50, P53 | Ids and keys that were first used after a backup began are free after its restore. | No fix is possible. The backup is the same whether or not they were used. |
+| P71 | Lists carry no guarantee, and `cancel --all --yes` acts on whatever fits. | None, by reading. Each leader proves that it leads before it lists, and the command sends exactly the rows of its own preview. A list is only no snapshot of all shards at one moment. |
+| P75 | The cluster's own delays extend `retry_for`, and a new leader makes one more attempt. | No fix is possible within promise 1: otherwise a failover would fail a step that the serial run completes. |
+| P119, P120 | Submissions at different nodes can pass a quota. | **Open**, as [quota-race](bugs/quota-race.md). |
+| P124 | Under a hold of a tool or a runbook, a tenant can define the same write under another name. | A setting that works as documented. That hold is of a name, and stays. A hold of the namespace covers every name. |
+| P129 | Past some bounds a connection is closed, or the oldest entry is forgotten. | Bounds that work as documented. A peer that ends no request or reads no answer can get no message, and the rest say how much of the past is kept. |
+| P130 | A second workflow when the monitoring restarts, and none for a relapse that nothing shows | No fix is possible: [two histories](bugs/ON6.md) give the same requests. [ON1](bugs/ON1.md) has one fix left to try. |
+| P136 | Some misfit outputs are accepted. | No fix is possible for [those that are left](resolved-outputs.md#what-it-cannot-see), which depend on a reply, a sharer or a runbook that has yet to come. |
+| P244 | The new errors of comparisons reach running workflows. | [Chosen](numbers-and-text.md), and released in 76b0e516: only a wrong answer becomes an error. The manual now says so in both places. |
 | A tool that deduplicates gets a resend | Not a pool's write with a loop and an object in one expression | [Mended](bugs/WI14.md) |
 | P73: a refused write is retried until `retry_for` is over | It fails at once if its tool has left its pool. | No fix. A retry at the old site is [SI4](bugs/SI4.md). One at the new site breaks P201, that all attempts use the first's definition. To wait would only delay the failure and its notice. |
 | P77: a reply that cannot be used completes a write, unless it is a page | An undecodable one of a vague type is a doubt. | [Mended](bugs/unreadable-page.md) for `br` and `zstd`. Where no byte can be decoded, a page and an answer look the same, so the doubt stays. |

@@ -29,6 +29,8 @@ We read the nine traces of the fourth and last rows in which an outage had no pa
 Seven are the very deliveries of this bug, so no rule can page for them and not for it. In the other two the firing had only one start time, and no resolved notice parted the two outages.
 The 4 and 11 repeats without faults are open. In one, the peer's start followed no old end, just as a relapse's does, and `FiringsTest` marks that. The others were not traced to their cause.
 
+One fix is left to try: to put off every start within two minutes of an open firing's, though no old end came. By reading it loses no page, but delays each such true relapse by 75 s.
+
 The present rule has not been counted on a real pair.
 
 ## Cost

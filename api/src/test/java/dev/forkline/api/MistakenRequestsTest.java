@@ -27,6 +27,7 @@ class MistakenRequestsTest {
     team.post("/workflows/w/cancel", "{'dry_run': true}").expect(400);
     team.send("POST", "/workflows/w/cancel", "dry_run: true").expect(400);
     team.send("POST", "/workflows/w/cancel", "dry_run=true").expect(400);
+    team.post("/workflows/w/cancel", "{'dryRun': true}").expect(400);
     team.post("/workflows/w/resume", "{'dry_run': true}").expect(400);
     team.get("/workflows?state=failed").expect(400);
     assertThat(team.get("/workflows/w").expect(200).get("status").asText()).isEqualTo("waiting");

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The routes of one workflow. They are the hot path, so only a timeline takes a thread. */
 public final class WorkflowRoutes {
   /** That field in JSON, YAML or a form. */
-  private static final Pattern DRY_RUN = Pattern.compile("dry_run(\"|'?\\s*[:=])");
+  private static final Pattern DRY_RUN = Pattern.compile("(?i)dry[_-]?run(\"|'?\\s*[:=])");
 
   private static final Json NO_INPUT = Json.parse("{}");
 

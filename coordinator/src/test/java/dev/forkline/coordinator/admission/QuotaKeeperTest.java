@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.catalog.NamespaceQuota;
 import dev.forkline.core.state.Priority;
+import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -44,6 +45,14 @@ class QuotaKeeperTest {
 
     doors.getLast().live("team", -1);
     assertThat(submit(200)).isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug("quota-race")
+  void twoNodesDoNotBothTakeTheLastPlace() {
+    quota = new NamespaceQuota(1, null);
+
+    assertThat(doors).filteredOn(door -> door.refusal("team", Priority.NORMAL) == null).hasSize(1);
   }
 
   @Test
