@@ -3,6 +3,8 @@
 - **Found by.** Reading, after a run in which 600 kB crossed a slow line several times.
 - **Cause.** An attempt must leave its worker within 4 s, which doubles up to 64 s. One that comes too late counts as the cluster's own delay, which extends `retry_for`. So a line that needs longer kept its workflow for ever.
 - **Fix.** In a pool, an attempt that has had the longest time and still came too late is charged, like a wait for a pool with no worker. The step fails unsent after its `retry_for`, and its error names the line.
+- **Run.** With 1 MB at 16 kB a second, the write failed after 332 s.
+- **Still open.** A read whose tool has a limit gets 32 s, and was still running after six minutes there. `PoolsTest.soDoesAReadWhoseToolHasALimit` is marked.
 - **Not chosen.** To go on doubling. Leaders of the last release take 64 s for the bound when they date a shared key or free a place.
 - **What failed.** The first try asked for the attempt's time anew, got none since it was still open, and so also charged one that a draining worker gave back at once.
 - **Test.** `PoolsTest.aWriteThatNeverCrossesItsLineInTimeFailsUnsent`, which failed before, and the story after it.

@@ -13,6 +13,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Status;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,34 @@ class PoolsTest {
 
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
     assertThat(story.get("a").steps().getFirst().error()).contains("pool east", "in time");
+  }
+
+  @Test
+  @KnownBug("too-slow-a-line")
+  void soDoesAReadWhoseToolHasALimit() {
+    assertThat(afterFiveUnsentReads(33_000)).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void unlessThatIsGivenBackAtOnce() {
+    assertThat(afterFiveUnsentReads(100)).isEqualTo(Status.RUNNING);
+  }
+
+  private static Status afterFiveUnsentReads(long crossingMillis) {
+    Story story = story(READ);
+    story.stage.redefine("logs", "timeout", "10m");
+    story.stage.redefine("logs", "max_rate", 100);
+    story.submit("a");
+
+    for (int i = 0; i < 5; i++) {
+      assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+      story.pass(crossingMillis);
+      story.report(
+          story.stage.pool(EAST).worker,
+          new FromWorker.ReadEnded(story.reads.getLast().call().id(), new Outcome.NotSent(), 0));
+    }
+
+    return story.status("a");
   }
 
   @Test
