@@ -238,6 +238,16 @@ class OutputCheckTest {
   }
 
   @Test
+  @KnownBug("UC4")
+  void anOutputThatLeavesALaterListTooShortIsRefused() {
+    String runbook =
+        "steps: [%s, {id: q, tool: t, for_each: steps.w}, {id: z, tool: t, if: 'steps.q[1].ok'}]"
+            .formatted(WRITE);
+
+    assertThat(flaw(runbook, "[1]")).startsWith("would fail");
+  }
+
+  @Test
   void whatNothingReadsMayBeNull() {
     assertThat(flaw("steps: [%s, %s]".formatted(WRITE, LATER), "null")).isNull();
   }

@@ -29,6 +29,30 @@ class StretchedTimesTest {
   }
 
   @Test
+  void aReceiptFromALeadThatWasEndedSwallowsNoPage() {
+    var story =
+        new Story("steps: [{id: w, tool: page, idempotency_key: k, idempotency_window: 3s}]");
+    story.pass(3_600_000);
+    story.submit("a");
+    var write = story.writes.getLast();
+    story.report(
+        new FromWorker.WriteEnded(write.call().id(), write.write(), Story.success("{}"), 1));
+    story.passUnnoticed(-3_500_000);
+    story.failOver();
+
+    story.submit("b");
+    story.pass(2000);
+
+    assertThat(story.status("b")).isEqualTo(Status.IN_DOUBT);
+    assertThat(story.get("b")).asString().contains("set back");
+    assertThat(story.writes).hasSize(1);
+
+    story.resolve("b", "w", 1, null, false);
+    story.pass(2000);
+    assertThat(story.writes).hasSize(2);
+  }
+
+  @Test
   void aReadIsSparedForAMinute() {
     assertThat(afterTwoMinutesOfRefusals(false)).isEqualTo(Status.FAILED);
   }

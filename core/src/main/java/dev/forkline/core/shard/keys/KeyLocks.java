@@ -37,6 +37,9 @@ public final class KeyLocks {
   /** How long a sharer's shard may be out of touch, and still get a receipt that came late. */
   private static final long LATE_RECEIPT_MILLIS = 24 * 3_600_000L;
 
+  /** A receipt from so far ahead was dated before the time was set back, so its age is unknown. */
+  private static final long SET_BACK_MILLIS = 10_000;
+
   /** {@code echo} is the number of the first that can follow its claim. */
   private record Waiter(KeyMessage.Claim claim, long since, long echo) {}
 
@@ -145,8 +148,13 @@ public final class KeyLocks {
     SharedKey.Receipt receipt = requireNonNull(key.receipt());
     long began = waitBegan(claim, requireNonNullElse(claim.since(), context.now()), receipt);
     KeyMessage.Spelling spelling = key.isOlder() ? claim.spelling() : null;
-    return (receipt.earliestAt() == null || began < key.ends().earliest())
+    return !isOfUnknownAge(receipt)
+        && (receipt.earliestAt() == null || began < key.ends().earliest())
         && (spelling == null || spelling.argsDigest().equals(Digests.ofValue(receipt.args())));
+  }
+
+  private boolean isOfUnknownAge(SharedKey.Receipt receipt) {
+    return receipt.at() - SET_BACK_MILLIS > context.now();
   }
 
   /** However long it then took to get here, as when a leader that knew of it was lost. */
@@ -364,6 +372,9 @@ public final class KeyLocks {
               .orElse(null);
       if (key != null
           && (rival != null || context.now() < requireNonNullElse(key.keptUntil(), 0L))) {
+        if (!key.mayBeDisplaced() && isOfUnknownAge(requireNonNull(key.receipt()))) {
+          key = key.withReceipt(key.receipt(), context.now());
+        }
         invariant(key.mayBeDisplaced(), "growth can tell what may be displaced", id);
         slot(displacedId(id, key.holder())).keep(ownedHere(key));
         Restore restore = context.node.catalog().restore();
