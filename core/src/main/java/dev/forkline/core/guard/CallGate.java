@@ -1,6 +1,5 @@
 package dev.forkline.core.guard;
 
-import dev.forkline.core.guard.servers.GuessedCopy;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
@@ -173,11 +172,6 @@ public interface CallGate {
     /** Whether it has failed at a server that would have had room for it, but for guesses. */
     default boolean wasCrowdedOut() {
       return false;
-    }
-
-    /** For a read that its tool has rejected. */
-    default GuessedCopy copy(long now) {
-      return GuessedCopy.NONE;
     }
 
     /** It was crowded out, and has no time to outlast that. Its server gets a rest from guesses. */

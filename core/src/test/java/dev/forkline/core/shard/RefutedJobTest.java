@@ -2,6 +2,8 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.Test;
 
@@ -29,5 +31,56 @@ class RefutedJobTest {
     story.reply("search", "{}");
     assertThat(story.readsOf("search")).hasSize(2);
     assertThat(story.status("w")).isEqualTo(Status.COMPLETED);
+  }
+
+  private static Story earlyJobAfter(String step) {
+    var early = new Story("steps: [" + step + ", {id: search, tool: search}]");
+    early.submit("w");
+    early.guess("w", "search", "{}");
+    return early;
+  }
+
+  private static void assertItIsDropped(Story early) {
+    early.pass(1_000);
+    assertThat(early.forgotten()).contains(early.readsOf("search").getFirst().call().id());
+  }
+
+  @Test
+  void soIsOneThatIsTooOldByThen() {
+    var early = new Story("steps: [{id: first, tool: logs}, {id: search, tool: search}]");
+    early.stage.redefine("search", "fresh_for", "2s");
+    early.submit("w");
+    early.guess("w", "search", "{}");
+    early.pass(4_000);
+    early.reply("first", "{}");
+
+    assertItIsDropped(early);
+  }
+
+  @Test
+  void andOneFromBeforeAWriteThatDidRun() {
+    Story early =
+        earlyJobAfter("{id: first, tool: logs}, {id: act, tool: page, if: steps.first == 1}");
+    early.reply("first", "1");
+    early.endWrite(Story.success("{}"));
+
+    assertItIsDropped(early);
+  }
+
+  @Test
+  void andOneOfAWorkflowThatIsCancelledWhileAWriteIsInDoubt() {
+    Story early = earlyJobAfter("{id: tell, tool: chat}");
+    early.endWrite(new Outcome.Unknown("503", 0));
+    early.ask(new Request.Cancel(Story.key("w"), "test"));
+
+    assertItIsDropped(early);
+  }
+
+  @Test
+  void orIsStillOpen() {
+    Story early = earlyJobAfter("{id: tell, tool: chat}");
+    early.ask(new Request.Cancel(Story.key("w"), "test"));
+
+    assertItIsDropped(early);
   }
 }

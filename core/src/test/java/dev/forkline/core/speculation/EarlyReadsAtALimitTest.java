@@ -33,4 +33,32 @@ class EarlyReadsAtALimitTest {
         .startsWith("culprit", first)
         .hasSize(3);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "logs, max_concurrency, 4, acme",
+    "logs, max_concurrency, 20, logs",
+    "zeta, max_rate, 0.1, acme",
+    "zeta, max_rate, 100, logs"
+  })
+  void norTakesMostOfALimitThatARetryOrAFreshCallMayNeed(
+      String first, String limit, String size, String next) {
+    var drill =
+        new Drill(
+            """
+            deadline: 1m
+            steps:
+              - {id: first, tool: %s}
+              - {id: acme, tool: acme, args: {of: "${{ steps.first.name }}"}}
+              - {id: logs, tool: logs, for_each: [1, 2, 3, 4], args: {of: "${{ item }}"}}
+            """
+                .formatted(first));
+    drill.redefine(
+        "{'kind':'tool','name':'logs','effect':'read','url':'http://127.0.0.1/','fresh_for':'20s','%s':%s}"
+            .formatted(limit, size));
+
+    assertThat(drill.answers("first", "{'name':'cart'}").run().calls())
+        .extracting(Sent::step)
+        .startsWith("first", next);
+  }
 }

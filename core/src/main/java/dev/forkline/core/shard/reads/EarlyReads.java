@@ -1,7 +1,10 @@
 package dev.forkline.core.shard.reads;
 
 import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.guard.Quota;
+import dev.forkline.core.port.Catalog;
 import dev.forkline.core.shard.progress.Prefix;
+import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.speculation.Planner.Want;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
@@ -17,7 +20,7 @@ public final class EarlyReads {
   private EarlyReads() {}
 
   public static List<Want> harmless(
-      List<Want> wants, WorkflowReads reads, Prefix prefix, CallGate gate) {
+      List<Want> wants, WorkflowReads reads, Prefix prefix, CallGate gate, Catalog catalog) {
     if (!reads.hasDeadline() || wants.isEmpty()) {
       return wants;
     }
@@ -31,6 +34,7 @@ public final class EarlyReads {
     }
     var held = new BitSet();
     sure.stream().filter(step -> overtakes(step, asked, prefix, gate)).forEach(held::set);
+    sure.stream().filter(step -> starves(step, wants, prefix, gate, catalog)).forEach(held::set);
     return wants.stream().filter(want -> !held.get(want.version().step())).toList();
   }
 
@@ -49,6 +53,39 @@ public final class EarlyReads {
       }
     }
     return false;
+  }
+
+  /**
+   * Whether it would take most of a limit that may be needed again: for a retry or a further item
+   * of an earlier step, or by itself once its reply is too old.
+   */
+  private static boolean starves(
+      int read, List<Want> wants, Prefix prefix, CallGate gate, Catalog catalog) {
+    List<Step> steps = prefix.runbook().steps();
+    Tool tool = prefix.tool(steps.get(read));
+    if (read <= prefix.length() || (tool.maxRate() == 0 && !gate.countsExactly(tool))) {
+      return false;
+    }
+    var sharers = new BitSet();
+    steps.subList(prefix.length(), read + 1).stream()
+        .filter(step -> step.tool() != null && sharesALimit(tool, prefix.tool(step), gate))
+        .forEach(step -> sharers.set(step.index()));
+    long calls = wants.stream().filter(it -> it.sure() && sharers.get(it.version().step())).count();
+    if (2 * calls <= roomAt(tool, catalog)) {
+      return false;
+    }
+    long deadline = prefix.runbook().deadlineMillis();
+    return sharers.cardinality() > 1
+        || (tool.maxRate() > 0
+            && tool.freshForMillis() < deadline
+            && 1_000 * calls / tool.maxRate() > Backoff.patientUntil(0, deadline));
+  }
+
+  private static double roomAt(Tool tool, Catalog catalog) {
+    double room =
+        catalog.serverLimits().getOrDefault(ToolAddress.of(tool).server(), Integer.MAX_VALUE);
+    room = tool.maxConcurrency() > 0 ? Math.min(room, tool.maxConcurrency()) : room;
+    return tool.maxRate() > 0 ? Math.min(room, Quota.of(tool).burst()) : room;
   }
 
   private static boolean sharesALimit(Tool limited, Tool other, CallGate gate) {

@@ -65,10 +65,6 @@ public final class ReadCall implements Outlook.Call {
   private @Nullable ReadResult result;
   private @Nullable SuspectRejection suspect;
   private @Nullable JsonNode view;
-
-  /** Set once, since guesses at its request may never cease. */
-  private long guessGoneBy = Long.MAX_VALUE;
-
   private int unsent;
   private boolean inTurn;
   private boolean retired;
@@ -110,6 +106,7 @@ public final class ReadCall implements Outlook.Call {
     if (!inTurn) {
       inTurn = true;
       attempts.requireFreshFrom(freshFrom);
+      dropStaleJobs();
       retries.takeTurn(endsBy, context.now());
       if (attempts.awaited() == 0) {
         retries.pauseUntil(hold(true).until(), context.now());
@@ -139,6 +136,15 @@ public final class ReadCall implements Outlook.Call {
   /** Whether it has failed, or will unless a copy excuses its rejection. */
   public boolean wasRefused() {
     return hasFailed() || suspect != null;
+  }
+
+  /** Each would keep a place at its tool to its end, which the fresh job may need. */
+  private void dropStaleJobs() {
+    if (tool.endpoint().job() != null) {
+      attempts.all().stream()
+          .filter(job -> reads.isAtTool(job.id) && !attempts.isFresh(job))
+          .forEach(reads::forget);
+    }
   }
 
   private void dropResult() {
@@ -524,7 +530,6 @@ public final class ReadCall implements Outlook.Call {
     switch (suspect.judge(step, limits, context.now())) {
       case WAIT -> {}
       case SEND_AGAIN -> suspect = null;
-      case BACK_OFF -> outlastGuess(suspect);
       case STANDS -> {
         end(suspect.result());
         reads.wake();
@@ -532,25 +537,11 @@ public final class ReadCall implements Outlook.Call {
     }
   }
 
-  private void outlastGuess(SuspectRejection met) {
-    long now = context.now();
-    suspect = null;
-    if (inTurn) {
-      guessGoneBy = Math.min(guessGoneBy, awaitsGuessUntil(now));
-    }
-    if (met.rejected.sentAt >= guessGoneBy) {
-      end(met.result());
-    } else {
-      retries.awaitCopy(met.rejected.id, Math.max(now + 1, guessGoneBy), now);
-    }
-    reads.wake();
-  }
-
   /** The budget is the serial run's: no guess, and no call ahead of its turn, is charged to it. */
   private void onFailed(ReadAttempt failed, String reason, @Nullable Pause pause) {
     long now = context.now();
     if (!inTurn) {
-      retries.failedEarly(failed, reason, pause, now);
+      awaitsTurn |= !retries.failedEarly(failed, reason, pause, now);
     } else if (failed.kind != ReadAttempt.Kind.CONFIRMED || failed.lost || open() > 0) {
       retries.noteFailure(reason);
     } else if (!retries.failedInTurn(

@@ -35,6 +35,7 @@ final class ReadRetries {
   private long queuedAt = Alarms.NEVER;
   private long poolEmptyAt = Alarms.NEVER;
   private long crowdedSince = Alarms.NEVER;
+  private long failingSince = Alarms.NEVER;
   private int failures;
   private @Nullable String setback;
 
@@ -112,10 +113,15 @@ final class ReadRetries {
     excusedMillis += Math.max(0, now - Math.max(since, turnAt));
   }
 
-  /** An attempt ahead of the step's turn has failed, which is never the last. */
-  void failedEarly(ReadAttempt failed, String reason, @Nullable Pause pause, long now) {
+  /**
+   * An attempt ahead of the step's turn has failed, which is never the last. Returns whether
+   * another may precede that turn.
+   */
+  boolean failedEarly(ReadAttempt failed, String reason, @Nullable Pause pause, long now) {
     noteFailure(reason);
     waitUntil(backOff(failed, pause, now));
+    failingSince = Math.min(failingSince, failed.sentAt);
+    return retryAt - failingSince <= limits.retryForMillis();
   }
 
   /**

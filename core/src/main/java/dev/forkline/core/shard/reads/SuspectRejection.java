@@ -15,15 +15,11 @@ final class SuspectRejection {
   enum Verdict {
     WAIT,
     SEND_AGAIN,
-    /** The copy was another workflow's guess, which may still run. */
-    BACK_OFF,
     STANDS
   }
 
-  private static final long ASK_AGAIN_MILLIS = 50;
-
   private final WorkflowReads reads;
-  final ReadAttempt rejected;
+  private final ReadAttempt rejected;
   private final Outcome.Rejected outcome;
   private @Nullable ReadAttempt awaited;
 
@@ -46,7 +42,7 @@ final class SuspectRejection {
       boolean excused =
           (awaited != null && awaited.lost)
               || (rejected.visit != null && rejected.visit.isExcused(outcome.conflict()));
-      return excused ? Verdict.SEND_AGAIN : judgeByOthers(now);
+      return excused ? Verdict.SEND_AGAIN : Verdict.STANDS;
     }
     awaited = copy;
     long until = rejected.call.isInTurn() ? patientUntil(copy, step, limits) : Alarms.NEVER;
@@ -55,20 +51,6 @@ final class SuspectRejection {
     }
     reads.wakeAt(Math.min(until, now + Backoff.RECHECK_MILLIS)); // An unwanted copy wakes nobody.
     return Verdict.WAIT;
-  }
-
-  private Verdict judgeByOthers(long now) {
-    if (rejected.permit == null) {
-      return Verdict.STANDS;
-    }
-    return switch (rejected.permit.copy(now)) {
-      case NONE -> Verdict.STANDS;
-      case POSSIBLE -> Verdict.BACK_OFF;
-      case ASKING -> {
-        reads.wakeAt(now + ASK_AGAIN_MILLIS);
-        yield now < reads.patientUntil(rejected.repliedAt) ? Verdict.WAIT : Verdict.STANDS;
-      }
-    };
   }
 
   /** Only a step that the workflow can do without gains by giving up before a deadline. */

@@ -31,6 +31,7 @@ import dev.forkline.core.state.RequestPause;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
@@ -470,17 +471,19 @@ public final class WorkflowReads {
   }
 
   /**
-   * The step's turn has come, and shows which arguments are real. An open job with any others is
-   * dropped now, since it would have run to its end before the step is confirmed.
+   * The step's turn has come, and shows which arguments are real. An open job with any others, or
+   * from before a barrier, is dropped now, since it would have run to its end before the step is
+   * confirmed.
    */
   public void dropRefutedJobs(Step step, List<Invocation> real) {
     if (prefix.tool(step).endpoint().job() != null) {
+      int barrier = prefix.version(step, Json.NULL, 0).after();
       var wanted = real.stream().map(Invocation::args).collect(Collectors.toSet());
       retire(
           call ->
               call.version().step() == step.index()
                   && call.output() == null
-                  && !wanted.contains(call.version().args()),
+                  && (!wanted.contains(call.version().args()) || call.version().after() != barrier),
           List.of());
     }
   }
@@ -531,7 +534,9 @@ public final class WorkflowReads {
         prefix.submission().runbook(),
         tool,
         version.args(),
-        Priority.of(prefix.submission().priority()));
+        Priority.of(prefix.submission().priority()),
+        Long.MAX_VALUE,
+        version.step());
   }
 
   Dialect dialect() {
