@@ -6,6 +6,7 @@ import dev.forkline.core.guard.Mail.Need;
 import dev.forkline.core.guard.WaitingCalls.Backlog;
 import dev.forkline.core.state.Priority;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +30,7 @@ final class Lanes {
 
   private boolean metered;
   private int queued;
+  private boolean youngestsTurn;
 
   Lanes() {
     lanes.put(Lane.COMMON, new Lane(Lane.COMMON));
@@ -100,12 +102,19 @@ final class Lanes {
     return first == null ? null : takeOut(first, first.waiting.first(now));
   }
 
-  /** The same, but workflows take turns, whatever their age and priority. */
+  /**
+   * The same, but workflows take turns, whatever their priority. Every other turn is the
+   * youngest's, which would otherwise wait for all of a storm.
+   */
   @Nullable CallPermit nextInTurn(long now) {
-    var turn = byWorkflow.firstEntry();
-    if (turn == null) {
+    if (byWorkflow.isEmpty()) {
       return null;
     }
+    youngestsTurn = !youngestsTurn;
+    var turn =
+        youngestsTurn
+            ? Collections.max(byWorkflow.entrySet(), Map.Entry.comparingByKey())
+            : byWorkflow.firstEntry();
     byWorkflow.putLast(turn.getKey(), turn.getValue());
     CallPermit pass = turn.getValue().getFirst();
     Lane lane = requireNonNull(pass.lane);

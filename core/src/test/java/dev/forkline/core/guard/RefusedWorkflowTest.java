@@ -1,15 +1,19 @@
 package dev.forkline.core.guard;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A tool answers 429 to every call of one old workflow, and would take any other's. */
+/** A tool answers 429 to every call of some old workflows, and would take any other's. */
 class RefusedWorkflowTest {
   private static final Tool PAGER =
       Tool.of(
@@ -19,6 +23,7 @@ class RefusedWorkflowTest {
 
   private final Site site = new Site(3, "", 1);
   private final List<CallGate.Permit> refused = new ArrayList<>();
+  private final Map<CallGate.Permit, Long> starts = new HashMap<>();
 
   @Test
   void aYoungerWorkflowStillGetsAPlace() {
@@ -34,12 +39,43 @@ class RefusedWorkflowTest {
     assertThat(younger.isGranted()).isTrue();
   }
 
+  @Test
+  void alsoBehindAStormOfRefusedWorkflows() {
+    startStorm();
+    refuseFor(10_000);
+
+    CallGate.Permit younger = ask(site.now);
+
+    refuseFor(2_000);
+    assertThat(younger.isGranted()).isTrue();
+  }
+
+  @Test
+  @KnownBug("UC5")
+  void andInTheMidstOfOne() {
+    startStorm();
+    refuseFor(10_000);
+
+    CallGate.Permit between = ask(site.now);
+    startStorm();
+
+    refuseFor(2_000);
+    assertThat(between.isGranted()).isTrue();
+  }
+
+  private void startStorm() {
+    for (int workflow = 0; workflow < 40; workflow++) {
+      site.run(1);
+      refused.add(ask(site.now));
+    }
+  }
+
   private void refuseFor(long millis) {
     for (long end = site.now + millis; site.now < end; site.run(10)) {
       for (int item = 0; item < refused.size(); item++) {
         if (refused.get(item).isGranted()) {
           refused.get(item).end(site.refusal, 1, site.now);
-          refused.set(item, ask(0));
+          refused.set(item, ask(requireNonNull(starts.get(refused.get(item)))));
         }
       }
     }
@@ -48,6 +84,9 @@ class RefusedWorkflowTest {
   private CallGate.Permit ask(long startedAt) {
     var target =
         new CallGate.Target("default", "triage", PAGER, Json.NULL, Priority.NORMAL, Long.MAX_VALUE);
-    return site.leaderOf(0).guard.confirmed(target, startedAt, () -> {}, site.now);
+    CallGate.Permit permit =
+        site.leaderOf(0).guard.confirmed(target, startedAt, () -> {}, site.now);
+    starts.put(permit, startedAt);
+    return permit;
   }
 }
