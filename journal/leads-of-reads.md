@@ -6,6 +6,7 @@ Each run was made once, on real processes, unless it is a test. The other leads 
 | --- | --- |
 | A lost copy outlasts its step's own `timeout`. | [Mended](bugs/CR4.md) |
 | A cancel's body in YAML | [Mended](bugs/cancel-ignores-a-dry-run.md) |
+| A cancel with `?dry_run=true` | None, by reading: every route refuses a parameter that it does not take. |
 | A comment in a cancel's JSON | None. With `dry_run` it got 400, and without it 200. A cancel takes any other body on purpose. |
 | The advice to look at a doubt's sender omits `-n`. | Mended, with no test |
 | `run a=1 a=2` | None. The workflow got `"2"`, as a field also overrides `--input`. |
