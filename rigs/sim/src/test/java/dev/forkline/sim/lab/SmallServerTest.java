@@ -52,4 +52,10 @@ class SmallServerTest {
 
     assertThat(added).isNotPositive();
   }
+
+  @Test
+  @KnownBug("cold-burst")
+  void theMedianIsNoLongerAfterABurstAtAColdServerThatIsNearlyFull() {
+    assertThat(Comparison.of(Scenario.of(60428, Map.of()), 3, false).p50()).isLessThan(1.05);
+  }
 }
