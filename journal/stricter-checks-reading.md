@@ -1,0 +1,37 @@
+# A second reading of the checks that changed after 8abbe8c3
+
+A model that wrote none of these changes read them, up to 5e589351. It built and ran nothing.
+It asked of each changed test or rule whether it is as strict as before, and as the promise.
+
+| Change | Verdict |
+| --- | --- |
+| Simulator, `RetryRules.mayBeCrowdedOut` | **Looser than both.** See 1. |
+| Faults, `ReadRules.followsALostFailure` | **Wider than its reason.** See 2. |
+| Faults, `WriteRules.mayBothHaveWaitedUnread` | **Wider than its reason.** See 3. |
+| Checker, V89 and V53: 429s after guesses | Looser than before, as the manual is, and **a little more**. See 4. |
+| Checker, V75 and `half_gzip` | V75 is unchanged. V163 demands the doubt, and `late_gzip` keeps the old case. As strict as the manual, but see 5. |
+| Checker, V23 | Looser, with reason: it looks back from the last answer that showed no doubt. No self-test pins that. |
+| KN28, KN29, KN33 | Unchanged since [the last reading](second-reading.md) |
+| KN30 | Stricter: a shard that kept its term gets no excuse for a stop. |
+| KN31 | Stricter in all four parts. Any wait for room in the namespace still excuses an attempt. |
+| KN32 | Stricter. A false `failed` goes unseen where a runbook has several notices. |
+| The planted `fail-on-an-early-error` | The same bug, on the changed line |
+| `Drill`, `GuessingTest`, `GrowthTest`, `SwampedServerTest`, `SmallServerTest`, `CostlyRepliesTest`, `SideBySideTest`, `ThrottledByGuessesTest`, `ConflictTest`, `ExpressionsTest` | Stricter |
+| `TextPiecesTest`, `PoolsTest`'s resend | They follow a fix, and are as exact. |
+| The marked tests of NR2 and SI1 | Replaced, in `HungTokenServerTest` and `KeeperTest` |
+| `GrowthFactsTest`, FD2 | **It checks less.** See 6. |
+| `WebhookTest`, `SlowAnswersTest`, `CopyRoomTest`, `PiecesTest`, `FailingPlannerTest` | The same checks |
+
+`Remarks.waits`, `Restore.setBackTo`, the share of tokens and the new `split` wait for format 5. A write's `overdueMillis` does not, but is a field of format 2 that older workers use only for reads.
+The README's ids match the marks. The changes add no machine path, and no diary outside the journal.
+
+## Objections
+
+1. **The simulator charges no throttled write once anything has been guessed**, at any server and however long ago. The manual gives one minute, after that server's guesses. A write that retries 429s past that now passes this rule. Reads had that excuse already. It needs a cap.
+2. **`followsALostFailure` asks for no lost leader.** Nor does it ask that the optional read went unanswered. One probe of 500 ms anywhere in the span is enough, where [its page](bugs/starved-tools.md) speaks of 15 s of slow tools.
+3. **`mayBothHaveWaitedUnread` has no end.** One slow probe at the cancel excuses every later resend of that key, also once the tools are prompt. Both copies should have to arrive within that slow spell.
+4. **`sparedBefore` spares its last gap whole**, also past the minute, and a gap in a fault counts in `stallsBefore` too.
+5. **Weaker promises.** 76b0e516 completed a write whose 2xx was unusable and no page. An unknown coding now leaves it unknown under any type. In [weaker rows](weaker-rows.md), KN12 is called mended though its test is still marked, and the unshown writes of a workflow that is set aside are open with no mark and no known issue.
+6. **FD2's new tests check only the sum.** None of them shows that `Nursery` abandons the growth.
+7. **The changelog has the row on sorted loops twice**, and the first gives the old advice. The row on `split` gives that too, though such a resend is now compared. TO1, TO2 and UD1 have no row.
+8. **Two additions to the API** are close to features: a member's `waits_for` and `reason`, and a control's `by_cluster`. Each mends a listed bug of the console.
