@@ -69,7 +69,7 @@ final class Dispatcher {
     var finished = new CompletableFuture<Boolean>();
     CompletableFuture<ApiAnswer> answer;
     try {
-      if (route.lacksAName(request.path())) {
+      if (route.lacksAName(requireNonNullElse(request.path(), ""))) {
         throw new ProblemException(404, "A name in the path is empty, or only dots.");
       }
       String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
