@@ -87,7 +87,7 @@ public final class ForcedRecovery {
     return all.thenApply(this::withTheUnheld);
   }
 
-  /** Nobody speaks for a group whose holders are all silent. */
+  /** Nobody speaks for a group whose holders are all silent, or have no replica of it. */
   private Map<Integer, String> withTheUnheld(Map<Integer, String> outcomes) {
     Topology known = topology.get();
     if (known != null) {
@@ -96,8 +96,19 @@ public final class ForcedRecovery {
           .groups()
           .forEach(
               (group, held) -> {
-                if (known.isInUse(group) && live.stream().noneMatch(held::isHeldBy)) {
-                  outcomes.putIfAbsent(group, "no replica answers; silent: " + held.members());
+                if (known.isInUse(group) && peers.leader(group) == null) {
+                  String reason =
+                      live.stream().noneMatch(held::isHeldBy)
+                          ? "no replica answers; silent: " + held.members()
+                          : "it has no leader; see what its replicas on %s wait for"
+                              .formatted(held.members());
+                  outcomes.merge(
+                      group,
+                      reason,
+                      (said, _) ->
+                          said.equals(RESUMED) || said.contains(reason)
+                              ? said
+                              : both(said, reason));
                 }
               });
     }

@@ -15,21 +15,29 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ForcedRecoveryTest {
   @TempDir Path directory;
   private @Nullable Topology topology;
 
-  @Test
-  void aGroupWhoseHoldersAreAllSilentIsReported() throws IOException {
-    topology = Topology.found("test", 2, 1, List.of(Trio.contact("d")));
+  @ParameterizedTest
+  @CsvSource({
+    "d, no replica answers; silent: [d]",
+    "b, it has no leader; see what its replicas on [b] wait for"
+  })
+  void aGroupWhoseHoldersAreSilentOrEmptyIsReported(String holder, String outcome)
+      throws IOException {
+    topology = Topology.found("test", 2, 1, List.of(Trio.contact(holder)));
     try (var trio = new Trio()) {
       ForcedRecovery recovery = stoppedOn(trio, "a", "its disk");
       stoppedOn(trio, "b", "its disk");
       stoppedOn(trio, "c", "its disk");
 
       assertThat(trio.await(recovery.askAll(new TreeMap<>())).join())
-          .containsEntry(1, "no replica answers; silent: [d]");
+          .containsEntry(1, outcome)
+          .hasEntrySatisfying(0, it -> assertThat(it).endsWith(outcome));
     }
   }
 
