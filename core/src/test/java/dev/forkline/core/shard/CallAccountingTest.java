@@ -84,7 +84,13 @@ class CallAccountingTest {
     assertThat(answered.view()).isNotNull();
     assertThat(answered.tookMillis()).isOne();
     assertThat(answered.hasFailed()).isFalse();
-    assertThat(requireNonNull(outlook.call(auth.version())).hasFailed()).isTrue();
+    assertThat(requireNonNull(outlook.call(auth.version())).hasFailed()).isFalse();
+
+    story.stage.sure = true;
+    story.guess("a", "second", "{'sure':true}");
+    ToWorker.Read sure = story.readsOf("second").getLast();
+    story.end(sure, new Outcome.Rejected("400", false));
+    assertThat(requireNonNull(outlook.call(sure.version())).hasFailed()).isTrue();
   }
 
   @Test

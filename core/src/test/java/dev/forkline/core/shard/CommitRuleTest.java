@@ -85,6 +85,10 @@ class CommitRuleTest {
       story.end(story.readsOf("owner").getFirst(), new Outcome.Rejected("404", false));
       assertThat(story.status("a")).isEqualTo(Status.RUNNING);
       story.reply("culprit", "{'name':'" + real + "'}");
+      assertThat(story.readsOf("owner")).hasSize(2);
+      if (real.equals("cart")) {
+        story.end(story.readsOf("owner").getLast(), new Outcome.Rejected("404", false));
+      }
       assertThat(story.status("a")).isEqualTo(real.equals("cart") ? Status.FAILED : Status.RUNNING);
     }
   }

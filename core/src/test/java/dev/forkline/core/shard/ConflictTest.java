@@ -371,4 +371,17 @@ class ConflictTest {
 
     assertThat(hasty.status("a")).isEqualTo(Status.COMPLETED);
   }
+
+  @Test
+  void aRightGuessThatWasRejectedIsAskedAgainInItsTurn() {
+    var two = new Story("steps: [{id: judge, tool: owners}, {id: look, tool: logs}]");
+    two.submit("a");
+    two.guess("a", "look", "{}");
+    two.end(two.reads.getLast(), new Outcome.Rejected("a copy", false));
+    two.reply("judge", "1");
+    assertThat(two.readsOf("look")).hasSize(2);
+
+    two.reply("look", "1");
+    assertThat(two.status("a")).isEqualTo(Status.COMPLETED);
+  }
 }

@@ -503,6 +503,8 @@ public final class ReadCall implements Outlook.Call {
         }
       }
       case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
+      // It may have met another workflow's call, which is over by its turn.
+      case Outcome.Rejected _ when attempt.guessed -> awaitsTurn = true;
       case Outcome.Rejected(String reason, _) when retries.hasAbandonedOneAtTool() ->
           onFailed(attempt, reason, null);
       case Outcome.Rejected(_, boolean conflict) when mayBeForACopy(attempt, conflict) ->
