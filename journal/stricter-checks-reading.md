@@ -1,6 +1,6 @@
 # A second reading of the checks that changed after 8abbe8c3
 
-A model that wrote none of these changes read them, up to 5e589351. It built and ran nothing.
+A model that wrote none of these changes read them, up to cf110d06. It built and ran nothing.
 It asked of each changed test or rule whether it is as strict as before, and as the promise.
 
 | Change | Verdict |
@@ -17,13 +17,13 @@ It asked of each changed test or rule whether it is as strict as before, and as 
 | KN32 | Stricter. A false `failed` goes unseen where a runbook has several notices. |
 | The planted `fail-on-an-early-error` | The same bug, on the changed line |
 | `Drill`, `GuessingTest`, `GrowthTest`, `SwampedServerTest`, `SmallServerTest`, `CostlyRepliesTest`, `SideBySideTest`, `ThrottledByGuessesTest`, `ConflictTest`, `ExpressionsTest` | Stricter |
-| `TextPiecesTest`, `PoolsTest`'s resend | They follow a fix, and are as exact. |
+| `CommitRuleTest`, `CallAccountingTest`, `TextPiecesTest`, `PoolsTest`'s resend | They follow a fix, and are as exact. |
 | The marked tests of NR2 and SI1 | Replaced, in `HungTokenServerTest` and `KeeperTest` |
 | `GrowthFactsTest`, FD2 | **It checks less.** See 6. |
 | `WebhookTest`, `SlowAnswersTest`, `CopyRoomTest`, `PiecesTest`, `FailingPlannerTest` | The same checks |
 
 `Remarks.waits`, `Restore.setBackTo`, the share of tokens and the new `split` wait for format 5. A write's `overdueMillis` does not, but is a field of format 2 that older workers use only for reads.
-The README's ids match the marks. The changes add no machine path, and no diary outside the journal.
+The README's ids match the marks, though no marked test shows UC4's joined text. The changes add no machine path, and no diary outside the journal.
 
 ## Objections
 
@@ -33,5 +33,5 @@ The README's ids match the marks. The changes add no machine path, and no diary 
 4. **`sparedBefore` spares its last gap whole**, also past the minute, and a gap in a fault counts in `stallsBefore` too.
 5. **Weaker promises.** 76b0e516 completed a write whose 2xx was unusable and no page. An unknown coding now leaves it unknown under any type. In [weaker rows](weaker-rows.md), KN12 is called mended though its test is still marked, and the unshown writes of a workflow that is set aside are open with no mark and no known issue.
 6. **FD2's new tests check only the sum.** None of them shows that `Nursery` abandons the growth.
-7. **The changelog has the row on sorted loops twice**, and the first gives the old advice. The row on `split` gives that too, though such a resend is now compared. TO1, TO2 and UD1 have no row.
+7. **The changelog has the row on sorted loops twice**, and the first gives the old advice. The row on `split` gives that too, though such a resend is now compared.
 8. **Two additions to the API** are close to features: a member's `waits_for` and `reason`, and a control's `by_cluster`. Each mends a listed bug of the console.
