@@ -40,6 +40,6 @@ Each such place is a bug, unless no fix is possible or it is a setting that work
 | Nodes become ready by themselves | With one replica dead, a power cut of another makes the shard wait. | No fix is possible while an old disk must be survived. After a boot, it looks like a current one, and the dead replica may have the only other copy of a step. |
 | An old disk of a founder runs nothing before it has asked | With its config rolled back too, it can run alone. | No fix is possible. That machine is, byte for byte, a cluster of one that never grew, which must start. It does listen for 1.2 s first. |
 | 0.1.0 upgrades node by node | All must stop, unless they go through 0.2. | It was 0.2.0's promise, and holds for the upgrade to 0.2. 76b0e516 ended direct links to 0.1, with an upgrade step. They could be brought back, but were not. |
-| A failed coordinator holds a shard up for at most 5 s | 6 to 8 s on overloaded cores | [Mended](bugs/KN12.md), down to the silence and four answers. No election can keep a bound however slow the answers are. |
+| A failed coordinator holds a shard up for at most 5 s | 6 to 8 s on overloaded cores | [**Open**](bugs/KN12.md), though shortened to the silence and four answers. No election can keep a bound however slow the answers are. |
 | A restart is no outage | With one replica dead, the shard pauses, and may wait if no farewell or mark is confirmed. | No fix is possible. One disk of three cannot commit, and an unconfirmed replica may have an old disk. |
 | Every promise holds through a growth | `disk_budget` is not enforced, and history may go early. | Mended: [RE3](bugs/RE3.md), [FD2](bugs/FD2.md). What moves must be held twice if the growth can be abandoned, and it is abandoned before a disk fills. |

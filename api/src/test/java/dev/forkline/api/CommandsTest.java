@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
@@ -158,6 +159,35 @@ class CommandsTest {
 
     assertThat(site.run("effect: read").at("/steps/0/output").asText())
         .isEqualTo("C.UTF-8 POSIX\n");
+  }
+
+  @Test
+  void daemonsKeepNoRoomFromLaterWrites() throws IOException {
+    String script =
+        """
+        (setsid bash -c 'echo $$ >"$FORKLINE_WORKFLOW"; exec sleep 300' &>/dev/null </dev/null &)
+        until [ -s "$FORKLINE_WORKFLOW" ]; do sleep 0.05; done; exit 1""";
+    site.startApart(site.configure(script, "effect: write, run: [./it]"), List.of("-Xmx128m"));
+    site.team.put("/tools/t", "{pool: site, command: c, effect: write}").expect(201);
+    site.team
+        .put("/runbooks/r", "steps: [{id: a, tool: t, args: {q: '${{ input.q }}'}}]")
+        .expect(201);
+
+    var daemons = new ArrayList<ProcessHandle>();
+    try {
+      for (int i = 0; i < 9; i++) {
+        String id = "d" + i;
+        site.team
+            .put(
+                "/workflows/" + id,
+                "{'runbook': 'r', 'input': {'q': '%s'}}".formatted("x".repeat(900_000)))
+            .expect(201);
+        daemons.add(ProcessHandle.of(Long.parseLong(site.awaitLine(id))).orElseThrow());
+        assertThat(site.team.settled(id).get("status").asText()).isEqualTo("in_doubt");
+      }
+    } finally {
+      daemons.forEach(ProcessHandle::destroyForcibly);
+    }
   }
 
   @Test

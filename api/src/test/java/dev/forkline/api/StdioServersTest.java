@@ -2,6 +2,7 @@ package dev.forkline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -114,6 +115,27 @@ class StdioServersTest {
 
     assertThat(site.run(SECOND).at("/in_doubt/sender_stopped").toString())
         .isEqualTo(String.valueOf(!site.runs("child")));
+  }
+
+  @Test
+  void norHasItWhileADaemonOfThatCallOrItsSuccessorRuns() throws IOException {
+    String daemon =
+        """
+        (setsid bash -c 'echo $$ >one; until [ -e go ]; do sleep 0.05; done
+          (setsid sleep 600 & echo $! >two)' &>/dev/null </dev/null &)
+        until [ -s one ]; do sleep 0.05; done; exit 1""";
+    site.start(server("", daemon, "echo >go; answer"), COMMAND);
+    String id = site.submit(FIRST);
+    assertThat(site.team.settled(id).at("/in_doubt/sender_stopped").toString()).isEqualTo("false");
+
+    site.run(SECOND);
+    long two = Long.parseLong(site.awaitLine("two"));
+    Rig.until(() -> !site.runs("one"));
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+
+    assertThat(site.team.settled(id).at("/in_doubt/sender_stopped").toString()).isEqualTo("false");
+    ProcessHandle.of(two).orElseThrow().destroyForcibly();
+    site.awaitSenderStopped(id);
   }
 
   @Test

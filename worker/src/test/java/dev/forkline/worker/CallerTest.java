@@ -20,6 +20,7 @@ import dev.forkline.worker.http.Proxies;
 import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.Sending;
 import dev.forkline.worker.mcp.McpCarrier;
+import dev.forkline.worker.mcp.ParsingTurn;
 import dev.forkline.worker.secret.Secrets;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -439,6 +441,18 @@ class CallerTest {
             call(tool, "k"), Long.MAX_VALUE, alwaysStalled(), new Sending(null), ended::complete);
 
     assertThat(ended.get()).isEqualTo(Rig.success("[1]"));
+  }
+
+  @Test
+  void anMcpHandshakeIsNotChargedForOtherCallsReplies() throws Exception {
+    var waits = new AtomicInteger();
+    var portion = ByteBudget.unlimited().portion(new ByteBudget.Line("", ""));
+    var room = new ReplyRoom(portion, clock::get, () -> 0, _ -> waits.incrementAndGet());
+
+    Thread.startVirtualThread(() -> new ParsingTurn(room).decode("{}".getBytes(UTF_8), _ -> false))
+        .join();
+
+    assertThat(waits).as("the start and the end of its wait for the thread").hasValue(2);
   }
 
   private ReplyRoom alwaysStalled() {

@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.RoundRobin;
 import dev.forkline.worker.http.Codings;
+import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.RequestEnding;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
@@ -59,12 +60,18 @@ public final class CallThreads {
    * Keeps work that only computes off the carrier of the virtual threads. While that is busy, one
    * of them can be next in line for a lock, and the worker's own thread would wait behind it.
    */
-  public static <T> T offTheCarrier(ByteBudget.Line line, Supplier<T> work) {
+  public static <T> T offTheCarrier(ReplyRoom call, Supplier<T> work) {
     if (!Thread.currentThread().isVirtual()) {
       return work.get();
     }
+    call.beginWait();
+    Supplier<T> inTurn =
+        () -> {
+          call.endWait();
+          return work.get();
+        };
     try {
-      return CompletableFuture.supplyAsync(work, FOR_SESSIONS.of(line)).join();
+      return CompletableFuture.supplyAsync(inTurn, FOR_SESSIONS.of(call.line())).join();
     } catch (CompletionException e) {
       Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
       throw e;

@@ -79,11 +79,20 @@ record ProcessTree(
   }
 
   /** The same for those that have left both its session and their parents, but kept a variable. */
-  CompletableFuture<Boolean> whenDaemonsAreGone(String assignment) {
+  CompletableFuture<Boolean> whenDaemonsAreGone(String assignment, Set<Integer> otherSessions) {
     List<ProcessEntry> daemons =
-        new ProcessTable()
-            .where(it -> it.id().startedAt() >= leader.startedAt() && it.hasVariable(assignment));
-    return daemons.isEmpty() ? CompletableFuture.completedFuture(true) : with(daemons).whenGone();
+        marked(assignment).stream().filter(it -> !otherSessions.contains(it.session())).toList();
+    return daemons.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : with(daemons)
+            .whenGone()
+            .thenComposeAsync(
+                _ -> whenDaemonsAreGone(assignment, otherSessions), ProcessSession.PIPES);
+  }
+
+  List<ProcessEntry> marked(String assignment) {
+    return new ProcessTable()
+        .where(it -> it.id().startedAt() >= leader.startedAt() && it.hasVariable(assignment));
   }
 
   /** Also keeps those that have ended, since their sessions may go on. */

@@ -65,7 +65,7 @@ final class ProgramCall {
     Outcome outcome = follow(session);
     if (outcome instanceof Outcome.Unknown unknown && verdicts.write()) {
       String mark = KEY_VARIABLE + "=" + order.call().idempotencyKey();
-      return Commands.onceStopped(unknown, session.tree.whenDaemonsAreGone(mark), order);
+      return Commands.onceStopped(unknown, session.tree.whenDaemonsAreGone(mark, Set.of()), order);
     }
     return outcome;
   }

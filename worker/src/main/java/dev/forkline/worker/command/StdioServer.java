@@ -11,6 +11,7 @@ import io.modelcontextprotocol.spec.McpSchema.JSONRPCMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ final class StdioServer {
   private static final String REVISION = "2025-06-18";
 
   final ProcessSession session;
+  private final String mark;
   private final StdioWire wire;
   private ProcessTree whole;
 
@@ -42,9 +45,12 @@ final class StdioServer {
   /** The answer to a handshake that has outlasted its call. */
   private @Nullable Future<Ending> greeting;
 
-  /** {@code whenOver} hears that its output has ended. */
-  StdioServer(ProcessSession session, Consumer<StdioServer> whenOver) {
+  private Set<Integer> olderSessions = Set.of();
+
+  /** Its daemons inherit {@code mark}. {@code whenOver} hears that its output has ended. */
+  StdioServer(ProcessSession session, String mark, Consumer<StdioServer> whenOver) {
     this.session = session;
+    this.mark = mark;
     whole = session.tree;
     ofLastRequest = new ProcessTree.NextCall(whole, whole);
     wire = new StdioWire(session.pipes.output, session.pipes.input);
@@ -93,6 +99,10 @@ final class StdioServer {
   @Nullable Ending call(CommandOrder order, CommandTime time, ParsingTurn parsing)
       throws InterruptedException {
     ofLastRequest = hasWritten ? whole.beforeCall() : new ProcessTree.NextCall(whole, whole);
+    if (hasWritten && order.verdicts().write()) {
+      olderSessions =
+          whole.marked(mark).stream().map(ProcessEntry::session).collect(Collectors.toSet());
+    }
     hasWritten |= order.verdicts().write();
     int id = ++requests;
     Runnable tellKeeper =
@@ -137,7 +147,10 @@ final class StdioServer {
 
   /** Completes once nothing runs that could act on its last request. */
   CompletableFuture<Boolean> whenStopped() {
-    return ofLastRequest.withHelpers().whenGone();
+    return ofLastRequest
+        .withHelpers()
+        .whenGone()
+        .thenCompose(_ -> session.tree.whenDaemonsAreGone(mark, olderSessions));
   }
 
   /** Ends its input, and kills it later if that is not enough. */

@@ -84,13 +84,13 @@ final class McpCall {
     } catch (IOException | RuntimeException e) {
       if (session.result() == null) {
         return CallThreads.offTheCarrier(
-            room.line(), () -> session.called() ? ofFailedCall(e) : ofFailedHandshake(e));
+            room, () -> session.called() ? ofFailedCall(e) : ofFailedHandshake(e));
       }
     }
     Map<?, ?> result = session.result();
     return result == null
         ? new Outcome.Unknown("MCP: the result has no content", 0)
-        : CallThreads.offTheCarrier(room.line(), () -> new McpResults(verdicts).of(result));
+        : CallThreads.offTheCarrier(room, () -> new McpResults(verdicts).of(result));
   }
 
   private void encodeArguments() throws IOException {

@@ -23,7 +23,7 @@ public final class ParsingTurn implements AutoCloseable {
     ValueRoom taken = ValueRoom.take(text.length, room);
     List<JSONRPCMessage> messages = List.of();
     try {
-      messages = CallThreads.offTheCarrier(room.line(), () -> McpJson.decode(text));
+      messages = CallThreads.offTheCarrier(room, () -> McpJson.decode(text));
       return messages;
     } finally {
       giveBackUnless(messages.stream().anyMatch(isResult), taken);

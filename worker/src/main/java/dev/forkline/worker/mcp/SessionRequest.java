@@ -106,7 +106,7 @@ final class SessionRequest implements BodySink, AutoCloseable {
         return;
       }
     }
-    ending = CallThreads.offTheCarrier(order.room().line(), () -> unpack(reply));
+    ending = CallThreads.offTheCarrier(order.room(), () -> unpack(reply));
   }
 
   /** Servers also send a tool's own error under a status such as 400 or 404. */
