@@ -35,3 +35,5 @@ The README's ids match the marks, though no marked test shows UC4's joined text.
 6. **FD2's new tests check only the sum.** None of them shows that `Nursery` abandons the growth.
 7. **The changelog has the row on sorted loops twice**, and the first gives the old advice. The row on `split` gives that too, though such a resend is now compared.
 8. **Two additions to the API** are close to features: a member's `waits_for` and `reason`, and a control's `by_cluster`. Each mends a listed bug of the console.
+
+Since then, a write's excuse ends after its minute, and both excuses of the fault rig need the tools to be slow throughout. Nobody else has read those changes, and the two have no test. The changelog and KN12's verdict are mended, and the unshown writes are a known issue. The rest stands.

@@ -16,8 +16,15 @@ Every tester was a model that wrote none of the code.
 | The keeper, proxies, caches and the third dialect | 30 min | NW1 to NW6, three from our fixes |
 | Format 5, pairs of replicas and deferred alerts | 30 min | ND1 to ND3. ND1, which lost workflows, and ND2 came from our fixes. |
 | Guesses that give way, retries and workers' memory | 30 min | NR1 to NR6, four from our fixes |
+| The core, at 8abbe8c3 | An hour | TC1 to TC9 |
+| Clients and connectors, at 8abbe8c3 | An hour | TW1 to TW5. TW1 came from our fixes. |
+| The operator's tools, at 8abbe8c3 | An hour | TO1 to TO4. TO3 came from our fixes. |
+| Elections, `recover` and restores | 30 min | UD1, UD2 |
+| Guesses, limits and `resolve` | 30 min | UC1 to UC6. UC1 came from a fix, which is undone. |
+| Daemons, MCP and slow lines | 30 min | UW1 to UW3. UW2 came from our fixes. |
+| Early reads and changed tools | 30 min | UL1 to UL3 |
 
-No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW, ND or NR id.
+No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW or ND id, of UW1 to UW3, or of FD2's remainder.
 
 ## Failed runs
 
@@ -43,6 +50,13 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | CI, 343b76b7, on shared cores, stopped early | [Seed 22879](bugs/seed-22879.md) and [seed 24515](bugs/seed-24515.md) | Mended |
 | CI, df561258, on idle cores, stopped after its tests | `ManyNamespacesTest` | It polls for a refusal just after a restart, and got the 503 that the router must give if an earlier try is astray. We take the cause to be the node's taking its shards back, which the log does not show. It now asks up to twice more on that answer alone, as a client must. A second reader checked that, and asked for the cap. |
 | `RandomFaultsTest` on one starved core | 5 of 8 runs, and 7 of 8 before its fix | See [KN12](bugs/KN12.md). |
+| CI, 8abbe8c3, which was refused | `CostlyRepliesTest` | [A bug](bugs/heartbeat-behind-a-virtual-thread.md), mended |
+| CI, df52b7f4, on shared cores | Lint; seeds 5978 and 27722 | Mended; [a fix is undone](bugs/TC5.md). |
+| CI, a96bc6e5, with about 200 runnable threads on 32 cores | Lint | Mended |
+| | `NO_STALL`, 6.7 s, in an upgrade | **Open**, as KN12. c0 was killed 4 s after c2 had come up on the new release. Six of c2's groups first missed c0 over 4 s after the kill, and its log is silent for 3.3 s before that. Nothing shows why. |
+| The checker, by a tester on three cores, seed 77101 | V54, V55, V58, V75, V89, V132 | V75 and V89 were [the checker's faults](bugs/KN45.md). The rest are **not traced**. |
+| Testers' own loads | Writes past a deadline, retries before a `Retry-After`, and one write applied twice | That write was resolved as not applied while the tester's stalled tool had yet to read it. The rest are put down to the same lag, and are **not traced**. |
+| | Five coordinators behind a tester's proxy did not balance in 120 s; a doubt still showed 200 ms after its resolve. | **Not traced** |
 | Testers' and developers' own runs | Two paused nodes had ended; a pool's worker [did not link](leads-of-workers.md#no-bugs) in 60 s; `CachedGuessesTest` failed whole until a rebuild | **Not traced** |
 | The cases of HE6 and ON4, 409ebd38 | The node died; the refusal did not name its field. | Mended, after the last run of CI |
 | The first upgrade from 76b0e516 | The rig demanded a higher format. | Mended |
@@ -61,9 +75,9 @@ On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each p
 
 Those about writes are [followed up](leads-of-writes.md).
 
-- Seen in a unit test: a workflow guesses again after a `wait`, though it has seen a tool change pool. By reading, a guess could then echo the old pool's value to the new one.
-- Read: a `never_guess` path cannot name a key with a dot, and then marks nothing. A shared key has only its sender's window, though a sharer declares a longer one.
 - Read: CR6 may remain for a write with a short `retry_for`, and CR4 where the lost copy outlasts a step's own `timeout`. `DeadlineCare` sees only current versions of runbooks.
 - Seen on starved cores: with 600 workers, coordinators' handshakes with each other timed out after a restart.
 - Seen once: a resolve with 1.8 MB of tiny objects takes 5 to 7 s.
-- Not followed yet: the reports' leads about reads, most of the failed runs KN10 to KN26, and the checker's whole run.
+- Read: placement gives replicas to a node whose disk is full. An upgrade with only pools' workers may never end.
+- Read: a keeper stops only its script's process group before its JVM is up. A slow stdio server's greeting of over 32 KiB is dropped between attempts. Brotli's window may strain a small heap.
+- Seen: just after a kill, `recover` says that a replica has been replaced, and names no dead holder. A new cluster prepares almost nothing.

@@ -160,7 +160,11 @@ record ReadRules(History history, SerialRun run, List<Fault> faults) {
     return call.arrived() - from >= Clock.micros(StepRules.OPTIONAL_RETRY_FOR)
         && step.arguments(history.submission().path("input"), NullNode.instance)
             .contains(call.args())
-        && faults.stream().anyMatch(it -> it.slowsTools() && it.overlaps(from, call.arrived()));
+        && faults.stream()
+                .filter(it -> it.slowsTools() && it.overlaps(from, call.arrived()))
+                .mapToLong(it -> Math.min(it.ended(), call.arrived()) - Math.max(it.began(), from))
+                .sum()
+            >= Clock.micros(StepRules.OPTIONAL_RETRY_FOR);
   }
 
   /** A leader that was lost may have confirmed an earlier reply than the one committed. */

@@ -147,6 +147,11 @@ record WriteRules(History history, Cohort cohort, SerialRun run, List<Fault> fau
     return Tool.named(write.tool()).deduplicates()
         && before.key().equals(write.key())
         && at - history.firstAsked() >= Clock.micros(Tool.TIMEOUT)
-        && faults.stream().anyMatch(fault -> fault.slowsTools() && fault.overlaps(at, at));
+        && faults.stream()
+            .anyMatch(
+                fault ->
+                    fault.slowsTools()
+                        && fault.overlaps(at, at)
+                        && fault.overlaps(write.arrived(), write.arrived()));
   }
 }

@@ -19,6 +19,7 @@ import java.util.Set;
  * counted.
  */
 record RetryRules(World world, History history) {
+  private static final long SPARED_MILLIS = 60_000;
   private static final long SHORTEST_PAUSE_MILLIS = 100;
   private static final long LONGEST_SURE_PAUSE_MILLIS = 5_000;
 
@@ -45,6 +46,7 @@ record RetryRules(World world, History history) {
     List<Exchange> attempts =
         sent.call.idempotencyKey() != null ? attemptsAtWrite(sent) : attemptsAtRead(sent, course);
     long spent = 0;
+    long spared = 0;
     long pause = SHORTEST_PAUSE_MILLIS;
     for (int i = 0; i + 1 < attempts.size(); i++) {
       Exchange failed = attempts.get(i);
@@ -57,11 +59,13 @@ record RetryRules(World world, History history) {
         pause = SHORTEST_PAUSE_MILLIS;
       } else if (!sameLeader) {
         pause = SHORTEST_PAUSE_MILLIS; // A new leader always makes one attempt.
-      } else if (!mayBeCrowdedOut(failed)) {
+      } else if (failed.call.idempotencyKey() != null || !mayBeCrowdedOut(failed)) {
+        spared = mayBeCrowdedOut(failed) ? SPARED_MILLIS : spared;
         spent += Math.min(failed.endedAt - failed.sentAt, patienceMillis(failed, next, course));
         world.reachedIf(true, Race.RETRY_JUDGED);
         require(
-            spent < failed.tool.retryForMillis() + world.maxSkewMillis() + SHORTEST_PAUSE_MILLIS,
+            spent - spared
+                < failed.tool.retryForMillis() + world.maxSkewMillis() + SHORTEST_PAUSE_MILLIS,
             "retries end with retry_for",
             next);
         spent += Math.min(pause, next.sentAt - failed.endedAt);
