@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RefutedJobTest {
   private final Story story =
@@ -82,5 +85,50 @@ class RefutedJobTest {
     early.ask(new Request.Cancel(Story.key("w"), "test"));
 
     assertItIsDropped(early);
+  }
+
+  private static void assertOnlyTheSecondJobRunsOn(Story edited) {
+    assertItIsDropped(edited);
+    assertThat(edited.readsOf("search")).hasSize(2);
+    assertTheLastJobCompletesIt(edited);
+  }
+
+  private static void assertTheLastJobCompletesIt(Story edited) {
+    assertThat(edited.forgotten()).doesNotContain(edited.readsOf("search").getLast().call().id());
+    edited.reply("search", "{}");
+    assertThat(edited.status("w")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  @KnownBug("UL2")
+  void anEarlyJobIsDroppedIfItsToolHasChangedByItsTurn() {
+    Story early = earlyJobAfter("{id: first, tool: logs}");
+    early.stage.redefine("search", "description", "new");
+    early.reply("first", "{}");
+
+    assertOnlyTheSecondJobRunsOn(early);
+  }
+
+  private static Story editedInItsTurn(String field) {
+    var edited = new Story("steps: [{id: search, tool: search}]");
+    edited.submit("w");
+    edited.stage.redefine("search", field, "9m");
+    edited.pass(1_000);
+    return edited;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"timeout", "retry_for"})
+  @KnownBug("UL2")
+  void soIsAJobThatAChangeInItsTurnReplaces(String field) {
+    assertOnlyTheSecondJobRunsOn(editedInItsTurn(field));
+  }
+
+  @Test
+  void butNotOneThatTheChangeLeavesAsItIs() {
+    Story edited = editedInItsTurn("description");
+
+    assertTheLastJobCompletesIt(edited);
+    assertThat(edited.reads).hasSize(1);
   }
 }

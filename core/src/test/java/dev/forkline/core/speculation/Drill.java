@@ -99,6 +99,7 @@ final class Drill implements Catalog {
   private final Map<String, LongSupplier> latencies = new HashMap<>();
   private final PriorityQueue<Reply> replies =
       new PriorityQueue<>(Comparator.comparingLong(Reply::at).thenComparingInt(Reply::order));
+  private final Map<String, Long> downUntil = new HashMap<>();
   private final List<Sent> sent = new ArrayList<>();
   private long now;
   private long start;
@@ -120,6 +121,12 @@ final class Drill implements Catalog {
 
   Drill answers(String step, String output) {
     return answers(step, _ -> output);
+  }
+
+  /** The step's calls get a 503 for so long after the workflow's start. */
+  Drill failsFor(String step, long millis) {
+    downUntil.put(step, millis);
+    return this;
   }
 
   void redefine(String tool) {
@@ -201,6 +208,9 @@ final class Drill implements Catalog {
   private Outcome answer(ToolCall call) {
     String args = call.args().toString().replace('"', '\'');
     sent.add(new Sent(call.step(), args, now - start, call.speculative()));
+    if (now - start < downUntil.getOrDefault(call.step(), 0L)) {
+      return new Outcome.Unknown("HTTP 503", 0);
+    }
     return new Outcome.Succeeded(
         json(answers.getOrDefault(call.step(), _ -> "{}").apply(args)), null);
   }

@@ -3,6 +3,8 @@ package dev.forkline.core.speculation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.speculation.Drill.Sent;
+import dev.forkline.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,5 +62,46 @@ class EarlyReadsAtALimitTest {
     assertThat(drill.answers("first", "{'name':'cart'}").run().calls())
         .extracting(Sent::step)
         .startsWith("first", next);
+  }
+
+  /** Its first step takes 5 s, and logs gets no fifth token before the deadline. */
+  private static Drill withFourTokens(String firstTool, String laterSteps) {
+    var drill =
+        new Drill(
+            "deadline: 16s\nsteps: [{id: first, tool: %s}, %s]".formatted(firstTool, laterSteps));
+    drill.redefine(
+        "{'kind':'tool','name':'logs','effect':'read','url':'http://127.0.0.1/','max_rate':0.05,'max_burst':4}");
+    return drill.takes("first", () -> 5_000);
+  }
+
+  @Test
+  @KnownBug("UL1")
+  void earlyRetriesCountTowardsTheHalf() {
+    Drill drill = withFourTokens("logs", "{id: evidence, tool: logs}");
+    drill.failsFor("evidence", 4_000).takes("evidence", () -> 50);
+
+    assertThat(drill.run().of("evidence"))
+        .filteredOn(call -> call.at() < 5_000)
+        .hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  @KnownBug("UL1")
+  void soDoTheTokensOfEarlyReadsThatHaveBeenAnswered() {
+    Drill drill =
+        withFourTokens("logs", "{id: a, tool: logs}, {id: b, tool: logs}, {id: c, tool: logs}");
+
+    assertThat(drill.run().calls())
+        .filteredOn(call -> !call.step().equals("first") && call.at() < 5_000)
+        .hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  @KnownBug("UL3")
+  void failedEarlyAttemptsLeaveATokenForTheirOwnTurn() {
+    Drill drill = withFourTokens("acme", "{id: check, tool: logs}");
+    drill.failsFor("check", 4_000).takes("check", () -> 50);
+
+    assertThat(drill.run().of("check")).filteredOn(call -> call.at() < 4_000).hasSizeLessThan(4);
   }
 }
