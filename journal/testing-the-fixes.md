@@ -22,9 +22,9 @@ Every tester was a model that wrote none of the code.
 | Elections, `recover` and restores | 30 min | UD1, UD2 |
 | Guesses, limits and `resolve` | 30 min | UC1 to UC6. UC1 came from a fix, which is undone. |
 | Daemons, MCP and slow lines | 30 min | UW1 to UW3. UW2 came from our fixes. |
-| Early reads and changed tools | 30 min | UL1 to UL3 |
+| Early reads and changed tools | 30 min | UL1 to UL5. UL4 and UL5 came from our fixes. |
 
-No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW or ND id, of UW1 to UW3, or of FD2's remainder.
+No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW or ND id, of any UW or UL id, or of FD2's remainder.
 
 ## Failed runs
 
@@ -75,7 +75,7 @@ On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each p
 
 Those about writes are [followed up](leads-of-writes.md).
 
-- Read: CR6 may remain for a write with a short `retry_for`, and CR4 where the lost copy outlasts a step's own `timeout`. `DeadlineCare` sees only current versions of runbooks.
+- Read: a resolved key's receipt stays for a day, so it can outlast the manual's wait before a lead is ended. `DeadlineCare` sees only current versions of runbooks.
 - Seen on starved cores: with 600 workers, coordinators' handshakes with each other timed out after a restart.
 - Seen once: a resolve with 1.8 MB of tiny objects takes 5 to 7 s.
 - Read: placement gives replicas to a node whose disk is full. An upgrade with only pools' workers may never end.

@@ -9,6 +9,6 @@ We did not take the key for free. A backup from clocks that ran fast gives the s
 
 **Test.** `StretchedTimesTest.aReceiptFromALeadThatWasEndedSwallowsNoPage`, seen failing. The tester's case wants three pages with nobody asked, and so still fails.
 
-**What is left.** If nobody uses such a key until the time has caught up, it holds once more for its window. The manual's steps now leave no such receipt.
+**What is left.** If nobody uses such a key until the time has caught up, it holds once more for its window. The manual's steps now leave only those that are kept longer, as after a resolve.
 
 **Cost.** One doubt for each such key.

@@ -30,6 +30,7 @@ class MistakenRequestsTest {
     team.post("/workflows/w/cancel", "{'dryRun': true}").expect(400);
     team.post("/workflows/w/resume", "{'dry_run': true}").expect(400);
     team.get("/workflows?state=failed").expect(400);
+    team.post("/workflows/none/cancel", "{'reason': 'it was a dry-run'}").expect(404);
     assertThat(team.get("/workflows/w").expect(200).get("status").asText()).isEqualTo("waiting");
   }
 

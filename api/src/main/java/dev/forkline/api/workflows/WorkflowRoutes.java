@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** The routes of one workflow. They are the hot path, so only a timeline takes a thread. */
 public final class WorkflowRoutes {
   /** That field in JSON, YAML or a form. */
-  private static final Pattern DRY_RUN = Pattern.compile("(?i)dry[_-]?run(\"|'?\\s*[:=])");
+  private static final Pattern DRY_RUN =
+      Pattern.compile(
+          "(?im)(^|[{,&\\uFEFF])\\h*+[\"']?dry[_-]?run[\"']?\\s*+[:=]|name=\"dry[_-]?run\"");
 
   private static final Json NO_INPUT = Json.parse("{}");
 

@@ -373,6 +373,23 @@ class ConflictTest {
   }
 
   @Test
+  void anOptionalStepDoesNotWaitTwiceForASlowRejectionUnderADeadline() {
+    var two =
+        new Story(
+            "deadline: 14s\nsteps: [{id: judge, tool: owners}, {id: look, tool: logs, on_error: continue}]");
+    two.submit("a");
+    two.guess("a", "look", "{}");
+    var guess = two.reads.getLast();
+    two.reply("judge", "1");
+    two.pass(3000);
+
+    two.end(guess, new Outcome.Rejected("too large", false));
+    two.pass(1000);
+
+    assertThat(two.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
   void aRightGuessThatWasRejectedIsAskedAgainInItsTurn() {
     var two = new Story("steps: [{id: judge, tool: owners}, {id: look, tool: logs}]");
     two.submit("a");

@@ -504,7 +504,7 @@ public final class ReadCall implements Outlook.Call {
       }
       case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
       // It may have met another workflow's call, which is over by its turn.
-      case Outcome.Rejected _ when attempt.guessed -> awaitsTurn = true;
+      case Outcome.Rejected _ when attempt.guessed && hasTimeToAskAgain() -> awaitsTurn = true;
       case Outcome.Rejected(String reason, _) when retries.hasAbandonedOneAtTool() ->
           onFailed(attempt, reason, null);
       case Outcome.Rejected(_, boolean conflict) when mayBeForACopy(attempt, conflict) ->
@@ -523,6 +523,11 @@ public final class ReadCall implements Outlook.Call {
         retries.waitUntil(now + 1);
       }
     }
+  }
+
+  /** The steps after an optional one must still meet a deadline. */
+  private boolean hasTimeToAskAgain() {
+    return !isOptional() || !isInTurn() || context.now() <= reads.patientUntil(reads.turnAt());
   }
 
   private void judgeSuspect() {
