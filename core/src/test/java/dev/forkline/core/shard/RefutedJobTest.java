@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,7 +99,6 @@ class RefutedJobTest {
   }
 
   @Test
-  @KnownBug("UL2")
   void anEarlyJobIsDroppedIfItsToolHasChangedByItsTurn() {
     Story early = earlyJobAfter("{id: first, tool: logs}");
     early.stage.redefine("search", "description", "new");
@@ -119,7 +117,6 @@ class RefutedJobTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"timeout", "retry_for"})
-  @KnownBug("UL2")
   void soIsAJobThatAChangeInItsTurnReplaces(String field) {
     assertOnlyTheSecondJobRunsOn(editedInItsTurn(field));
   }

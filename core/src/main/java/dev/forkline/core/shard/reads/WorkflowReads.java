@@ -124,7 +124,8 @@ public final class WorkflowReads {
 
   /**
    * A step's tool has changed in its turn. The calls that this leaves as they are take its new
-   * name, with their replies, their open attempts and the time that they have used.
+   * name, with their replies, their open attempts and the time that they have used. Other jobs are
+   * dropped.
    */
   public void follow(Step step, Tool changed) {
     for (ReadCall call : List.copyOf(calls.values())) {
@@ -138,6 +139,7 @@ public final class WorkflowReads {
         call.follow(changed);
       }
     }
+    dropOpenJobs(step, version -> !version.tool().equals(changed.digest()));
   }
 
   GateQueue queue() {
@@ -472,20 +474,26 @@ public final class WorkflowReads {
 
   /**
    * The step's turn has come, and shows which arguments are real. An open job with any others, or
-   * from before a barrier, is dropped now, since it would have run to its end before the step is
-   * confirmed.
+   * from before a barrier or a change of its tool, is dropped now, since it would have run to its
+   * end before the step is confirmed.
    */
   public void dropRefutedJobs(Step step, List<Invocation> real) {
     if (prefix.tool(step).endpoint().job() != null) {
       int barrier = prefix.version(step, Json.NULL, 0).after();
       var wanted = real.stream().map(Invocation::args).collect(Collectors.toSet());
-      retire(
-          call ->
-              call.version().step() == step.index()
-                  && call.output() == null
-                  && (!wanted.contains(call.version().args()) || call.version().after() != barrier),
-          List.of());
+      dropOpenJobs(
+          step, it -> !wanted.contains(it.args()) || it.after() != barrier || !isCurrent(it));
     }
+  }
+
+  private void dropOpenJobs(Step step, Predicate<Version> isUnwanted) {
+    retire(
+        call ->
+            call.version().step() == step.index()
+                && call.tool().endpoint().job() != null
+                && call.output() == null
+                && isUnwanted.test(call.version()),
+        List.of());
   }
 
   @Nullable ReadAttempt openCopyOf(ReadCall call) {
