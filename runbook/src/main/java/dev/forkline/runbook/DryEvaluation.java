@@ -160,7 +160,7 @@ final class DryEvaluation {
       List<JsonNode> items =
           switch (forEach) {
             case Template.Value(var list) when readsOutput(forEach) ->
-                foresight(list).triedItems(OpenArgs.GAP);
+                foresight(list).triedItems(OpenArgs.GAPS);
             case Template.Items(var written) ->
                 written.stream()
                     .filter(this::readsOutput)
@@ -187,8 +187,8 @@ final class DryEvaluation {
       if (!whole.isPojo() || !readsOutput(value)) {
         return whole;
       }
-      JsonNode sketch = foresight(value.expression()).sketch(OpenArgs.GAP);
-      anyReadOutput |= !sketch.isPojo();
+      JsonNode sketch = foresight(value.expression()).sketch(OpenArgs.GAPS);
+      anyReadOutput |= !sketch.equals(OpenArgs.GAP);
       return foreseeing.isSpent() ? whole : sketch;
     }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.expression.AccessPath;
+import dev.forkline.runbook.expression.Foresight;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class OpenArgs {
   /** Marks a part that is not known. */
   static final JsonNode GAP = new POJONode("gap");
+
+  static final Foresight.Gaps GAPS = new Foresight.Gaps(GAP, OpenArgs::textWithGaps);
 
   private static final JsonNode STAND_INS = Json.parse("[\"1\", 1, true, [], {}]").tree();
 

@@ -211,12 +211,17 @@ class OutputCheckTest {
     assertThat(flaw(runbook, "{\"n\": \"2\"}")).contains("step \"z\"", "`steps.w.n > 1`");
   }
 
-  @Test
-  void theKnownPartOfATextIsPutToItsTool() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "${{ steps.w }}-${{ steps.l.team }}",
+        "${{ steps.w + \"-\" + steps.l.team }}",
+        "${{ steps.l.team + steps.w + steps.l.shift }}",
+        "${{ [steps.w + steps.l.team] }}"
+      })
+  void theKnownPartOfATextIsPutToItsTool(String to) {
     Runbook runbook =
-        runbook(
-            "steps: [%s, %s, {id: z, tool: t, args: {to: '${{ steps.w }}-${{ steps.l.team }}'}}]"
-                .formatted(WRITE, LATER));
+        runbook("steps: [%s, %s, {id: z, tool: t, args: {to: '%s'}}]".formatted(WRITE, LATER, to));
     var check =
         OutputCheck.ofAnyWorkflow(
             runbook,

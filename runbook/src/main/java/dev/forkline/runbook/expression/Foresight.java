@@ -48,6 +48,13 @@ public final class Foresight {
     List<String> unfinishedMembers(AccessPath access);
   }
 
+  /**
+   * What a sketch has in place of what is not known.
+   *
+   * @param between makes a text with a gap between each two of its known pieces
+   */
+  public record Gaps(JsonNode whole, Function<List<String>, JsonNode> between) {}
+
   /** What the expression's place takes. */
   public enum Wanted {
     ANY,
@@ -92,21 +99,21 @@ public final class Foresight {
     }
   }
 
-  /** Its value, with {@code gap} for each part that is not known. */
-  public JsonNode sketch(JsonNode gap) {
+  /** Its value, with a gap for each part that is not known. */
+  public JsonNode sketch(Gaps gaps) {
     try {
-      return OpenContainers.sketch(whole(), values.dialect(), gap);
+      return OpenContainers.sketch(whole(), values.dialect(), gaps);
     } catch (ExpressionException | WorkRation.RanOut | StackOverflowError e) {
-      return gap;
+      return gaps.whole();
     }
   }
 
   /** Sketches of the items that its list is sure to have, and that rest on the value on trial. */
-  public List<JsonNode> triedItems(JsonNode gap) {
+  public List<JsonNode> triedItems(Gaps gaps) {
     try {
       return OpenContainers.partsOf(whole(), ValueKind.LIST).stream()
           .filter(item -> item.isSure() && item.isTried())
-          .map(item -> OpenContainers.sketch(item.value(), values.dialect(), gap))
+          .map(item -> OpenContainers.sketch(item.value(), values.dialect(), gaps))
           .toList();
     } catch (ExpressionException | WorkRation.RanOut | StackOverflowError e) {
       return List.of();

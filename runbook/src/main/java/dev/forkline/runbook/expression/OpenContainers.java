@@ -241,23 +241,26 @@ final class OpenContainers {
     return parts;
   }
 
-  /** As JSON, with {@code gap} for each part that is not known. */
-  static JsonNode sketch(Foreseen value, Dialect dialect, JsonNode gap) {
+  /** As JSON, with a gap for each part that is not known. */
+  static JsonNode sketch(Foreseen value, Dialect dialect, Foresight.Gaps gaps) {
     if (value instanceof Known known && !(known.value() instanceof Optional)) {
       return Values.toJson(known.value(), dialect);
+    }
+    if (value.is(ValueKind.TEXT)) {
+      return OpenTexts.sketch(value, gaps);
     }
     List<Part> items = partsOf(value, ValueKind.LIST);
     if (placed(items) == items.size()) {
       return JsonNodeFactory.instance
           .arrayNode()
-          .addAll(items.stream().map(it -> sketch(it.value(), dialect, gap)).toList());
+          .addAll(items.stream().map(it -> sketch(it.value(), dialect, gaps)).toList());
     }
     ObjectNode object = JsonNodeFactory.instance.objectNode();
     for (Part part : partsOf(value, ValueKind.MAP)) {
       if (!(part.isSure() && part.key() instanceof Known(String name, _))) {
-        return gap;
+        return gaps.whole();
       }
-      object.set(name, sketch(part.value(), dialect, gap));
+      object.set(name, sketch(part.value(), dialect, gaps));
     }
     return object;
   }

@@ -1,5 +1,6 @@
 package dev.forkline.runbook.expression;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.forkline.runbook.expression.Foreseen.Doomed;
@@ -67,6 +68,21 @@ final class OpenTexts {
           operands.get(1) instanceof Known(Long at, _) ? ofHead(text, at, at + 1) : null;
       default -> ALPHABETS.containsKey(function) ? convert(function, text) : null;
     };
+  }
+
+  /** Wholly a gap, unless a known piece rests on the value on trial. */
+  static JsonNode sketch(Foreseen text, Foresight.Gaps gaps) {
+    var known = new ArrayList<>(List.of(""));
+    boolean isTried = false;
+    for (Part piece : piecesOf(text)) {
+      if (piece.isSure() && piece.value() instanceof Known(String letters, _)) {
+        known.add(known.removeLast() + letters);
+        isTried |= piece.isTried();
+      } else {
+        known.add("");
+      }
+    }
+    return isTried ? gaps.between().apply(known) : gaps.whole();
   }
 
   private static List<Part> piecesOf(Foreseen text) {
