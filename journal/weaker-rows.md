@@ -16,7 +16,7 @@ Each such place is a bug, unless no fix is possible or it is a setting that work
 | P119, P120 | Submissions at different nodes can pass a quota. | **Open**, as [quota-race](bugs/quota-race.md). |
 | P124 | Under a hold of a tool or a runbook, a tenant can define the same write under another name. | A setting that works as documented. That hold is of a name, and stays. A hold of the namespace covers every name. |
 | P129 | Past some bounds a connection is closed, or the oldest entry is forgotten. | Bounds that work as documented. A peer that ends no request or reads no answer can get no message, and the rest say how much of the past is kept. |
-| P130 | A second workflow when the monitoring restarts, and none for a relapse that nothing shows | No fix is possible: [two histories](bugs/ON6.md) give the same requests. [ON1](bugs/ON1.md) has one fix left to try. |
+| P130 | A second workflow when the monitoring restarts, and none for a relapse that nothing shows | No fix is possible: [two histories](bugs/ON6.md) give the same requests. Each fix that we tried for what is left of [ON1](bugs/ON1.md) lost pages. |
 | P136 | Some misfit outputs are accepted. | No fix is possible for [those that are left](resolved-outputs.md#what-it-cannot-see), which depend on a reply, a sharer or a runbook that has yet to come. |
 | P244 | The new errors of comparisons reach running workflows. | [Chosen](numbers-and-text.md), and released in 76b0e516: only a wrong answer becomes an error. The manual now says so in both places. |
 | A tool that deduplicates gets a resend | Not a pool's write with a loop and an object in one expression | [Mended](bugs/WI14.md) |

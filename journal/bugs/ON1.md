@@ -29,8 +29,6 @@ We read the nine traces of the fourth and last rows in which an outage had no pa
 Seven are the very deliveries of this bug, so no rule can page for them and not for it. In the other two the firing had only one start time, and no resolved notice parted the two outages.
 The 4 and 11 repeats without faults are open. In one, the peer's start followed no old end, just as a relapse's does, and `FiringsTest` marks that. The others were not traced to their cause.
 
-One fix is left to try: to put off every start within two minutes of an open firing's, though no old end came. By reading it loses no page, but delays each such true relapse by 75 s.
-
 The present rule has not been counted on a real pair.
 
 ## Cost
@@ -42,6 +40,7 @@ A true relapse in this pattern pages up to 75 s later. Without `forkline_seen_at
 | Try | Result |
 | --- | --- |
 | Wait however late the new start is | It saved a few more repeats under faults, but lost more pages. |
+| Put off every start within two minutes of an open firing's, though no old end came | The 4 and 11 repeats stayed. With faults it saved 11 to 25 repeats in 4,000 outages, but lost up to one more page behind a pair, and up to 24 more behind a pair with separate Alertmanagers. A repeated page is better than a lost one, so we undid it. |
 | Answer 503 for 75 s, and store nothing | On a real pair of Prometheus 2.42 servers it sent 480 pages for 480 firings, where the old rule sent 510. But a relapse that ended within the wait never paged, though it was delivered for the promised minute. |
 | Store it, and answer 503 throughout | Alertmanager tells of no end of what it could not deliver. So a short outage gave no proof, and 7 of 4,000 paged twice. |
 | Count a deferred firing as a repeat if no route fits when it is due | A tester's route was wrong for ten seconds, and the firing never paged (ND2). Now only its stored delivery goes: `FiringsTest.itIsStillOwedAWorkflowIfItsStoredDeliveryCouldStartNone`. |

@@ -1,9 +1,14 @@
 # UC4: `resolve` accepts more outputs that must fail
 
-**Found by** the tester of the fixes in the core. It is **open**, and no fix was tried.
+**Found by** the tester of the fixes in the core. Each lost the page that followed.
 
-**Cause.** The check does not carry a later `for_each`'s length or items to that step's readers. It also puts the known part of a text to a tool only for placeholders, and not for `+`.
+| Cause | Fix |
+| --- | --- |
+| A skipped step's reader was passed over once its expression met a later reply. | `Foresight` takes that step for a part of the output. |
+| A later `for_each`'s length and items did not reach that step's readers. | `SwayedSteps` gives the step an outline, with a gap for each reply. |
+| The known part of a text went to its tool only for placeholders, and not for `+`. | `OpenTexts.sketch` keeps it. |
+| The other way: a good output was refused for a loop over a later reply, which may be empty. | Such a loop is not sure to be reached. |
 
-**Why it waits.** To refuse the first kind would refuse true outputs, which is why a part of [TC5](TC5.md) was undone. The second needs `Foresight.sketch` to keep a text's known parts.
+**Tests.** `OutputCheckTest.anOutputThatFailsAStepByWayOfAnother…` and `theKnownPartOfAText…`. All 13 new rows were seen failing. `soIsNoneThatALaterReplyOrAGuardMaySave` has the outputs that must pass.
 
-**Test.** `OutputCheckTest.anOutputThatLeavesALaterListTooShortIsRefused`, marked.
+**Cost.** As [TC5](TC5.md)'s. Within one expression, a branch that a later reply may skip is still taken to run.

@@ -37,6 +37,11 @@ final class DryEvaluation {
   private final boolean knowsInput;
   private final OutputCheck.Callee callee;
   private final Runbook runbook;
+  private final SwayedSteps swayed = new SwayedSteps();
+
+  /** Whether no later reply can keep the place that is being evaluated from running. */
+  private boolean isReached = true;
+
   private Scope scope;
   private @Nullable String failure;
 
@@ -68,6 +73,7 @@ final class DryEvaluation {
     if (!ended) {
       site("the runbook's output", count).fill(runbook.outputTemplate());
     }
+    isReached = false;
     runbook.notices().forEach(notice -> site("a notice", count).fill(notice.argsTemplate()));
     return failure;
   }
@@ -79,8 +85,13 @@ final class DryEvaluation {
     Boolean runs = condition == null ? Boolean.TRUE : site.test(condition);
     if (Boolean.FALSE.equals(runs)) {
       scope = scope.with(step.index(), NullNode.getInstance());
+      if (site.anyReadOutput) {
+        swayed.skip(step);
+      }
       return false;
     }
+    boolean wasReached = isReached;
+    isReached &= runs != null;
     Site fields = site(site.name, step.index());
     switch (step.action()) {
       case Action.Call call -> fields.fill(step, call);
@@ -93,6 +104,10 @@ final class DryEvaluation {
     if (step.poll() != null) {
       var _ = site.test(step.poll().until());
     }
+    if (runs != null && fields.givenItems != null && !step.continuesOnError()) {
+      scope = scope.with(step.index(), swayed.list(step, fields.givenItems));
+    }
+    isReached = wasReached && !step.isEnd();
     return runs != null && step.isEnd();
   }
 
@@ -110,6 +125,9 @@ final class DryEvaluation {
     private @Nullable JsonNode item;
     private boolean hasIndex;
     private boolean itemIsOfOutput;
+
+    /** The whole list of a {@code for_each}, if it rests on the output. */
+    private @Nullable JsonNode givenItems;
 
     // Of the latest evaluation.
     private boolean readOutput;
@@ -135,7 +153,9 @@ final class DryEvaluation {
           forEach == null ? null : attempt(forEach.expressions(), wanted, _ -> list(forEach));
       hasIndex = items != null;
       itemIsOfOutput = hasIndex && readOutput;
+      givenItems = itemIsOfOutput ? items : null;
       if (forEach != null && items == null) {
+        isReached = false;
         items = triedItems(forEach);
         itemIsOfOutput = items != null;
       }
@@ -299,18 +319,24 @@ final class DryEvaluation {
         case INPUT, WORKFLOW -> knowsInput;
         case ITEM -> item != null && !OpenArgs.reachesGap(access, item);
         case INDEX -> hasIndex;
-        case STEPS ->
-            access.member() == null
-                ? hasAllSteps() && unfinishedMembers(access).isEmpty()
-                : scope.view(runbook.outline().indexOf(access.member())) != null
-                    && !isOfOpenRow(access)
-                    && unfinishedList(access).isEmpty();
+        case STEPS -> !swayed.reachesGap(access) && hasStep(access);
         default -> false;
       };
     }
 
+    private boolean hasStep(AccessPath access) {
+      return access.member() == null
+          ? hasAllSteps() && unfinishedMembers(access).isEmpty()
+          : scope.view(runbook.outline().indexOf(access.member())) != null
+              && !isOfOpenRow(access)
+              && unfinishedList(access).isEmpty();
+    }
+
     @Override
     public List<JsonNode> unfinishedList(AccessPath access) {
+      if (swayed.isReadBy(access)) {
+        return isReached ? swayed.rows(access) : List.of();
+      }
       if (!tried.isForEach()
           || access.variable() != Variable.STEPS
           || !tried.id().equals(access.member())
@@ -354,7 +380,9 @@ final class DryEvaluation {
       return access.variable() == Variable.ITEM
           ? itemIsOfOutput
           : access.variable() == Variable.STEPS
-              && (access.member() == null || tried.id().equals(access.member()));
+              && (access.member() == null
+                  || tried.id().equals(access.member())
+                  || (isReached && swayed.isReadBy(access)));
     }
 
     @Override

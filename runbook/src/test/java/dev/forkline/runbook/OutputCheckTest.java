@@ -7,7 +7,6 @@ import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Reading;
 import dev.forkline.runbook.file.SourceFile;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -232,24 +231,60 @@ class OutputCheckTest {
     assertThat(check.flawOf(Json.parse("\"OPS-42\""))).isNull();
   }
 
-  @Test
-  @KnownBug("TC5")
-  void anOutputThatSkipsAStepWhichIsThenReadIsRefused() {
-    String runbook =
-        "steps: [%s, {id: q, tool: t, if: steps.w > 0}, {id: z, tool: t, if: steps.q.ok}]"
-            .formatted(WRITE);
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          if: steps.w > 0   | steps.q.team                                   | 0           | 1
+          if: steps.w > 0   | steps.l.team + steps.q.team                    | 0           | 1
+          for_each: steps.w | steps.q[0].team                                | []          | [1]
+          for_each: steps.w | steps.l.team + steps.q[0].team                 | []          | [1]
+          for_each: steps.w | steps.q[1].team                                | [1]         | [1, 2]
+          for_each: steps.w | steps.q.map(r, r.team)[1]                      | [1]         | [1, 2]
+          for_each: steps.w | 10 / (size(steps.q) - 1)                       | [1]         | [1, 2]
+          ROWS              | steps.q[0].item.name                           | [{"id": 1}] | [{"name": 1}]
+          ROWS              | steps.q.map(r, r.item.name)                    | [{"id": 1}] | [{"name": 1}]
+          ROWS              | steps.q.map(r, r.output.team + r.item.name)[0] | [{"id": 1}] | [{"name": 1}]
+          """)
+  void anOutputThatFailsAStepByWayOfAnotherIsRefused(
+      String between, String read, String misfit, String fit) {
+    String runbook = byWayOf(between, "args: {a: \"${{ %s }}\"}".formatted(read));
 
-    assertThat(flaw(runbook, "0")).startsWith("would fail");
+    assertThat(flaw(runbook, misfit)).startsWith("would fail step \"z\"");
+    assertThat(flaw(runbook, fit)).isNull();
   }
 
-  @Test
-  @KnownBug("UC4")
-  void anOutputThatLeavesALaterListTooShortIsRefused() {
-    String runbook =
-        "steps: [%s, {id: q, tool: t, for_each: steps.w}, {id: z, tool: t, if: 'steps.q[1].ok'}]"
-            .formatted(WRITE);
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          if: steps.w > 0                       | if: steps.l.ok, args: {a: '${{ steps.q.team }}'}                        | 0
+          if: steps.w > 0                       | for_each: steps.l.all, args: {a: '${{ steps.q.team }}'}                 | 0
+          if: steps.w > 0                       | args: {a: '${{ steps.q.?team.orValue(1) }}'}                            | 0
+          if: steps.w > 0                       | args: {a: '${{ steps.q == null ? steps.l.team : steps.q.team }}'}       | 0
+          for_each: steps.w                     | args: {a: '${{ size(steps.q) > 1 ? steps.q[1].team : steps.l.team }}'}  | [1]
+          for_each: steps.w                     | if: 'steps.q.exists(r, r.ok)', args: {a: '${{ steps.q[1].team }}'}      | [1]
+          for_each: steps.w                     | args: {a: '${{ steps.q[?1].orValue(1) }}', b: '${{ steps.q }}'}         | [1]
+          for_each: steps.w                     | args: {a: '${{ steps }}', b: '${{ 1 / size(steps.q[0]) }}'}             | [1]
+          for_each: steps.w, on_error: continue | args: {a: '${{ steps.q == null ? 1 : steps.q[1] }}'}                    | [1]
+          ROWS                                  | args: {a: '${{ steps.q.map(r, r.output.team + r.error + r.status) }}'}  | [1]
+          ROWS                                  | args: {a: '${{ steps.q.filter(r, r.error != null).map(r, r.item.a) }}'} | [1]
+          """)
+  void soIsNoneThatALaterReplyOrAGuardMaySave(String between, String reader, String output) {
+    assertThat(flaw(byWayOf(between, reader), output)).isNull();
+  }
 
-    assertThat(flaw(runbook, "[1]")).startsWith("would fail");
+  private static String byWayOf(String between, String reader) {
+    return "steps: [%s, %s, {id: q, tool: t, %s}, {id: z, tool: t, %s}]"
+        .formatted(
+            WRITE,
+            LATER,
+            between.replace("ROWS", "for_each: steps.w, on_item_error: continue"),
+            reader);
   }
 
   @Test

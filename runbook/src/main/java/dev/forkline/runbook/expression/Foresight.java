@@ -39,8 +39,8 @@ public final class Foresight {
     boolean isTried(AccessPath access);
 
     /**
-     * The list on trial, if that is read whole, with a missing node for each item yet to come.
-     * Empty if there is no such item.
+     * A list that rests on the value on trial, if it is read whole. An item that is yet to come is
+     * a missing node or a gap, and an item's member a gap. Empty if there is no such item.
      */
     List<JsonNode> unfinishedList(AccessPath access);
 
@@ -163,7 +163,15 @@ public final class Foresight {
   }
 
   private Foreseen row(JsonNode row) {
-    return row.isMissingNode()
+    if (row.valueStream().anyMatch(JsonNode::isPojo)) {
+      return OpenContainers.of(
+          ValueKind.MAP,
+          row.propertyStream()
+              .map(it -> Part.of(row(it.getValue())).under(new Known(it.getKey(), false)))
+              .toList(),
+          true);
+    }
+    return row.isMissingNode() || row.isPojo()
         ? Foreseen.anything()
         : new Known(Values.toCel(budget.hold(budget.read(row))), true);
   }
@@ -373,7 +381,9 @@ public final class Foresight {
           isOfKeys ? requireNonNullElse(item.key(), Foreseen.anything()) : item.value();
       names.put(loop.iterVar(), value);
       Foreseen next = item.isSure() ? visit(loop.loopStep(), names) : anyRounds(loop, names, start);
-      names.put(loop.accuVar(), range.isTried() && !item.isSure() ? next.tried() : next);
+      names.put(
+          loop.accuVar(),
+          range.isTried() && (!item.isSure() || next.is(ValueKind.LIST)) ? next.tried() : next);
       budget.spendQuietly(WorkCosts.ELEMENT);
     }
     return visit(loop.result(), names);

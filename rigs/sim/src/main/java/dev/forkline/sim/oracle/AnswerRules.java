@@ -69,7 +69,13 @@ record AnswerRules(World world, History history) {
 
   private void checkRefusal(Request request, Reply.Cause cause, int statesWhenAsked) {
     WorkflowKey key = request.key();
-    require(cause != Reply.Cause.INVALID, "a valid request is not called invalid", key);
+    if (cause == Reply.Cause.INVALID) {
+      require(
+          request instanceof Request.Resolve word && word.output() != null && !word.force(),
+          "a valid request is not called invalid",
+          key);
+      history.dossier(key).outputRefused = true;
+    }
     require(
         cause != Reply.Cause.NOT_FOUND || statesWhenAsked == 0,
         "rule 7: an accepted workflow is found",

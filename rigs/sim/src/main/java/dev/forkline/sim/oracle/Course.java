@@ -20,6 +20,7 @@ import dev.forkline.sim.script.Script;
 import dev.forkline.sim.script.ScriptStep;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A workflow as the log has committed it, beside the serial run of its script. */
@@ -123,6 +124,13 @@ final class Course {
 
   ToolEffect effectOf(String tool) {
     return Tool.of(requireNonNull(program.tools().get(tool))).effect();
+  }
+
+  /** Whether the serial run cannot evaluate some committed step, or after them all its output. */
+  boolean hasBrokenExpression() {
+    return IntStream.range(0, steps.size())
+            .anyMatch(step -> serial(step) instanceof ScriptStep.Serial.Breaks)
+        || output() == null;
   }
 
   boolean hasFailedStep() {

@@ -42,6 +42,10 @@ record EndRules(World world) {
           case RUNNING, WAITING, IN_DOUBT -> false;
         };
     require(right, "rule 4: a workflow ends as its serial run does", course + ": " + end.status());
+    require(
+        !course.dossier.outputRefused || !whole || course.hasBrokenExpression(),
+        "a true output is refused only if the serial run fails on it",
+        course);
   }
 
   private static boolean fellShort(Course course) {
