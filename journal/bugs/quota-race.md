@@ -2,5 +2,12 @@
 
 - **Found by** the reader who compared the manual with its promises.
 - **Cause.** Each node admits by its own copy of the cluster's count, and tells the others afterwards.
-- **No fix has been tried.** Nodes could hold shares of a quota, as they do of a tool's limit. A node with no share would then refuse, or wait, while the namespace is under its quota.
+- **Harm.** A few more workflows run than the quota allows. None is lost, repeated or answered wrongly.
 - **Test.** `QuotaKeeperTest.twoNodesDoNotBothTakeTheLastPlace` is marked.
+
+We weighed two fixes on paper, and built neither.
+
+| Fix | Why not |
+| --- | --- |
+| Each node holds a share of the room | With one place left, only one node has it. The others refuse a namespace that is under its quota, which is [LE3](LE3.md) again, and puts off an alert's page. |
+| Near the limit, ask one node before each admission | It is the right design. A leader admits without waiting today, so it needs reservations that outlive their node, and refusals during each election. That is a new protocol on every submission's path, and there was no time left to test one. |
