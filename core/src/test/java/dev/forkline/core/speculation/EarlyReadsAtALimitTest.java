@@ -3,7 +3,6 @@ package dev.forkline.core.speculation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.speculation.Drill.Sent;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,7 +74,6 @@ class EarlyReadsAtALimitTest {
   }
 
   @Test
-  @KnownBug("UL1")
   void earlyRetriesCountTowardsTheHalf() {
     Drill drill = withFourTokens("logs", "{id: evidence, tool: logs}");
     drill.failsFor("evidence", 4_000).takes("evidence", () -> 50);
@@ -86,7 +84,6 @@ class EarlyReadsAtALimitTest {
   }
 
   @Test
-  @KnownBug("UL1")
   void soDoTheTokensOfEarlyReadsThatHaveBeenAnswered() {
     Drill drill =
         withFourTokens("logs", "{id: a, tool: logs}, {id: b, tool: logs}, {id: c, tool: logs}");
@@ -97,11 +94,64 @@ class EarlyReadsAtALimitTest {
   }
 
   @Test
-  @KnownBug("UL3")
   void failedEarlyAttemptsLeaveATokenForTheirOwnTurn() {
     Drill drill = withFourTokens("acme", "{id: check, tool: logs}");
     drill.failsFor("check", 4_000).takes("check", () -> 50);
 
     assertThat(drill.run().of("check")).filteredOn(call -> call.at() < 4_000).hasSizeLessThan(4);
+  }
+
+  /** It earns no token in time, so a tenth of its burst is all that it may risk. */
+  @ParameterizedTest
+  @CsvSource({"9, 0", "10, 1", "20, 2", "30, 3"})
+  void theyTakeATenthOfTheTokens(int burst, int early) {
+    Drill drill =
+        limited(
+            "'max_rate':0.001,'max_burst':" + burst,
+            "{id: a, tool: logs}, {id: b, tool: logs}, {id: c, tool: logs}");
+
+    assertThat(drill.run().calls()).filteredOn(call -> call.at() < 5_000).hasSize(1 + early);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'max_rate':0.001,'max_burst':20 | 30s | 2",
+        "'max_concurrency':20            | 2s  | 2",
+        "'max_concurrency':2             | 30s | 5",
+        "'max_rate':100                  | 30s | 5"
+      })
+  void failedAttemptsCountIfTheyMayHaveKeptSomething(String limit, String timeout, int early) {
+    Drill drill = limited(limit, "{id: check, tool: logs, timeout: %s}".formatted(timeout));
+    drill.failsFor("check", 2_000).takes("check", () -> 50);
+
+    assertThat(drill.run().of("check")).filteredOn(call -> call.at() < 5_000).hasSize(early);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 5000", "9, 5000", "10, 0"})
+  void andATenthOfThePlacesWhereAStepLeavesAttemptsBehind(int places, long sentAt) {
+    Drill drill = limited("'max_concurrency':" + places, "{id: check, tool: logs, timeout: 2s}");
+
+    assertThat(drill.run().of("check")).extracting(Sent::at).containsExactly(sentAt);
+  }
+
+  @Test
+  void placesThatComeBackAreAllUsed() {
+    Drill drill = limited("'max_concurrency':2", "{id: a, tool: logs, for_each: [1, 2]}");
+
+    assertThat(drill.run().waited()).isEqualTo(5_000);
+  }
+
+  /** Its first step takes 5 s, at another tool. */
+  private static Drill limited(String limit, String laterSteps) {
+    var drill =
+        new Drill("deadline: 16s\nsteps: [{id: first, tool: acme}, %s]".formatted(laterSteps));
+    drill.redefine(
+        "{'kind':'tool','name':'logs','effect':'read','url':'http://127.0.0.1/',%s}"
+            .formatted(limit));
+    return drill.takes("first", () -> 5_000);
   }
 }

@@ -106,6 +106,7 @@ public final class ReadCall implements Outlook.Call {
     if (!inTurn) {
       inTurn = true;
       attempts.requireFreshFrom(freshFrom);
+      attempts.all().stream().filter(it -> !attempts.isFresh(it)).forEach(reads::noteWaste);
       dropStaleJobs();
       retries.takeTurn(endsBy, context.now());
       if (attempts.awaited() == 0) {
@@ -473,6 +474,9 @@ public final class ReadCall implements Outlook.Call {
     if (result == null) {
       if (sharer != null) {
         sharer.onFailed(attempt);
+      }
+      if (!inTurn && !(outcome instanceof Outcome.NotSent)) {
+        reads.noteWaste(attempt);
       }
       attempts.remove(attempt);
       attempt.settle(false, context.now());

@@ -69,6 +69,7 @@ public final class WorkflowReads {
   private final NavigableMap<Integer, StepRoom> rooms = new TreeMap<>();
   private final List<Phase.Discarded> discarded = new ArrayList<>(0);
   private final Map<Integer, Integer> spareAttempts = new TreeMap<>();
+  private final Map<Integer, Integer> wastedEarly = new TreeMap<>();
   private final OffThreadEvals offThreadEvals;
   public final ReadPauses pauses = new ReadPauses();
 
@@ -564,6 +565,17 @@ public final class WorkflowReads {
   /** When a lost worker or leader may last have left a request of its own at this tool, or 0. */
   long lostTrackAt(Tool tool) {
     return Math.max(lostWorkerAt, earlierLeaders.lastCalled(tool, prefix));
+  }
+
+  /** An attempt from before its step's turn has come to nothing. Guesses have their own bounds. */
+  void noteWaste(ReadAttempt early) {
+    if (!early.guessed) {
+      wastedEarly.merge(early.call.version().step(), 1, Integer::sum);
+    }
+  }
+
+  int wastedEarly(int step) {
+    return wastedEarly.getOrDefault(step, 0);
   }
 
   boolean hasDeadline() {

@@ -288,8 +288,7 @@ public final class Run implements ReadsOwner, TurnHost {
       }
       planned = true;
       Planner.Plan plan = lookahead().plan(context.now());
-      EarlyReads.harmless(plan.wants(), reads, prefix, context.node.gate(), context.node.catalog())
-          .forEach(reads::start);
+      EarlyReads.harmless(plan.wants(), reads, prefix, context).forEach(reads::start);
       if (turn != null && isReading() && !prefix.submission().dryRun()) {
         warming.prepare(prefix);
       }
