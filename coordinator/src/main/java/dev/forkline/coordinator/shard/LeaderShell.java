@@ -11,6 +11,7 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.history.BatchPacker;
+import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
@@ -37,6 +38,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,17 +108,28 @@ final class LeaderShell {
   }
 
   void post(Event event) {
-    mailbox.execute(() -> handle(event));
+    Supplier<Event> waiting = ageing(event);
+    mailbox.execute(() -> handle(waiting.get()));
+  }
+
+  /** A shared key's window runs while the report of its write lies in the mailbox. */
+  static Supplier<Event> ageing(Event event) {
+    if (!(event instanceof Event.Reported(var worker, FromWorker.WriteEnded ended))) {
+      return () -> event;
+    }
+    long postedAt = ClusterClock.monotonicMillis();
+    return () -> new Event.Reported(worker, ended.after(ClusterClock.monotonicMillis() - postedAt));
   }
 
   /**
    * {@code done} runs once what the event leads to in that namespace is committed, or cannot be.
    */
   void post(Event event, String namespace, Runnable done) {
+    Supplier<Event> waiting = ageing(event);
     mailbox.execute(
         () -> {
           awaitingCommit.add(done);
-          handle(event);
+          handle(waiting.get());
           if (leader == null) {
             stopAwaiting(done);
           } else {

@@ -90,6 +90,13 @@ public sealed interface FromWorker {
       this(call, write, outcome, tookMillis, null);
     }
 
+    /** The same, once it has waited so long in a coordinator. */
+    public WriteEnded after(long millis) {
+      return ageMillis == null
+          ? this
+          : new WriteEnded(call, write, outcome, tookMillis, ageMillis + millis);
+    }
+
     @Override
     public int shard() {
       return call.shard();

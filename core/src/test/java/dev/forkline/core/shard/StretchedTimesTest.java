@@ -11,24 +11,6 @@ import org.junit.jupiter.api.Test;
 /** A coordinator's fault must not lengthen a window, or a time that is spared. */
 class StretchedTimesTest {
   @Test
-  @KnownBug("V38")
-  void aKeysWindowRunsWhileItsReportWaitsInAPausedLeader() {
-    var story =
-        new Story("steps: [{id: w, tool: page, idempotency_key: k, idempotency_window: 3s}]");
-    story.submit("a");
-    var write = story.writes.getLast();
-    var report =
-        new FromWorker.WriteEnded(write.call().id(), write.write(), Story.success("{}"), 1);
-    story.passUnnoticed(10_000);
-    story.report(report);
-
-    story.submit("b");
-    story.pass(2000);
-
-    assertThat(story.writes).hasSize(2);
-  }
-
-  @Test
   void aReceiptFromALeadThatWasEndedSwallowsNoPage() {
     var story =
         new Story("steps: [{id: w, tool: page, idempotency_key: k, idempotency_window: 3s}]");

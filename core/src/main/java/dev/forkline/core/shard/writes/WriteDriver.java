@@ -6,6 +6,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.guard.servers.ServerGate;
 import dev.forkline.core.port.WorkerGroup;
+import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
@@ -102,6 +103,7 @@ public final class WriteDriver {
   /** What the node counts for it, since no step waits for it. */
   private long leftBytes;
 
+  private @Nullable LateSuccess lateSuccess;
   private boolean reported;
   private boolean held;
   private boolean recorded;
@@ -209,7 +211,45 @@ public final class WriteDriver {
     return !WriteMachine.isSettled(state.stage()) && doubt() == null;
   }
 
-  void onOutcome(CallId call, Outcome outcome, long tookMillis, long ageMillis) {
+  /** Runs {@code acknowledge} once it has taken the outcome in. */
+  void onEnded(WorkerId worker, FromWorker.WriteEnded report, Runnable acknowledge) {
+    if (lateSuccess != null && lateSuccess.hear(report, context.now())) {
+      wake();
+      return;
+    }
+    if (lateSuccess == null && !WriteMachine.isSettled(state.stage())) {
+      long sentAt = state.stage() instanceof Write.Stage.Released r ? r.at() : state.firstAt();
+      lateSuccess = LateSuccess.of(report, acknowledge, sentAt, context.now());
+      if (lateSuccess != null) {
+        // A worker forgets no attempt before its deadline, so this needs none.
+        context.send(worker, new ToWorker.Inquire(report.call(), order().id(), 0));
+        wake();
+        return;
+      }
+    }
+    long age = Objects.requireNonNullElse(report.ageMillis(), 0L);
+    onOutcome(report.call(), report.outcome(), report.tookMillis(), age);
+    acknowledge.run();
+  }
+
+  /** Returns false while it waits for its date. No attempt is made or given up meanwhile. */
+  private boolean takeLateSuccess() {
+    LateSuccess late = lateSuccess;
+    if (late == null) {
+      return true;
+    }
+    if (context.now() < late.dueAt()) {
+      alarm.ringBy(late.dueAt());
+      return false;
+    }
+    lateSuccess = null;
+    FromWorker.WriteEnded report = late.report;
+    onOutcome(report.call(), report.outcome(), report.tookMillis(), late.ageAt(context.now()));
+    late.acknowledge.run();
+    return true;
+  }
+
+  private void onOutcome(CallId call, Outcome outcome, long tookMillis, long ageMillis) {
     if (outcome instanceof Outcome.NotSent && call.equals(keptBack)) {
       withhold(call);
       return;
@@ -368,6 +408,9 @@ public final class WriteDriver {
       return;
     }
     alarm.clear();
+    if (!takeLateSuccess()) {
+      return;
+    }
     if (!WriteMachine.isSettled(state.stage())) {
       checkOnSenders();
       checkTimeout();

@@ -2,7 +2,6 @@ package dev.forkline.core.shard.writes;
 
 import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.FromWorker;
@@ -189,13 +188,10 @@ public final class Writes {
     }
     WriteDriver delivery = deliveries.get(ended.write());
     if (delivery != null) {
-      delivery.onOutcome(
-          ended.call(),
-          ended.outcome(),
-          ended.tookMillis(),
-          requireNonNullElse(ended.ageMillis(), 0L));
+      delivery.onEnded(worker, ended, () -> acknowledge(worker, ended));
+    } else {
+      acknowledge(worker, ended);
     }
-    acknowledge(worker, ended);
   }
 
   /** Until this, the worker is the only one who knows, and a new leader will ask it. */
