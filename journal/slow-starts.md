@@ -11,7 +11,7 @@ Three ran to their end, with nine kills of all nodes, and broke no rule. Three m
 | KN20: `RandomFaultsTest` elects nobody | See [KN12](bugs/KN12.md). | Mended, short of a sixteenth of a core. The checker's V54, V73, V89 and V130 were not run again, and the rule that broke once left no log. |
 | KN24: serving 13 s after a power cut | A kill of all voids every mark, as a power cut does. Twice, a node had caught up 13 s after its kill, of which it did not listen for 7 and 11 s. | The time of a cold start, for which nothing is promised. We cut no disk's power, for want of `xfs_io`, and did not see the workflow that overran. |
 | Clusters that did not start | On one core, the old build took 125 s. For over 20 s the metadata group had no leader, and then [the nodes passed shards on](bugs/leases-lapse-together.md). On two cores, with KN12's fix, it took 27 s against 35 s. | Two causes are mended. On one shared core, three JVMs still need 24 to 39 s just to listen. |
-| A first lead stalls | No request stood still for 5 s in a run with seven restarts of single nodes. | The time to load classes. It broke no promise here. |
+| A first lead stalls | No request stood still for 5 s in a run with seven restarts of single nodes. | The time to load classes. It broke no promise here, but [did later](bugs/first-lead.md). |
 | A crowd is let in at once | [It was](bugs/crowd-let-in-at-once.md). | Mended |
 | Attempts to connect pile up | With 300 reads at a stopped server, there were at most 295, and 15 under a `max_concurrency` of 20. All workflows completed within 9 s of its waking. | One for each open call, which the tool's limit bounds. |
 | Starved coordinators pass shards on | [For their leases](bugs/leases-lapse-together.md). Two or three also called themselves short of CPU in each two-core run, and none in the runs on four cores. | The first is mended. The second is left as it is. |

@@ -16,5 +16,6 @@ It cost time, and no right answer. **Four causes are mended, and a floor remains
 - **The floor.** A failover is the silence, a pre-vote, a vote and two commits. So it passes 5 s once an answer takes about 1 s. `SlowAnswersTest#aFailoverTakesAtMostFiveSeconds` sits on that edge, and stays marked.
 - **`RandomFaultsTest` can still be starved.** Eight cold JVMs on one core passed, with either build. Sixteen, beside CI, all failed to found their group in a minute. Each had under 4 s of CPU in that time, and a whole run needs 9 to 17 s.
 - **What failed.** At first only the lesser of two rivals gave way, even if it had begun a whole answer earlier. That lost a second.
+- **A later stall** of this kind was [a first lead](first-lead.md).
 - **Not the cause here.** Threads that wait for a virtual thread's monitor: the longest wait that JFR recorded in a fault run on four cores was 0.3 s.
 - **Cost.** A cut-off leader steps down up to a second later. A candidate that dies just after its pre-vote delays the next by 1.5 s.

@@ -505,7 +505,11 @@ final class CoordinatorWiring {
 
   @Nullable String whyNotReady() {
     String behind = whyNotCaughtUp();
-    return behind != null ? behind : leadRequests.waitingFor();
+    String waiting = behind != null ? behind : leadRequests.waitingFor();
+    // The next node to stop would leave it shards, whether or not it is fit for them.
+    return waiting != null || preloader.isWarm()
+        ? waiting
+        : "This coordinator is loading the code that its leaders need.";
   }
 
   private @Nullable String whyNotCaughtUp() {

@@ -12,19 +12,28 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Compiles runbooks as they reach this node. The first takes a second or more, as it loads the
- * expression library, and a leader that did so itself would stall all its workflows.
+ * Loads the code that leaders need, by a {@link LeadRehearsal} and by compiling runbooks as they
+ * reach this node. That takes two seconds of a core, and a leader that did so itself would stall
+ * all its workflows.
  */
 public final class Preloader implements AutoCloseable {
   /** Enough to load every class. The rest take milliseconds each, at their first use. */
   private static final int MAX_RUNBOOKS = 32;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Preloader.class);
+
   private final ExecutorService thread = Threads.pool("preload", 1);
   private final AtomicReference<@Nullable CatalogState> next = new AtomicReference<>();
   private volatile boolean warm;
   private final Set<String> compiled = new HashSet<>();
+
+  public Preloader() {
+    thread.execute(this::rehearse);
+  }
 
   public void take(CatalogState catalog) {
     if (next.getAndSet(catalog) == null) {
@@ -32,7 +41,7 @@ public final class Preloader implements AutoCloseable {
     }
   }
 
-  /** Whether it has been through a catalog since the node started. */
+  /** Whether it has rehearsed, and been through a catalog, since the node started. */
   public boolean isWarm() {
     return warm;
   }
@@ -40,6 +49,14 @@ public final class Preloader implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
+  }
+
+  private void rehearse() {
+    try {
+      LeadRehearsal.run();
+    } catch (RuntimeException e) {
+      LOG.warn("The rehearsal failed, so this node's first leaders will be slow", e);
+    }
   }
 
   private void compile() {

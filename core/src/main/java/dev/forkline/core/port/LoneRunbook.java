@@ -1,13 +1,12 @@
-package dev.forkline.cli.trial;
+package dev.forkline.core.port;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Tool;
 
 /** A catalog of one runbook and its tools. */
-record LoneRunbook(Program program) implements Catalog {
+public record LoneRunbook(Program program) implements Catalog {
 
   @Override
   public Program program(String namespace, String runbook) {
