@@ -14,4 +14,6 @@ A submission from format 3 on names the revised dialect. Its resumes inherit it,
 
 A shared key is the exception, since it outlives workflows: every workflow spells it in the revised dialect, and [a person decides](older-keys.md) where an older spelling may hold.
 
+A third dialect came with [WI14](bugs/WI14.md). A workflow whose key it could change [does not get it](bugs/VO1.md).
+
 A slip that an earlier release accepted is a **flaw**. It refuses a new definition, and lets a stored one load. In the revised dialect the flawed expression, step or tool then fails before anything is sent.

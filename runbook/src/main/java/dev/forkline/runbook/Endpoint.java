@@ -3,6 +3,7 @@ package dev.forkline.runbook;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.runbook.expression.AccessPath;
+import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.Lexemes;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
@@ -93,16 +94,29 @@ public record Endpoint(
 
   /** How the expressions over its replies read the arguments. */
   Stream<AccessPath> argsReadWithReplies() {
-    Stream<AccessPath> own =
-        Stream.concat(
-                Stream.of(output, outcome, pages == null ? null : pages.next()),
-                job == null ? Stream.empty() : job.expressions())
-            .filter(Objects::nonNull)
-            .flatMap(expression -> expression.value().accesses())
-            .filter(access -> access.variable() == Variable.ARGS);
-    return job == null
-        ? own
-        : Stream.concat(own, job.requests().flatMap(Endpoint::argsReadWithReplies));
+    return withJobRequests()
+        .flatMap(Endpoint::overReplies)
+        .flatMap(Template::accesses)
+        .filter(access -> access.variable() == Variable.ARGS);
+  }
+
+  /** All that a call evaluates, to make its requests and to read their replies. */
+  Stream<Expression> expressions() {
+    return withJobRequests()
+        .flatMap(it -> Stream.concat(Stream.of(it.request()), it.overReplies()))
+        .flatMap(it -> it.expressions().stream());
+  }
+
+  private Stream<Endpoint> withJobRequests() {
+    return Stream.concat(Stream.of(this), job == null ? Stream.empty() : job.requests());
+  }
+
+  private Stream<Template> overReplies() {
+    return Stream.concat(
+            Stream.of(output, outcome, pages == null ? null : pages.next()),
+            job == null ? Stream.empty() : job.expressions())
+        .filter(Objects::nonNull)
+        .map(OnReply::value);
   }
 
   /** The same request as the submit of a job, whose pages are those of its fetch. */

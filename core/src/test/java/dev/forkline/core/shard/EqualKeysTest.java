@@ -37,6 +37,24 @@ class EqualKeysTest {
   }
 
   @Test
+  void aResumeThatIsStoppedSharesNoWriteThatItInherits() {
+    var group =
+        new GroupStory(
+            "deadline: 2s\nsteps: [{together: [{id: a, %s}, {id: b, %s}]}]"
+                .formatted(KEYED, KEYED));
+    group.submit();
+    group.end(1, GroupStory.REFUSED);
+    group.apply(1);
+    group.story.pass(10_000);
+
+    group.story.deliveringKeyMail = false;
+    group.resume();
+    group.story.pass(2500);
+
+    assertThat(group.entries("w:r1")).containsExactly("a FAILED null", "b COMPLETED 10");
+  }
+
+  @Test
   void theOtherIsNotSentIfThatIsRefused() {
     GroupStory group = pastItsDeadline("{id: l, for_each: [a, b], at_once: 2, KEYED}");
     group.end(1, GroupStory.REFUSED);

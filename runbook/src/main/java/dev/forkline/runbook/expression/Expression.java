@@ -45,11 +45,14 @@ public final class Expression {
       Supplier<Set<Long>> written,
       @Nullable Function<Dialect, CelRuntime.Program> withQuotients,
       CelRuntime.Program sorting,
+      Supplier<Boolean> sortingMatters,
       Supplier<CelRuntime.Program> revised,
       Supplier<CelRuntime.Program> original) {
     static Program of(Hoisting hoisting) {
       var tariff = new WorkCosts(hoisting.rewritten());
       CelRuntime.Program sorting = plan(hoisting, Dialect.SORTING);
+      Supplier<Boolean> sortingMatters =
+          Suppliers.memoize(() -> differsWhenSorting(hoisting.rewritten().getExpr()));
       return new Program(
           hoisting.rewritten().getExpr(),
           tariff,
@@ -58,11 +61,8 @@ public final class Expression {
           Suppliers.memoize(() -> KeyBindings.writtenIn(hoisting.rewritten().getExpr())),
           QuotientLinker.dividesAndCompares(hoisting.rewritten()) ? withQuotients(hoisting) : null,
           sorting,
-          Suppliers.memoize(
-              () ->
-                  differsWhenSorting(hoisting.rewritten().getExpr())
-                      ? plan(hoisting, Dialect.REVISED)
-                      : sorting),
+          sortingMatters,
+          Suppliers.memoize(() -> sortingMatters.get() ? plan(hoisting, Dialect.REVISED) : sorting),
           Suppliers.memoize(() -> plan(hoisting, Dialect.ORIGINAL)));
     }
 
@@ -131,7 +131,7 @@ public final class Expression {
 
   /** Whether {@link Dialect#SORTING} may give another value than the dialect before it. */
   public boolean differsWhenSorting() {
-    return program != null && differsWhenSorting(program.tree());
+    return program != null && program.sortingMatters().get();
   }
 
   private static boolean differsWhenSorting(CelExpr tree) {

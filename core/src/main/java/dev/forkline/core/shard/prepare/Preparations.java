@@ -103,7 +103,7 @@ public final class Preparations {
 
   private Submission unlogged(WorkflowKey key, String runbook, Program program, Json in, long at) {
     return Submission.unlogged(key, context.nextName(), runbook, program, in, Mode.PARALLEL, at)
-        .withRules(context.newestRules())
+        .withRules(SubmissionCheck.rulesFor(context, key, program))
         .ledBy(context.node.clockLeadMillis().getAsLong());
   }
 

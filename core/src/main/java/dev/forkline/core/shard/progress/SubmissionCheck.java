@@ -2,12 +2,15 @@ package dev.forkline.core.shard.progress;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.InvalidInputException;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.KeyDialect;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Step;
@@ -76,6 +79,16 @@ public final class SubmissionCheck {
     } finally {
       letGo.run();
     }
+  }
+
+  /** The {@link Submission#rules} of a workflow of this program that begins now. */
+  public static @Nullable Integer rulesFor(Context context, WorkflowKey key, Program program) {
+    if (!context.hasFormat(Formats.FIFTH)) {
+      return context.newestRules();
+    }
+    Supplier<Dialect> newest =
+        () -> KeyDialect.newestFor(Runbook.of(program.runbook()), toolsOf(program));
+    return withRoomFor(context, key, program, newest, Dialect.REVISED).rules();
   }
 
   /** The definitions with which a workflow would begin. */

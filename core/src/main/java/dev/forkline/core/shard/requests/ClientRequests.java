@@ -212,7 +212,7 @@ public final class ClientRequests {
             submit.priority(),
             prepared == null ? null : prepared.submission().startedAt(),
             inherit == null ? null : Resumption.origin(context, inherit.from()),
-            rules);
+            inherit == null ? SubmissionCheck.rulesFor(context, key, program) : rules);
     boolean cleared = submit.possibleRepeat() == null;
     if (inherit == null) {
       runs.start(

@@ -182,7 +182,7 @@ public final class Context {
     return node.catalog().format() >= format;
   }
 
-  /** The {@link Submission#rules} of a workflow that is submitted now. */
+  /** The newest {@link Submission#rules} that every node knows. */
   public @Nullable Integer newestRules() {
     if (hasFormat(Formats.FIFTH)) {
       return Dialect.SORTING.rules();

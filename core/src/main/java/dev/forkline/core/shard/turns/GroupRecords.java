@@ -144,10 +144,13 @@ final class GroupRecords {
     return logged[place] < 0 && hasWrite(place);
   }
 
-  /** The record of the first of these that has completed. */
+  /** The first of these that has completed in this run. An inherited one's key may have expired. */
   @Nullable StepRecord completedAmong(List<Integer> places) {
+    long startedAt = host.prefix().submission().startedAt();
+    boolean isResume = host.prefix().submission().resumedFrom() != null;
     return places.stream()
         .filter(place -> logged[place] >= 0 && at(place).result() == StepRecord.Result.COMPLETED)
+        .filter(place -> !isResume || at(place).timing().confirmedAt() >= startedAt)
         .findFirst()
         .map(this::loaded)
         .orElse(null);
