@@ -54,6 +54,7 @@ public record Progress(
    * @param waitingSince from when on a next leader counts none of the time, or 0
    * @param abandoned an attempt whose outcome no longer counts
    * @param tries how many attempts have been made
+   * @param sparedMillis for how long its failures have been put down to guesses
    */
   @Since(Formats.THIRD)
   public record Retry(
@@ -63,8 +64,9 @@ public record Progress(
       long notBefore,
       long waitingSince,
       @Nullable CallId abandoned,
-      @Nullable Integer tries) {
-    private static final int BYTES = 190;
+      @Nullable Integer tries,
+      @Since(Formats.FIFTH) @Nullable Long sparedMillis) {
+    private static final int BYTES = 215;
   }
 
   /** When that item began to wait for its shared key. It shares a write whose window ends later. */

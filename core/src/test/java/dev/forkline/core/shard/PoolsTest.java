@@ -13,7 +13,6 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Status;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -116,7 +115,6 @@ class PoolsTest {
   }
 
   @Test
-  @KnownBug("too-slow-a-line")
   void soDoesAReadWhoseToolHasALimit() {
     assertThat(afterFiveUnsentReads(33_000)).isEqualTo(Status.FAILED);
   }

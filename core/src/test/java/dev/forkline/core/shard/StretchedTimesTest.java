@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A coordinator's fault must not lengthen a window, or a time that is spared. */
@@ -40,9 +39,24 @@ class StretchedTimesTest {
   }
 
   @Test
-  @KnownBug("V89")
   void aNewLeaderDoesNotStartThatMinuteAgain() {
     assertThat(afterTwoMinutesOfRefusals(true)).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void norDoesTheTimeWithNoLeaderUseItUp() {
+    var story = new Story("steps: [{id: look, tool: logs, retry_for: 0s}]");
+    story.permits.crowded = true;
+    story.submit("a");
+    story.end(story.reads.getLast(), new Outcome.NotApplied("429", 0, true));
+    story.pass(1000);
+    story.passUnnoticed(120_000);
+    story.failOver();
+    story.pass(1000);
+
+    story.end(story.reads.getLast(), new Outcome.NotApplied("429", 0, true));
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
   }
 
   private static Status afterTwoMinutesOfRefusals(boolean failsOver) {

@@ -30,6 +30,9 @@ final class ReadAttempt {
   /** Null until it has left, and if it was adopted. */
   ToWorker.@Nullable Read order;
 
+  /** Whether this leader has sent its order, which a stall of the log can prevent. */
+  boolean handedOver;
+
   long repliedAt;
   long tookMillis;
 

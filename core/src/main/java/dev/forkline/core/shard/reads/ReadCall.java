@@ -197,7 +197,8 @@ public final class ReadCall implements Outlook.Call {
       return null;
     }
     long notBefore = context.hasFormat(Formats.FOURTH) ? 0 : hold(true).until();
-    return retries.toLog(item, version.tool(), notBefore, attempts.tries());
+    return retries.toLog(
+        item, version.tool(), notBefore, attempts.tries(), context.hasFormat(Formats.FIFTH));
   }
 
   /** Makes sure that a confirmed attempt is open, queued or due. */
@@ -391,7 +392,7 @@ public final class ReadCall implements Outlook.Call {
 
   /** It grows each time that it was too short, so that a slow worker still gets the call out. */
   long sendWithinMillis() {
-    return SEND_WITHIN_MILLIS << Math.min(unsent, 4);
+    return SEND_WITHIN_MILLIS << Math.min(unsent, ReadRetries.MOST_DOUBLINGS);
   }
 
   /** Counts an attempt as this call's. */
@@ -463,7 +464,7 @@ public final class ReadCall implements Outlook.Call {
   }
 
   void onEnded(ReadAttempt attempt, Outcome outcome) {
-    retries.onEnded(attempt, context.now());
+    retries.onEnded(attempt, outcome, context.now());
     if (retired || result != null || attempt.overdue) {
       return;
     }
@@ -523,10 +524,23 @@ public final class ReadCall implements Outlook.Call {
       case Outcome.NotApplied(String reason, _, _) -> onFailed(attempt, reason, pause);
       case Outcome.Unknown(String reason, _) -> onFailed(attempt, reason, pause);
       case Outcome.NotSent() -> {
+        boolean late = cameTooLateAtItsPool(attempt, now);
         unsent++;
         retries.waitUntil(now + 1);
+        if (late && !retries.orderCameLate(attempt, inTurn, now) && open() == 0) {
+          failUnsent(Backoff.tooSlowFor(tool));
+        }
       }
     }
+  }
+
+  /** A worker that drains gives an order back at once. */
+  private boolean cameTooLateAtItsPool(ReadAttempt attempt, long now) {
+    return tool.pool() != null
+        && attempt.handedOver
+        && !attempt.lost
+        && !workers().isCutOff()
+        && now - attempt.sentAt >= sendWithinMillis() / 2;
   }
 
   /** The steps after an optional one must still meet a deadline. */

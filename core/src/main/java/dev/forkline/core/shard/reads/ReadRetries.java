@@ -1,6 +1,9 @@
 package dev.forkline.core.shard.reads;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Backoff;
@@ -20,6 +23,9 @@ final class ReadRetries {
   /** How often a read that has timed out looks whether it may go again. */
   private static final long LOOK_AGAIN_MILLIS = 2000;
 
+  /** So many orders in a row have each had twice the time of the last, before any is charged. */
+  static final int MOST_DOUBLINGS = 4;
+
   private final WorkflowReads reads;
   private final CallLimits limits;
   private final ReadBudget budget;
@@ -35,6 +41,12 @@ final class ReadRetries {
   private long queuedAt = Alarms.NEVER;
   private long poolEmptyAt = Alarms.NEVER;
   private long crowdedSince = Alarms.NEVER;
+  private long sparedByEarlierLeaders;
+
+  /** How much of the time for being crowded out it has used, with the pause that it is in. */
+  private long sparedMillis;
+
+  private int lateOrders;
   private long failingSince = Alarms.NEVER;
   private int failures;
   private @Nullable String setback;
@@ -140,8 +152,11 @@ final class ReadRetries {
     noteFailure(reason);
     if (failed.wasCrowdedOut()) {
       crowdedSince = Math.min(crowdedSince, now);
-      if (now - crowdedSince < spareMillis) {
+      sparedMillis = sparedBy(now);
+      if (sparedMillis < spareMillis) {
         waitUntil(Backoff.retryAt(failed.id, failures, 0, now, Alarms.NEVER));
+        sparedMillis =
+            sparedBy(Math.max(retryAt, pause == null ? 0 : pause.endsAt(failed.pausedAt)));
         return true;
       }
     }
@@ -153,6 +168,10 @@ final class ReadRetries {
       pauseUntil(Math.max(dueAt, heldUntil.getAsLong()), now);
     }
     return dueAt != Alarms.NEVER;
+  }
+
+  private long sparedBy(long time) {
+    return Math.min(CROWDED_MILLIS, sparedByEarlierLeaders + time - Math.min(time, crowdedSince));
   }
 
   private long backOff(ReadAttempt failed, @Nullable Pause pause, long now) {
@@ -198,6 +217,19 @@ final class ReadRetries {
     poolEmptyAt = Alarms.NEVER;
   }
 
+  /**
+   * Its pool's worker got an order too late to send it. Once orders have the longest time, that
+   * delay is the site's, and is charged. Returns whether it has time to try again.
+   */
+  boolean orderCameLate(ReadAttempt unsent, boolean inTurn, long now) {
+    if (++lateOrders <= MOST_DOUBLINGS || !inTurn) {
+      return true;
+    }
+    budget.start();
+    budget.chargeCall(Math.max(unsent.sentAt, turnAt), now);
+    return now < budget.endsAt(now);
+  }
+
   void joinedQueue(long now) {
     queuedAt = now;
     hasToken = false;
@@ -225,7 +257,8 @@ final class ReadRetries {
   }
 
   /** The tool has let go of an attempt. */
-  void onEnded(ReadAttempt attempt, long now) {
+  void onEnded(ReadAttempt attempt, Outcome outcome, long now) {
+    lateOrders = outcome instanceof Outcome.NotSent ? lateOrders : 0;
     if (attempt.equals(abandoned)) {
       if (!mayAwaitAToken()) {
         budget.chargeWait(queuedAt, now);
@@ -279,7 +312,7 @@ final class ReadRetries {
 
   /** For how long guesses and others' calls had held it up by this time, which no poll pays for. */
   long crowdedMillis(long time) {
-    return excusedMillis + Math.clamp(time - Math.min(time, crowdedSince), 0, CROWDED_MILLIS);
+    return excusedMillis + sparedBy(time) - sparedByEarlierLeaders;
   }
 
   Reply.@Nullable Retrying retrying(String step) {
@@ -291,6 +324,8 @@ final class ReadRetries {
    */
   void inherit(Progress.Retry logged, @Nullable ReadAttempt overdue, long skewMillis, long now) {
     budget.inherit(logged, skewMillis, now);
+    sparedByEarlierLeaders = requireNonNullElse(logged.sparedMillis(), 0L);
+    sparedMillis = sparedByEarlierLeaders;
     failures++;
     if (overdue != null && abandoned == null) {
       abandoned = overdue;
@@ -299,8 +334,10 @@ final class ReadRetries {
   }
 
   /** What a new leader must know, or null if there is nothing. */
-  Progress.@Nullable Retry toLog(int item, String tool, long notBefore, int tries) {
-    if (!budget.hasStarted() && notBefore == 0) {
+  Progress.@Nullable Retry toLog(
+      int item, String tool, long notBefore, int tries, boolean withSpared) {
+    Long spared = withSpared && sparedMillis > 0 ? sparedMillis : null;
+    if (!budget.hasStarted() && notBefore == 0 && spared == null) {
       return null;
     }
     // A wait behind its own attempt, or for its pool, is the tool's time with or without a leader.
@@ -313,6 +350,7 @@ final class ReadRetries {
         notBefore,
         runsOn ? 0 : budget.chargedTo(),
         abandoned == null || !budget.hasStarted() ? null : abandoned.id,
-        tries);
+        tries,
+        spared);
   }
 }

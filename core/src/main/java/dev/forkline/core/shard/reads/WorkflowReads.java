@@ -342,6 +342,7 @@ public final class WorkflowReads {
 
   private void send(ReadAttempt attempt, ToWorker.Read order, Tool tool) {
     attempt.order = order;
+    attempt.handedOver = true;
     context.send(attempt.worker, order);
     attempts.onAtWorker(attempt.id, attempt.worker, tool);
     requireNonNull(attempt.permit).dispatched();

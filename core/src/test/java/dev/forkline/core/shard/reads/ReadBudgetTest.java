@@ -52,7 +52,7 @@ class ReadBudgetTest {
   @ParameterizedTest
   @CsvSource({"0, 9100", "2000, 13100", "7000, 9100"})
   void aNewLeaderChargesOnlyWhatTheLogSaysWasTheToolsTime(long waitingSince, long endsAt) {
-    budget.inherit(new Progress.Retry(0, "", 9_000, 0, waitingSince, null, 1), 100, 6_000);
+    budget.inherit(new Progress.Retry(0, "", 9_000, 0, waitingSince, null, 1, null), 100, 6_000);
 
     assertThat(budget.endsAt(6_000)).isEqualTo(endsAt);
     assertThat(budget.endToLog(budget.chargedTo())).isEqualTo(9_000);
