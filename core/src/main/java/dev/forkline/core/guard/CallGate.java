@@ -85,6 +85,7 @@ public interface CallGate {
    * @param patientUntil for a write, until when it may wait for guesses to leave its server
    * @param step for a read, its step's index. Of one workflow's queued calls, the lowest goes
    *     first.
+   * @param deadline of a workflow that needs it, or {@code Long.MAX_VALUE}
    */
   record Target(
       String namespace,
@@ -93,7 +94,8 @@ public interface CallGate {
       Json args,
       Priority priority,
       long patientUntil,
-      int step) {
+      int step,
+      long deadline) {
     public Target(
         String namespace,
         String runbook,
@@ -101,7 +103,7 @@ public interface CallGate {
         Json args,
         Priority priority,
         long patientUntil) {
-      this(namespace, runbook, tool, args, priority, patientUntil, 0);
+      this(namespace, runbook, tool, args, priority, patientUntil, 0, Long.MAX_VALUE);
     }
 
     public Target(String namespace, String runbook, Tool tool, Json args, Priority priority) {

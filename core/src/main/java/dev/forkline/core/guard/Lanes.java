@@ -6,13 +6,17 @@ import dev.forkline.core.guard.Mail.Need;
 import dev.forkline.core.guard.WaitingCalls.Backlog;
 import dev.forkline.core.state.Priority;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +34,6 @@ final class Lanes {
 
   private boolean metered;
   private int queued;
-  private boolean youngestsTurn;
 
   Lanes() {
     lanes.put(Lane.COMMON, new Lane(Lane.COMMON));
@@ -102,23 +105,49 @@ final class Lanes {
     return first == null ? null : takeOut(first, first.waiting.first(now));
   }
 
-  /**
-   * The same, but workflows take turns, whatever their priority. Every other turn is the
-   * youngest's, which would otherwise wait for all of a storm.
-   */
+  /** The same, but of the youngest workflow, which would otherwise wait for all of a storm. */
+  @Nullable CallPermit nextOfTheYoungest(long now) {
+    return nextOf(byWorkflow.keySet().stream().max(Comparator.naturalOrder()), now);
+  }
+
+  /** The same, but workflows take turns, whatever their priority. */
   @Nullable CallPermit nextInTurn(long now) {
-    if (byWorkflow.isEmpty()) {
-      return null;
+    return nextOf(byWorkflow.keySet().stream().findFirst(), now);
+  }
+
+  /** The same, but past the workflows with these starts, if there is any other. */
+  @Nullable CallPermit nextPast(LongPredicate isPassed, long now) {
+    return nextOf(
+        byWorkflow.values().stream()
+            .map(SequencedSet::getFirst)
+            .filter(pass -> !isPassed.test(pass.workflowStartedAt))
+            .min(Comparator.comparingLong(pass -> WaitingCalls.rank(pass, now)))
+            .map(pass -> pass.workflowStartedAt),
+        now);
+  }
+
+  private @Nullable CallPermit nextOf(Optional<Long> workflow, long now) {
+    if (workflow.isEmpty()) {
+      return next(now);
     }
-    youngestsTurn = !youngestsTurn;
-    var turn =
-        youngestsTurn
-            ? Collections.max(byWorkflow.entrySet(), Map.Entry.comparingByKey())
-            : byWorkflow.firstEntry();
-    byWorkflow.putLast(turn.getKey(), turn.getValue());
-    CallPermit pass = turn.getValue().getFirst();
+    SequencedSet<CallPermit> calls = requireNonNull(byWorkflow.get(workflow.get()));
+    byWorkflow.putLast(workflow.get(), calls);
+    CallPermit pass = calls.getFirst();
     Lane lane = requireNonNull(pass.lane);
     return hasToken(lane) ? takeOut(lane, pass) : next(now);
+  }
+
+  /** Takes out all such calls that have a token. */
+  List<CallPermit> takeOutAll(Predicate<CallPermit> isDue) {
+    var taken = new ArrayList<CallPermit>();
+    for (CallPermit pass :
+        byWorkflow.values().stream().flatMap(Set::stream).filter(isDue).toList()) {
+      Lane lane = requireNonNull(pass.lane);
+      if (hasToken(lane)) {
+        taken.add(takeOut(lane, pass));
+      }
+    }
+    return taken;
   }
 
   private CallPermit takeOut(Lane lane, CallPermit pass) {

@@ -1,11 +1,36 @@
 package dev.forkline.core.guard;
 
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
 /**
  * Holds one node's confirmed calls back from a tool that keeps answering them with 429, so that
  * they wait here, oldest first, and not in ever longer pauses between retries. Only that tool's own
  * 429s count: what other namespaces meet at its server holds back nothing but guesses.
  */
 final class Refusals {
+  /** How a call gets out of the queue. */
+  enum Way {
+    IN_ORDER,
+
+    /** In order too, but past the workflows that have been refused. */
+    UNTRIED,
+
+    YOUNGEST,
+    IN_TURN,
+
+    /** For its deadline. It takes no place, and its 429 holds nobody back. */
+    PAST_THE_LIMIT
+  }
+
+  /** Down at one place, the 429s may be about the oldest calls and not about load. */
+  private static final List<Way> AT_ONE_PLACE =
+      List.of(Way.YOUNGEST, Way.UNTRIED, Way.IN_TURN, Way.IN_ORDER);
+
+  private static final int MAX_WORKFLOWS_KEPT = 4_096;
+  private static final int PARTS_OF_A_DEADLINE = 3;
+
   /** A few 429s, or a small share, may be about single calls and not about load. */
   private static final int MANY = 10;
 
@@ -24,18 +49,29 @@ final class Refusals {
   private final FadingSum answeredMillis = new FadingSum(MEMORY_MILLIS);
   private double limit;
   private long throttledAt;
-  private boolean inTurn;
+  private int turn;
 
-  void answered(long tookMillis, long now) {
+  /** When a call whose turn had come by priority and age last succeeded. */
+  private long movedAt;
+
+  /** The starts of the workflows that have been refused since calls were first held back. */
+  private final SequencedSet<Long> refusedWorkflows = new LinkedHashSet<>();
+
+  void answered(CallPermit pass, long tookMillis, long now) {
+    movedAt = pass.way == Way.IN_ORDER ? now : movedAt;
     answered.add(1, now);
     answeredMillis.add((double) tookMillis, now);
     limit += limit(now) < Quota.UNLIMITED ? GAIN : 0;
   }
 
-  void throttled(int open, long now) {
+  void throttled(CallPermit pass, int open, long now) {
     throttled.add(1, now);
     if (limit(now) < Quota.UNLIMITED) {
       limit = Math.max(1, limit - LOSS);
+      refusedWorkflows.addLast(pass.workflowStartedAt);
+      if (refusedWorkflows.size() > MAX_WORKFLOWS_KEPT) {
+        refusedWorkflows.removeFirst();
+      }
     } else if (isFlood(open, now)) {
       limit = open + 1;
     }
@@ -55,19 +91,36 @@ final class Refusals {
     return Math.clamp((long) callMillis, Pacing.BUSY_MILLIS, 2 * MEMORY_MILLIS / 3);
   }
 
-  /**
-   * Asked once for each place. Down at one place, the 429s may be about the oldest calls and not
-   * about load. So every other time it goes to the workflows in turn.
-   */
-  boolean givesNextPlaceInTurn(long now) {
-    inTurn = !inTurn && limit(now) == 1;
-    return inTurn;
+  /** Asked once for each place. */
+  Way nextWay(long now) {
+    if (limit(now) > 1) {
+      return Way.IN_ORDER;
+    }
+    Way way = AT_ONE_PLACE.get(turn);
+    turn = (turn + 1) % AT_ONE_PLACE.size();
+    return way;
+  }
+
+  boolean hasRefused(long workflowStartedAt) {
+    return refusedWorkflows.contains(workflowStartedAt);
+  }
+
+  /** Whether it holds calls back, and those at the head of the queue keep failing. */
+  boolean isStuck(long now) {
+    return limit(now) < Quota.UNLIMITED && now - movedAt >= MEMORY_MILLIS;
+  }
+
+  /** Only a call can show whether the tool would take this one, whose time is running out. */
+  boolean hasHeldTooLong(CallPermit pass, long now) {
+    long patience = Math.max(MEMORY_MILLIS, (pass.deadline - pass.askedAt) / PARTS_OF_A_DEADLINE);
+    return now - Math.max(pass.askedAt, movedAt) >= patience;
   }
 
   /** It is lifted as soon as the 429s have stopped. */
   int limit(long now) {
     if (now - throttledAt > MEMORY_MILLIS) {
       limit = 0;
+      refusedWorkflows.clear();
     }
     return limit == 0 ? Quota.UNLIMITED : (int) Math.min(Quota.UNLIMITED, Math.ceil(limit));
   }

@@ -3,10 +3,10 @@ package dev.forkline.core.guard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
-import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,7 +51,6 @@ class RefusedWorkflowTest {
   }
 
   @Test
-  @KnownBug("UC5")
   void andInTheMidstOfOne() {
     startStorm();
     refuseFor(10_000);
@@ -61,6 +60,51 @@ class RefusedWorkflowTest {
 
     refuseFor(2_000);
     assertThat(between.isGranted()).isTrue();
+  }
+
+  @Test
+  void oneWithADeadlineLeavesAfterAThirdOfItsTime() {
+    startLargeStorm();
+    CallGate.Permit pressed = ask(site.now, site.now + 30_000);
+    CallGate.Permit patient = ask(site.now + 1);
+    site.run(1);
+    startStorm();
+
+    refuseFor(9_800);
+    assertThat(pressed.isGranted()).isFalse();
+    refuseFor(400);
+    assertThat(pressed.isGranted()).isTrue();
+    assertThat(patient.isGranted()).isFalse();
+
+    CallGate.Permit youngest = ask(site.now);
+    refuseFor(1_000);
+    assertThat(youngest.isGranted()).as("the queue goes on beside it").isTrue();
+  }
+
+  @Test
+  void butNotWhileTheQueueMoves() {
+    startLargeStorm();
+    CallGate.Permit pressed = ask(site.now, site.now + 30_000);
+    startStorm();
+
+    for (int round = 0; round < 4; round++) {
+      refuseFor(5_000);
+      while (!refused.getFirst().isGranted()) {
+        refuseFor(10);
+      }
+      refused.removeFirst().end(new Outcome.Succeeded(Json.NULL, null), 1, site.now);
+    }
+
+    assertThat(pressed.isGranted()).isFalse();
+  }
+
+  /** Most of it has yet to make an attempt. */
+  private void startLargeStorm() {
+    startStorm();
+    refuseFor(10_000);
+    for (int wave = 0; wave < 10; wave++) {
+      startStorm();
+    }
   }
 
   private void startStorm() {
@@ -82,8 +126,13 @@ class RefusedWorkflowTest {
   }
 
   private CallGate.Permit ask(long startedAt) {
+    return ask(startedAt, Long.MAX_VALUE);
+  }
+
+  private CallGate.Permit ask(long startedAt, long deadline) {
     var target =
-        new CallGate.Target("default", "triage", PAGER, Json.NULL, Priority.NORMAL, Long.MAX_VALUE);
+        new CallGate.Target(
+            "default", "triage", PAGER, Json.NULL, Priority.NORMAL, Long.MAX_VALUE, 0, deadline);
     CallGate.Permit permit =
         site.leaderOf(0).guard.confirmed(target, startedAt, () -> {}, site.now);
     starts.put(permit, startedAt);

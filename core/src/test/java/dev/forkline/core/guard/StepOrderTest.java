@@ -12,7 +12,14 @@ class StepOrderTest {
   private CallGate.Permit ask(int step, long startedAt) {
     var target =
         new CallGate.Target(
-            "default", "triage", site.tool, Json.NULL, Priority.NORMAL, Long.MAX_VALUE, step);
+            "default",
+            "triage",
+            site.tool,
+            Json.NULL,
+            Priority.NORMAL,
+            Long.MAX_VALUE,
+            step,
+            Long.MAX_VALUE);
     return site.leaderOf(0).guard.confirmed(target, startedAt, () -> {}, site.now);
   }
 

@@ -546,7 +546,8 @@ public final class WorkflowReads {
         version.args(),
         Priority.of(prefix.submission().priority()),
         Long.MAX_VALUE,
-        version.step());
+        version.step(),
+        prefix.deadline());
   }
 
   Dialect dialect() {

@@ -912,7 +912,16 @@ public final class WriteDriver {
         tool(),
         ArgsPortions.bucketOf(tool(), this::args),
         Priority.of(order().priority()),
-        patientUntil());
+        patientUntil(),
+        0,
+        Math.min(workflowDeadline, claimantsDeadline()));
+  }
+
+  /** What a workflow that came to wait for its shared key now could have as its deadline. */
+  private long claimantsDeadline() {
+    return order().sharedKey() != null && mayHoldUpADeadline()
+        ? context.now() + context.node.catalog().shortestDeadlineMillis(namespace(), tool().name())
+        : Alarms.NEVER;
   }
 
   /**
@@ -934,13 +943,7 @@ public final class WriteDriver {
   private long spareMillis() {
     long now = context.now();
     boolean optional = step != null && (step.continuesOnError() || step.continuesPerItem());
-    long deadline = optional ? workflowDeadline : Alarms.NEVER;
-    if (order().sharedKey() != null && mayHoldUpADeadline()) {
-      deadline =
-          Math.min(
-              deadline,
-              now + context.node.catalog().shortestDeadlineMillis(namespace(), tool().name()));
-    }
+    long deadline = Math.min(optional ? workflowDeadline : Alarms.NEVER, claimantsDeadline());
     return Math.min(Backoff.patientUntil(now, deadline) - now, ServerGate.AFTERMATH_MILLIS);
   }
 
