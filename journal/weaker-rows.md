@@ -9,7 +9,7 @@ Each such place is a bug, unless no fix is possible or it is a setting that work
 | A committed step survives | History goes after 7 days, or sooner by the disk budget. | Settings that work as documented: `history` and `disk_budget`. |
 | P28, P42 | A shared key of garbled text can repeat its write once after the upgrade. | Reasoned: the garbled text and the right one are two keys, and each holds. Only a key's digest is stored, with no word of how its reply was decoded, so nothing can pair them. |
 | P40, P169 | A notice can be lost. A workflow that cannot be loaded sends none. | No fix is possible. A notice is a write, so one whose outcome is unknown cannot be sent again, and one that cannot be evaluated has no arguments. Both are reported as lost. |
-| P169 | The end of a workflow that is set aside may leave writes unshown. | **Open**, with no fix tried and no marked test. Its error says so, and a resume that could repeat one is refused. |
+| P169 | The end of a workflow that is set aside may leave writes unshown. | [Mended](bugs/unshown-writes.md) |
 | P50, P53 | Ids and keys that were first used after a backup began are free after its restore. | No fix is possible. The backup is the same whether or not they were used. |
 | P71 | Lists carry no guarantee, and `cancel --all --yes` acts on whatever fits. | None, by reading. Each leader proves that it leads before it lists, and the command sends exactly the rows of its own preview. A list is only no snapshot of all shards at one moment. |
 | P75 | The cluster's own delays extend `retry_for`, and a new leader makes one more attempt. | No fix is possible within promise 1: otherwise a failover would fail a step that the serial run completes. |

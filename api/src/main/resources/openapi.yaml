@@ -1429,8 +1429,12 @@ components:
           description: Every write in doubt, in written order. The first is in_doubt.
           type: array
           items: {$ref: "#/components/schemas/Doubt"}
+        carried_doubts:
+          description: Its writes in doubt that hold shared keys, though their steps have carried on. Once it has ended, they are in doubts.
+          type: array
+          items: {$ref: "#/components/schemas/Doubt"}
         members:
-          description: The settled writes of the group or the for_each whose turn it is, and then the rest of a group's batch.
+          description: The settled writes of the group or the for_each whose turn it is, and then the rest of a group's batch. One that ended while it was set aside has the writes that no step shows.
           type: array
           items:
             type: object

@@ -41,3 +41,16 @@ export function openGroup({ members = [] }) {
     fails && h("p", {}, "Once the others are settled, the workflow fails, unless the step has on_error: continue."),
   );
 }
+
+/** Only a workflow that ended while it was set aside has any. @param {Workflow} workflow */
+export function lastWrites({ members }) {
+  return (
+    members &&
+    callout(
+      "warn",
+      "Writes that no step shows",
+      members.slice(0, MAX_NAMED).map((member) => h("p", {}, `${nameOf(member)} ${fateOf(member)}`)),
+      members.length > MAX_NAMED && h("p", {}, `forkline get lists ${members.length - MAX_NAMED} more.`),
+    )
+  );
+}

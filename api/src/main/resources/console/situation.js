@@ -2,13 +2,14 @@
 
 import { h } from "./dom.js";
 import { clip, dateAndClock } from "./format.js";
-import { openGroup } from "./members.js";
+import { lastWrites, openGroup } from "./members.js";
 import { payload } from "./payload.js";
 import { sectionLink, workflowLink } from "./place.js";
 import { may } from "./session.js";
 import { callout, factList, link, note, when } from "./widgets.js";
 import {
   decisionButtons,
+  isCarried,
   nameOf,
   resolveButtons,
   resumeButton,
@@ -18,7 +19,12 @@ import {
 
 /** @param {Visit} visit @param {Workflow} workflow @returns {Child} */
 export function situation(visit, workflow) {
-  return [openGroup(workflow), standing(visit, workflow), (workflow.undelivered_notices ?? []).map(undelivered)];
+  return [
+    workflow.ended_at ? lastWrites(workflow) : openGroup(workflow),
+    standing(visit, workflow),
+    (workflow.carried_doubts ?? []).map((each) => doubt(visit, workflow, each)),
+    (workflow.undelivered_notices ?? []).map(undelivered),
+  ];
 }
 
 /** @param {UndeliveredNotice} notice */
@@ -176,9 +182,11 @@ function doubt(visit, workflow, doubt) {
         link(workflowLink(visit.namespace, shared_from), shared_from),
         ", which shows the arguments. Your answer settles both. ",
       ],
-      workflow.cancelled &&
-        !workflow.ended_at &&
-        `${workflow.cancelled.by} has cancelled the workflow, which ends once this is settled.`,
+      isCarried(workflow, doubt)
+        ? "The workflow has carried on, but no other can write under its shared key until this is settled."
+        : workflow.cancelled &&
+            !workflow.ended_at &&
+            `${workflow.cancelled.by} has cancelled the workflow, which ends once this is settled.`,
     ),
     actions(visit, "approve", resolveButtons(visit, workflow, doubt)),
   );

@@ -99,6 +99,7 @@ interface Workflow extends Summary {
   namespace: string;
   next_step?: NextStep;
   doubts?: Doubt[];
+  carried_doubts?: Doubt[];
   members?: Member[];
   /** Added by the page: the id of its resume, or null if it is known to have none. */
   resume?: string | null;

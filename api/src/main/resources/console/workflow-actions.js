@@ -45,6 +45,11 @@ export function nameOf({ step, index }) {
   return index === undefined ? `“${step}”` : `“${step}” at index ${index}`;
 }
 
+/** Whether the workflow lives, and has gone on past it. @param {Workflow} workflow @param {Doubt} doubt */
+export function isCarried({ carried_doubts = [] }, doubt) {
+  return carried_doubts.includes(doubt);
+}
+
 /** The doubts of a group tell of their own writes. @param {Workflow} workflow @param {Doubt} doubt @returns {Partial<NextStep>} */
 export function writeOf(workflow, doubt) {
   return doubt.tool ? doubt : (workflow.next_step ?? doubt);
@@ -54,6 +59,7 @@ export function writeOf(workflow, doubt) {
 export function resolveButtons(visit, workflow, doubt) {
   const { step, index, attempt, sender_stopped, restored, halted, shared_from } = doubt;
   const name = nameOf(doubt);
+  const carried = isCarried(workflow, doubt);
 
   function applied() {
     const write = writeOf(workflow, doubt);
@@ -68,8 +74,8 @@ export function resolveButtons(visit, workflow, doubt) {
         h(
           "p",
           {},
-          workflow.ended_at
-            ? "It is not sent again. This workflow has ended, so only others that share its key read this output."
+          workflow.ended_at || carried
+            ? `It is not sent again. This workflow has ${carried ? "carried on" : "ended"}, so only others that share its key read this output.`
             : `It is not sent again. Later steps read this as ${whose}${write.shared_key || shared_from ? ", in every workflow that shares its key." : "."}`,
         ),
         output.body,
@@ -85,7 +91,7 @@ export function resolveButtons(visit, workflow, doubt) {
   function notApplied() {
     const force = h("input", { type: "checkbox" });
     const rest = h("input", { type: "checkbox" });
-    const hasRest = restored && !shared_from && !workflow.ended_at && !workflow.cancelled;
+    const hasRest = restored && !carried && !shared_from && !workflow.ended_at && !workflow.cancelled;
     const verb = halted ? "Record as not applied" : "Send again";
     ask({
       title: halted ? `Record the write of ${name} as not applied?` : `Send the write of ${name} again?`,
@@ -93,7 +99,7 @@ export function resolveButtons(visit, workflow, doubt) {
         h(
           "p",
           {},
-          halted ? whyUnsent(workflow) : `If attempt ${attempt} did take effect, it will have happened twice.`,
+          halted ? whyUnsent(workflow, carried) : `If attempt ${attempt} did take effect, it will have happened twice.`,
         ),
         !sender_stopped &&
           h("label", "choice", force, "Go ahead even if its worker might still send the first attempt"),
@@ -127,13 +133,14 @@ function whyStopped({ cancelled, status, error, in_doubt }) {
   return status === "failed" ? error : in_doubt?.halted && "the workflow's deadline has passed";
 }
 
-/** @param {Workflow} workflow one whose write in doubt is halted */
-function whyUnsent({ ended_at, cancelled }) {
-  const own = ended_at
-    ? "This workflow has ended. To make the write, start a new one."
-    : cancelled
-      ? "The workflow then ends as cancelled."
-      : "The workflow's deadline has passed, so it then fails. A resume makes the write.";
+/** @param {Workflow} workflow one whose write in doubt is halted @param {boolean} carried */
+function whyUnsent({ ended_at, cancelled }, carried) {
+  const own =
+    ended_at || carried
+      ? `This workflow has ${carried ? "carried on" : "ended"}. To make the write, start a new one.`
+      : cancelled
+        ? "The workflow then ends as cancelled."
+        : "The workflow's deadline has passed, so it then fails. A resume makes the write.";
   return `That is only recorded, and this workflow sends nothing. ${own} If it has a shared key, the next workflow that wants that sends its own write.`;
 }
 

@@ -171,6 +171,34 @@ class BulkTest {
   }
 
   @Test
+  void thatDoubtIsInItsSendersStateUntilItIsResolved() {
+    team.put(
+            "/runbooks/goes-on",
+            """
+            steps: [{id: wake, tool: flaky, args: {who: ann}, on_doubt: continue,
+                     idempotency_key: k, idempotency_window: 1s},
+                    {id: ask, approval: {message: Go on}}]
+            """)
+        .expect(201);
+    team.run("w", "goes-on");
+
+    var state = team.get("/workflows/w").expect(200);
+    assertThat(state.has("in_doubt")).isFalse();
+    var doubt = state.at("/carried_doubts/0");
+    assertThat(doubt.at("/args/who").asText()).isEqualTo("ann");
+    assertThat(doubt.path("tool").asText()).isEqualTo("flaky");
+    assertThat(doubt.path("idempotency_key").asText()).isNotEmpty();
+    assertThat(doubt.path("halted").asBoolean()).isTrue();
+
+    String word =
+        "{'step': %s, 'attempt': %s, 'outcome': 'not_applied'}"
+            .formatted(doubt.get("step"), doubt.get("attempt"));
+    var after = team.post("/workflows/w/resolve", word).expect(200);
+    assertThat(after.has("carried_doubts")).isFalse();
+    assertThat(after.path("status").asText()).isEqualTo("waiting");
+  }
+
+  @Test
   void aSharerThatHasCarriedOnNeedsItsSenderInTheList() {
     team.put(
             "/runbooks/goes-on",

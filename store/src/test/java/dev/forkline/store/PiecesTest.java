@@ -82,7 +82,7 @@ class PiecesTest extends StoreFixture {
   }
 
   private AnswerPlan plan() {
-    var remarks = new Reply.Remarks(0, null, null, null, null, null, null);
+    var remarks = Reply.Remarks.of(null);
     return new AnswerPlan(
         facts.key(), requireNonNull(store.progress(facts.key())), 0, false, remarks);
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.GroupMember;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Json;
@@ -12,7 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One write of the group or the {@code for_each} whose turn it is.
+ * One write of the group or the {@code for_each} whose turn it is, or of the turn in which a
+ * workflow ended while it was set aside.
  *
  * @param index of an item of an {@code at_once}
  */
@@ -37,16 +39,20 @@ record MemberView(
   /** The settled ones first. Null if there are none. */
   static @Nullable List<MemberView> all(Reply.Found found, boolean withValues) {
     Progress progress = found.progress();
-    if (progress.status().isEnded()) {
+    if (progress.phase() instanceof Phase.Ended end && end.setAside() == null) {
       return null;
     }
-    boolean listed = progress.openMembers().stream().anyMatch(member -> member.index() != null);
+    boolean listed =
+        progress.openMembers().stream().anyMatch(member -> member.index() != null)
+            || progress.items().stream().anyMatch(item -> requireNonNullElse(item.item(), 0) > 0);
     var all = new ArrayList<MemberView>();
     for (StepRecord item : progress.items()) {
       all.add(settled(withValues ? item : item.withValues(null, null), listed));
     }
     List<Reply.MemberWait> waits = requireNonNullElse(found.remarks().waits(), List.of());
-    progress.openMembers().forEach(member -> all.add(open(member, progress, waits)));
+    if (!progress.status().isEnded()) {
+      progress.openMembers().forEach(member -> all.add(open(member, progress, waits)));
+    }
     return all.isEmpty() ? null : all;
   }
 

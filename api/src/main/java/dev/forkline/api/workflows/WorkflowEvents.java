@@ -77,7 +77,9 @@ public final class WorkflowEvents {
   }
 
   private long waitMillis() {
-    boolean busy = told != null && (shown != Status.WAITING || told.members() != null);
+    boolean busy =
+        told != null
+            && (shown != Status.WAITING || told.members() != null || told.carriedDoubts() != null);
     return busy ? REFRESH_MILLIS : KEEP_ALIVE_MILLIS;
   }
 

@@ -39,6 +39,7 @@ record WorkflowView(
     @Nullable WaitingView waiting,
     @Nullable DoubtView inDoubt,
     @Nullable List<DoubtView> doubts,
+    @Nullable List<DoubtView> carriedDoubts,
     @Nullable List<MemberView> members,
     @Nullable List<PostscriptViews.LateResolution> resolvedLater,
     @Nullable List<PostscriptViews.UndeliveredNotice> undeliveredNotices,
@@ -70,9 +71,9 @@ record WorkflowView(
   /** Only a doubt takes a thread, since it has other runbooks read. */
   private static CompletableFuture<WorkflowView> of(
       Reply.Found found, @Nullable List<StepView> steps, ApiRequest apiRequest) {
-    if (!NeededOutput.isAskedFor(found)) {
+    if (!NeededOutput.isAskedFor(found) && found.remarks().carried() == null) {
       return CompletableFuture.completedFuture(
-          view(found, steps, apiRequest.coordinator().lead(), null, _ -> List.of()));
+          view(found, steps, apiRequest.coordinator().lead(), null, null, _ -> List.of()));
     }
     LocalCatalog catalog = apiRequest.coordinator().catalog();
     return CompletableFuture.supplyAsync(
@@ -82,8 +83,16 @@ record WorkflowView(
                 steps,
                 apiRequest.coordinator().lead(),
                 leftDoubts(found, apiRequest),
+                carriedDoubts(found, catalog),
                 shown -> NeededOutput.ofSharers(found, shown, catalog)),
         Thread::startVirtualThread);
+  }
+
+  private static @Nullable List<DoubtView> carriedDoubts(Reply.Found found, LocalCatalog catalog) {
+    Reply.Found carried = found.atCarriedDoubts();
+    return carried == null
+        ? null
+        : DoubtView.allLeft(carried, shown -> NeededOutput.ofSharers(carried, shown, catalog));
   }
 
   /** The state of an ended workflow has room for one doubt. Null if no more can be told. */
@@ -103,6 +112,7 @@ record WorkflowView(
       @Nullable List<StepView> steps,
       Lead clock,
       Reply.@Nullable Found left,
+      @Nullable List<DoubtView> carried,
       Function<ShownDoubt, List<String>> neededBySharers) {
     Submission submission = found.submission();
     Progress progress = found.progress();
@@ -135,6 +145,7 @@ record WorkflowView(
         WaitingView.of(progress.phase(), clock),
         doubts.isEmpty() ? null : doubts.getFirst(),
         doubts.isEmpty() ? null : doubts,
+        carried,
         MemberView.all(found, steps != null),
         PostscriptViews.resolutions(found),
         PostscriptViews.notices(found),

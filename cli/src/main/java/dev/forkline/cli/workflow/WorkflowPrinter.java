@@ -150,6 +150,12 @@ final class WorkflowPrinter {
       terminal.line(status);
       advise(state);
     }
+    for (JsonNode doubt : state.path("carried_doubts")) {
+      if (postscriptsShown.add(nameOf(doubt))) {
+        terminal.line("It has carried on, but holds a shared key while " + describe(doubt));
+        advise(state, text(state, "id") + namespaceOption(state), doubt);
+      }
+    }
     Stream.concat(
             state.path("resolved_later").valueStream().map(WorkflowPrinter::lateResolution),
             state.path("undelivered_notices").valueStream().map(WorkflowPrinter::undelivered))
@@ -232,8 +238,11 @@ final class WorkflowPrinter {
 
   private void advise(JsonNode state) {
     String id = text(state, "id") + namespaceOption(state);
-    if (needsPerson(state)) {
-      showMembers(state.path("members"));
+    JsonNode members = state.path("members");
+    if (Workflows.hasEnded(state) && !members.isEmpty()) {
+      showMembers("Writes that no step shows:", members);
+    } else if (needsPerson(state) && members.valueStream().anyMatch(WorkflowPrinter::isOpen)) {
+      showMembers("Writes side by side:", members);
     }
     List<JsonNode> doubts = doubts(state);
     for (JsonNode doubt : doubts) {
@@ -300,14 +309,12 @@ final class WorkflowPrinter {
   }
 
   /** Only a group lists writes that are still open. */
-  private void showMembers(JsonNode members) {
-    if (members
-        .valueStream()
-        .noneMatch(
-            it -> text(it, "status").matches("unsettled|in_doubt") && !it.has("carried_on"))) {
-      return;
-    }
-    terminal.line("Writes side by side:");
+  private static boolean isOpen(JsonNode member) {
+    return text(member, "status").matches("unsettled|in_doubt") && !member.has("carried_on");
+  }
+
+  private void showMembers(String heading, JsonNode members) {
+    terminal.line(heading);
     for (JsonNode member : members) {
       String field = member.has("reason") ? "reason" : "error";
       String error = member.has(field) ? ": " + shorten(text(member, field)) : "";

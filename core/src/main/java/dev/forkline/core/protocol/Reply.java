@@ -4,8 +4,10 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Firing;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
@@ -22,7 +24,17 @@ public sealed interface Reply {
       List<StepRecord> steps,
       boolean created,
       Remarks remarks)
-      implements Reply {}
+      implements Reply {
+    /** Its carried doubts, as {@link Request.Get#leftDoubts} gives those of one that has ended. */
+    public @Nullable Found atCarriedDoubts() {
+      CarriedDoubts carried = remarks.carried();
+      if (carried == null) {
+        return null;
+      }
+      Progress waiting = progress.withPhase(Phase.Doubting.of(carried.doubts()));
+      return new Found(submission, waiting, List.of(), false, Remarks.of(carried.details()));
+    }
+  }
 
   /**
    * What only this leader knows of a workflow. It helps a person, and no promise rests on it.
@@ -32,6 +44,7 @@ public sealed interface Reply {
    * @param left the write of that doubt
    * @param postscripts those that are stored, and the notices that are under way
    * @param waits of the unsettled members of its group
+   * @param carried set only while the workflow lives
    */
   record Remarks(
       long endCommittedAt,
@@ -40,14 +53,23 @@ public sealed interface Reply {
       @Since(Formats.SECOND) @Nullable NextStep next,
       @Since(Formats.FOURTH) @Nullable LeftWrite left,
       @Since(Formats.FOURTH) @Nullable List<Postscript> postscripts,
-      @Since(Formats.FIFTH) @Nullable List<MemberWait> waits) {
+      @Since(Formats.FIFTH) @Nullable List<MemberWait> waits,
+      @Since(Formats.FIFTH) @Nullable CarriedDoubts carried) {
+    public static Remarks of(@Nullable NextStep next) {
+      return new Remarks(0, null, null, next, null, null, null, null);
+    }
+
     /** The same, with these before its own. */
     public Remarks after(List<Postscript> stored) {
       List<Postscript> all = Postscript.join(stored, postscripts == null ? List.of() : postscripts);
       return new Remarks(
-          endCommittedAt, retrying, notice, next, left, all.isEmpty() ? null : all, waits);
+          endCommittedAt, retrying, notice, next, left, all.isEmpty() ? null : all, waits, carried);
     }
   }
+
+  /** The doubts that steps have carried on past, and that still hold shared keys. */
+  @Since(Formats.FIFTH)
+  record CarriedDoubts(List<ShownDoubt> doubts, @Nullable NextStep details) {}
 
   /**
    * Why one member of a group is not on its way.

@@ -75,7 +75,10 @@ public sealed interface Phase {
    * @param discarded the calls that no committed step used, as far as the last leader knew
    * @param committedAt when each step became durable; 0 where the last leader did not see it
    * @param savedByGuessing how many milliseconds longer it would have taken in parallel mode
-   * @param unrecorded of one that failed, whether it may have made writes that it does not show
+   * @param unrecorded of one that failed, whether it may have made writes that a resume would
+   *     repeat
+   * @param setAside true if no step records its {@link Progress#items}, which have all the writes
+   *     of its last turn
    */
   record Ended(
       Status status,
@@ -85,7 +88,8 @@ public sealed interface Phase {
       List<Discarded> discarded,
       List<Long> committedAt,
       @Since(Formats.SECOND) @Nullable Long savedByGuessing,
-      @Since(Formats.FOURTH) @Nullable Boolean unrecorded)
+      @Since(Formats.FOURTH) @Nullable Boolean unrecorded,
+      @Since(Formats.FIFTH) @Nullable Boolean setAside)
       implements Phase {
     public Ended(
         Status status,
@@ -95,7 +99,7 @@ public sealed interface Phase {
         List<Discarded> discarded,
         List<Long> committedAt,
         @Nullable Long savedByGuessing) {
-      this(status, output, error, at, discarded, committedAt, savedByGuessing, null);
+      this(status, output, error, at, discarded, committedAt, savedByGuessing, null, null);
     }
 
     /** Whether a resume could repeat a write. */
@@ -105,7 +109,7 @@ public sealed interface Phase {
 
     public Ended withOutput(@Nullable Json result) {
       return new Ended(
-          status, result, error, at, discarded, committedAt, savedByGuessing, unrecorded);
+          status, result, error, at, discarded, committedAt, savedByGuessing, unrecorded, setAside);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -49,6 +50,31 @@ class LastingDoubtTest {
     story.resolve("a", "hasty", requireNonNull(shown).attempt(), null, false);
     assertThat(story.get("a").remarks().notice()).isNull();
     assertThat(story.store().openKeys()).isEmpty();
+  }
+
+  @Test
+  void oneThatLivesOnShowsTheDoubtOfEachItem() {
+    var story =
+        new Story(
+            """
+            steps:
+              - {id: wake, tool: page, for_each: [ann, bob], args: {who: "${{ item }}"},
+                 on_doubt: continue, idempotency_key: "${{ item }}", idempotency_window: 30m}
+              - {id: ask, approval: {message: Go on}}
+            """);
+    story.submit("a");
+    story.endWrite(LOST);
+    story.endWrite(LOST);
+    story.failOver();
+
+    Reply.CarriedDoubts carried = requireNonNull(story.get("a").remarks().carried());
+    assertThat(carried.doubts()).extracting(it -> it.doubt().attempt()).containsExactly(1, 1001);
+    assertThat(story.get("a").remarks().notice()).isNull();
+
+    story.resolve("a", "wake", 1001, null, false);
+    assertThat(requireNonNull(story.get("a").remarks().carried()).doubts()).hasSize(1);
+    story.stage.format = Formats.FOURTH;
+    assertThat(story.get("a").remarks().carried()).isNull();
   }
 
   @Test

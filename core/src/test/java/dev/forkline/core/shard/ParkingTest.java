@@ -134,7 +134,9 @@ class ParkingTest {
 
     var end = (Phase.Ended) story.get("a").progress().phase();
     assertThat(end.status()).isEqualTo(Status.CANCELLED);
-    assertThat(end.error()).contains("writes that are not shown");
+    assertThat(story.get("a").progress().items())
+        .singleElement()
+        .satisfies(wake -> assertThat(wake.args()).isEqualTo(Story.json("{'by':'a'}")));
     assertThat(story.writes).hasSize(1);
   }
 

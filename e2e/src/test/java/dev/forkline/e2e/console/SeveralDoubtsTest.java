@@ -57,4 +57,26 @@ class SeveralDoubtsTest extends Stage {
     assertThat(workflows.watch("w", _ -> true).at("/steps/0/output")).hasToString("[1,2,3,4]");
     assertThat(sent).hasSize(5).last().asString().contains("ant");
   }
+
+  @Test
+  void aDoubtThatHoldsAKeyIsResolvedWhileItsSenderWaitsForSomethingElse() throws Exception {
+    tool("page", "write", _ -> new Reply(502, "1"));
+    runbook(
+        "wakes",
+        "{'id': 'wake', 'tool': 'page', 'args': {'who': 'ann'}, 'on_doubt': 'continue', 'idempotency_key': 'k', 'idempotency_window': '1h'}",
+        "{'id': 'ask', 'approval': {'message': 'Go on?'}}");
+    run("w", "wakes", "{}");
+    visit("workflows/w");
+
+    sees("needs approval", "“wake” take effect", "\"ann\"", "has carried on");
+    assertThat(cluster.forkline("get", "w", "-n", namespace).printed())
+        .contains("needs approval: Go on?", "--step wake --attempt 1 --not-applied", "\"ann\"");
+
+    browser.click("It did not…");
+    browser.confirm("Record as not applied");
+    Browser.soon()
+        .untilAsserted(
+            () -> assertThat(browser.find("body").getText()).doesNotContain("take effect?"));
+    assertThat(workflows.get("w").path("status").asText()).isEqualTo("waiting");
+  }
 }

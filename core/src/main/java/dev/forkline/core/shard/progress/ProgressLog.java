@@ -313,7 +313,17 @@ public final class ProgressLog {
             savedByGuessing,
             (status == Status.FAILED && context.hasFormat(Formats.FOURTH))
                 ? Boolean.valueOf(unrecorded)
-                : null));
+                : null,
+            null));
+  }
+
+  /** Ends a workflow that is set aside, whose items then show its last writes. */
+  public void endAside(Status status, String error, boolean unrecorded) {
+    Boolean unresumable = status == Status.FAILED ? Boolean.valueOf(unrecorded) : null;
+    List<Long> times = List.copyOf(committedAt);
+    enter(
+        new Phase.Ended(
+            status, null, error, context.now(), List.of(), times, 0L, unresumable, true));
   }
 
   /** Logs a new workflow's first progress, with any items that it inherits. */

@@ -81,7 +81,7 @@ final class Resumption {
     }
     if (ended.hidesWrites()) {
       return ClientRequests.conflict(
-          "It may have sent a write that it does not show. Start a new workflow.");
+          "It may have sent a write that a resume would repeat. Start a new workflow.");
     }
     if (steps.stream().mapToLong(StepRecord::bytes).sum() > MAX_INHERITED_BYTES) {
       return ClientRequests.conflict("Its steps hold more than 16 MiB. Start a new workflow.");

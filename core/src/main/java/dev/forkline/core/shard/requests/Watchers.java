@@ -179,16 +179,11 @@ public final class Watchers implements ProgressListener {
         plan.progress()
             .withPhase(Phase.Doubting.of(LeftDoubts.of(context, key, writes.leftInDoubt(key))));
     NextStep details = new GroupDoubts(context.store, writes, key, null, waiting).describe();
-    return new AnswerPlan(
-        key,
-        waiting,
-        plan.fromStep(),
-        false,
-        new Reply.Remarks(0, null, null, details, null, null, null));
+    return new AnswerPlan(key, waiting, plan.fromStep(), false, Reply.Remarks.of(details));
   }
 
   private Reply.Remarks remarks(WorkflowKey key, Progress committed) {
-    // A live workflow's state has room for one doubt only, so any others wait for its end.
+    // Clients take this doubt for what a live workflow waits for, so that has them as carried.
     WriteDriver left =
         committed.status().isEnded() ? Iterables.getFirst(writes.leftInDoubt(key), null) : null;
     boolean fourth = context.hasFormat(Formats.FOURTH);
@@ -201,7 +196,29 @@ public final class Watchers implements ProgressListener {
             : NextSteps.of(context, live.apply(key), committed),
         left == null || !fourth ? null : describe(left),
         fourth ? noticesUnderWay(key, committed) : null,
-        NextMembers.waits(context, live.apply(key), committed));
+        NextMembers.waits(context, live.apply(key), committed),
+        committed.status().isEnded() ? null : carriedDoubts(key, committed));
+  }
+
+  private Reply.@Nullable CarriedDoubts carriedDoubts(WorkflowKey key, Progress committed) {
+    List<WriteDriver> carried =
+        writes.leftInDoubt(key).stream()
+            .filter(write -> write.state().detached() && !write.order().id().isNotice())
+            // A leader that is ahead of its log would tell of a step that is not yet committed.
+            .filter(write -> remembers(committed, write) || !remembers(latest.apply(key), write))
+            .toList();
+    if (carried.isEmpty() || !context.hasFormat(Formats.FIFTH)) {
+      return null;
+    }
+    List<ShownDoubt> doubts = LeftDoubts.of(context, key, carried);
+    Progress waiting = committed.withPhase(Phase.Doubting.of(doubts));
+    return new Reply.CarriedDoubts(
+        doubts, new GroupDoubts(context.store, writes, key, null, waiting).describe());
+  }
+
+  private static boolean remembers(@Nullable Progress progress, WriteDriver write) {
+    List<Progress.CarriedDoubt> all = progress == null ? null : progress.carriedDoubts();
+    return all != null && all.stream().anyMatch(it -> it.write().equals(write.order().id()));
   }
 
   private static Reply.LeftWrite describe(WriteDriver write) {

@@ -2,6 +2,8 @@ package dev.forkline.core.shard.workflow;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.history.ValueId;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.shard.progress.Prefix;
@@ -28,6 +30,7 @@ import dev.forkline.core.state.WriteId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +39,13 @@ import org.jspecify.annotations.Nullable;
  * no step's write, and leaves that to a leader that can. A cancel or its deadline ends it.
  */
 public final class ParkedRun {
+  private static final String ITEMS_SHOWN = "; the writes of its next step are under \"members\"";
   private static final String ITEMS_UNSHOWN = "; its next step has made writes that are not shown";
 
   private final Context context;
   private final Writes writes;
   private final ShardMail mail;
+  private final Submission submission;
   private final WorkflowKey key;
   private final ProgressLog progressLog;
   private final boolean hasParkedWrite;
@@ -71,6 +76,7 @@ public final class ParkedRun {
     context = parts.context();
     writes = parts.writes();
     mail = parts.mail();
+    this.submission = ValueId.withoutLargeInput(submission);
     key = submission.key();
     hasParkedWrite = writes.whyParked(submission) != null;
     progressLog = parts.progressLog(submission, progress, () -> {});
@@ -225,30 +231,52 @@ public final class ParkedRun {
         hasParkedWrite
             || open.stream()
                 .anyMatch(write -> write.state().stage() instanceof Write.Stage.Applied);
-    String unshown =
-        unrecorded
-            ? OlderTexts.UNRECORDED
-            : progressLog.progress().items().isEmpty() ? "" : ITEMS_UNSHOWN;
-    String error = reason + unshown;
+    boolean showsWrites = context.hasFormat(Formats.FIFTH);
+    Map<WriteId, Write.State> made = writes.unrecorded(submission);
+    boolean hasItems = !made.isEmpty() || !progressLog.progress().items().isEmpty();
+    String error = reason + (showsWrites ? (hasItems ? ITEMS_SHOWN : "") : unshown(unrecorded));
     if (!progressLog.isCancelled()) {
       error = Run.DEADLINE_PASSED + " while " + error;
       if (!tell(false, true, step, error)) {
         return;
       }
     }
-    open.forEach(WriteDriver::detach);
-    end(error, unrecorded);
+    if (showsWrites) {
+      boolean grouped = progressLog.progress().turn() instanceof TurnState.Grouped;
+      UnrecordedWrites.of(context, made, grouped).forEach(progressLog::addMember);
+      open.forEach(WriteDriver::detach);
+      progressLog.endAside(endStatus(), withCaveat(error), unrecorded);
+      onEnded();
+    } else {
+      open.forEach(WriteDriver::detach);
+      end(error, unrecorded);
+    }
+  }
+
+  /** All that an earlier format can say of its writes. */
+  private String unshown(boolean unrecorded) {
+    if (unrecorded) {
+      return OlderTexts.UNRECORDED;
+    }
+    return progressLog.progress().items().isEmpty() ? "" : ITEMS_UNSHOWN;
+  }
+
+  private Status endStatus() {
+    return progressLog.isCancelled() ? Status.CANCELLED : Status.FAILED;
+  }
+
+  private String withCaveat(String error) {
+    return progressLog.isCancelled() ? error : error + progressLog.caveat();
   }
 
   private void end(String error, boolean unrecorded) {
-    alarm.clear();
     progressLog.end(
-        progressLog.isCancelled() ? Status.CANCELLED : Status.FAILED,
-        null,
-        progressLog.isCancelled() || unrecorded ? error : error + progressLog.caveat(),
-        unrecorded,
-        List.of(),
-        0);
+        endStatus(), null, unrecorded ? error : withCaveat(error), unrecorded, List.of(), 0);
+    onEnded();
+  }
+
+  private void onEnded() {
+    alarm.clear();
     for (KeyMessage.Granted grant : grants) {
       mail.tellKeyShard(grant.key(), new KeyMessage.Settled(grant.key(), grant.holder(), null));
     }

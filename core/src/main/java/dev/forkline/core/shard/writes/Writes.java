@@ -42,7 +42,7 @@ public final class Writes {
    */
   private final Map<WriteId, Parked> parked = new LinkedHashMap<>();
 
-  private record Parked(String cause, Write.State state) {}
+  private record Parked(WriteId id, String cause, Write.State state) {}
 
   public Writes(WriteParts parts) {
     this.parts = parts;
@@ -60,7 +60,7 @@ public final class Writes {
     Optional.ofNullable(known)
         .or(() -> quarantine.surviving(id.workflow(), () -> compileTool(write), Optional::of))
         .ifPresentOrElse(
-            cause -> parked.put(id, new Parked(cause, write.state())), () -> add(write, true));
+            cause -> parked.put(id, new Parked(id, cause, write.state())), () -> add(write, true));
   }
 
   /**
@@ -109,9 +109,24 @@ public final class Writes {
   }
 
   private Stream<Parked> parkedOf(Submission workflow) {
-    return parked.entrySet().stream()
-        .filter(it -> !it.getKey().isNotice() && it.getKey().nonce().equals(workflow.nonce()))
-        .map(Map.Entry::getValue);
+    return parked.values().stream()
+        .filter(it -> !it.id().isNotice() && it.id().nonce().equals(workflow.nonce()));
+  }
+
+  /**
+   * The writes of a parked workflow's turn that are applied, and those that may be but are parked
+   * too, so that nobody will ask.
+   */
+  public Map<WriteId, Write.State> unrecorded(Submission workflow) {
+    var found = new LinkedHashMap<WriteId, Write.State>();
+    of(workflow.key()).stream()
+        .filter(write -> write.state().stage() instanceof Write.Stage.Applied)
+        .forEach(write -> found.put(write.order().id(), write.state()));
+    parkedOf(workflow)
+        .filter(it -> it.state().stage() instanceof Write.Stage.Applied || isUnknown(it.state()))
+        .forEach(it -> found.put(it.id(), it.state()));
+    found.values().removeIf(Write.State::detached);
+    return found;
   }
 
   /**

@@ -132,6 +132,8 @@ public final class Clients {
 
   private static boolean mayHideAWrite(Progress progress) {
     return progress.phase() instanceof Phase.Ended end
-        && String.valueOf(end.error()).contains("may have made writes");
+        && (end.setAside() != null
+            ? end.hidesWrites()
+            : String.valueOf(end.error()).contains("may have made writes"));
   }
 }

@@ -157,9 +157,30 @@ final class Course {
     return bugsPlanted && endedWith("it is set aside");
   }
 
-  /** Whether it may hide this write: one of the step at which it was set aside, if it says so. */
+  /** Before the fifth format, it may hide a write of the step at which it was set aside. */
   boolean admitsToHiding(WriteId write) {
     return endedParked() && endedWith("writes that are not shown") && isInTurn(write);
+  }
+
+  /** Whether it ended while it was set aside, and so its state shows its items. */
+  boolean showsItsItems() {
+    return endedParked()
+        && states.getLast().phase() instanceof Phase.Ended end
+        && end.setAside() != null;
+  }
+
+  /** Whether those items show this write as applied or in doubt. */
+  boolean showsAsItem(WriteId write) {
+    List<StepRecord> items = showsItsItems() ? states.getLast().items() : List.of();
+    for (int place = 0; place < items.size(); place++) {
+      StepRecord item = items.get(place);
+      if (item.id().equals(write.step())
+          && requireNonNullElse(item.item(), place) == write.item()
+          && item.result() != StepRecord.Result.FAILED) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isInTurn(WriteId write) {

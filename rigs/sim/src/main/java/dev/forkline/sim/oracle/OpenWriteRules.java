@@ -60,7 +60,7 @@ final class OpenWriteRules {
     if (!state.detached()) {
       Progress progress = course.states.getLast();
       require(
-          (!course.isEnded() || course.admitsToHiding(write))
+          (!course.isEnded() || course.admitsToHiding(write) || course.showsItsItems())
               && course.isInTurn(write)
               && isInBatch(course, progress, write),
           "a write that a step waits for is the current item of a live workflow",
@@ -72,7 +72,7 @@ final class OpenWriteRules {
   private static boolean isInBatch(Course course, Progress progress, WriteId write) {
     Groups groups = course.script.groups();
     if (!groups.has(progress.committed())) {
-      return progress.items().size() == write.item();
+      return progress.items().size() == write.item() + (course.showsAsItem(write) ? 1 : 0);
     }
     int first = write.item() - write.item() % Math.max(1, groups.atOnce(progress.committed()));
     return progress.items().stream()

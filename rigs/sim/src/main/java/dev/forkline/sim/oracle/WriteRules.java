@@ -258,6 +258,7 @@ final class WriteRules {
             || !passed
             || deed.shown
             || !deed.tookEffect()
+            || course.showsAsItem(deed.order.id())
             || course.admitsToHiding(deed.order.id()),
         "rule 5: a write that took effect is shown as applied or in doubt",
         deed);
