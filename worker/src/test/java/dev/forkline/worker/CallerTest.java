@@ -9,6 +9,7 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
@@ -365,16 +366,38 @@ class CallerTest {
 
   @Test
   void norIsAJobsEarlySubmit() throws Exception {
+    assertThat(earlyJobThatRedirectsTo("/a")).isEqualTo(Outcome.awaitingItsTurn());
+    assertThat(earlyJobThatRedirectsTo("/jobs/find?q=a")).isEqualTo(Outcome.awaitingItsTurn());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/jobs/1", "/jobs/1?form=json", "/results/1"})
+  void unlessItLeadsToItsOwnJob(String location) throws Exception {
+    assertThat(earlyJobThatRedirectsTo(location)).isInstanceOf(Outcome.Succeeded.class);
+  }
+
+  @Test
+  @KnownBug("VW1")
+  void noEarlySubmitStartsAJobThatIsThenLeft() throws Exception {
+    Outcome outcome = earlyJobThatRedirectsTo("/a");
+
+    assertThat(outcome instanceof Outcome.Succeeded || server.seen.isEmpty()).isTrue();
+  }
+
+  private Outcome earlyJobThatRedirectsTo(String location) throws Exception {
     server.script =
         request ->
             request.reply(
-                request.line().startsWith("POST") ? 303 : 200, "{\"id\": 1}", "Location: /a");
+                request.line().startsWith("POST") ? 303 : 200,
+                "{\"id\": 1}",
+                "Location: " + server.url() + location);
     Json tool =
         StandInLeader.tool(
             "read",
             server.url(),
             "timeout: 10m",
-            "job: {id: 'body.?no', done: 'true', poll: {path: '/${{ job_id }}'}}");
+            """
+            job: {id: body.id, done: 'true', every: 100ms, fetch: {path: '/results/${{ job_id }}'}, poll: {path: '/jobs/${{ job_id }}', query: {form: json}}}""");
     var ended = new CompletableFuture<Outcome>();
 
     caller(Map.of())
@@ -385,8 +408,7 @@ class CallerTest {
             new CompletableFuture<>(),
             _ -> {},
             ended::complete);
-
-    assertThat(ended.get()).isEqualTo(Outcome.awaitingItsTurn());
+    return ended.get();
   }
 
   @Test

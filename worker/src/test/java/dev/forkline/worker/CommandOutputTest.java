@@ -45,29 +45,44 @@ class CommandOutputTest {
     var command =
         new CommandConfig(
             false, List.of("sh", "-c", script), directory, Set.of(), null, Map.of(), 1);
-    Json args = Json.parse("{}");
-    var call =
-        new ToolCall(
-            new CallId(0, 1, 1), StandInLeader.WORKFLOW, "a", TOOL, args, false, null, null);
-    var verdicts =
-        new Verdicts(
-            Tool.of(TOOL),
-            Dialect.SORTING,
-            args,
-            false,
-            Secrets.ofPool(directory).keyring("default"));
+    var line = callOf(TOOL).line();
     var budget = new ByteBudget(1 << 20);
-    ByteBudget.Reservation others = budget.portion(call.line());
+    ByteBudget.Reservation others = budget.portion(line);
     assertThat(others.growTo(1 << 20, () -> {})).isTrue();
-    var room = new ReplyRoom(budget.portion(call.line()), () -> 0, () -> 0, _ -> {});
+    var room = new ReplyRoom(budget.portion(line), () -> 0, () -> 0, _ -> {});
     var ended = new CompletableFuture<Outcome>();
 
     try (var commands = new Commands(Map.of("c", command), System.getenv(), "a-token", () -> 0)) {
-      commands.run(new CommandOrder(call, verdicts, room, new Sending(null), 1, ended::complete));
+      commands.run(order(TOOL, directory, room, 1, ended));
       Rig.until(() -> !budget.namespacesWaiting().isEmpty());
       CompletableFuture.delayedExecutor(1_500, MILLISECONDS).execute(others::close);
 
       assertThat(ended.get()).asString().contains("broken JSON");
     }
+  }
+
+  static CommandOrder order(
+      Json tool, Path secrets, ReplyRoom room, long sendBy, CompletableFuture<Outcome> ended) {
+    ToolCall call = callOf(tool);
+    var verdicts =
+        new Verdicts(
+            Tool.of(tool),
+            Dialect.SORTING,
+            call.args(),
+            false,
+            Secrets.ofPool(secrets).keyring("default"));
+    return new CommandOrder(call, verdicts, room, new Sending(null), sendBy, ended::complete);
+  }
+
+  private static ToolCall callOf(Json tool) {
+    return new ToolCall(
+        new CallId(0, 1, 1),
+        StandInLeader.WORKFLOW,
+        "a",
+        tool,
+        Json.parse("{}"),
+        false,
+        null,
+        null);
   }
 }

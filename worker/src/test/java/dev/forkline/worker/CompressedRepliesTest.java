@@ -56,6 +56,16 @@ class CompressedRepliesTest {
     assertThat(decoded("deflate", deflate(new Deflater(6, false)))).isEqualTo("ok");
   }
 
+  @Test
+  void aLineBreakMayFollowTheEnd() throws IOException {
+    byte[] lineBreak = "\r\n".getBytes(UTF_8);
+
+    assertThat(decoded("gzip", concat(gzip("ok"), lineBreak))).isEqualTo("ok");
+    assertThat(decoded("deflate", concat(deflate(new Deflater()), lineBreak))).isEqualTo("ok");
+    assertRefused("gzip", concat(gzip("ok"), lineBreak, gzip("FATAL")));
+    assertRefused("gzip", lineBreak);
+  }
+
   private static void assertRefused(String coding, byte[] body) {
     assertThatIOException()
         .isThrownBy(() -> decoded(coding, body))

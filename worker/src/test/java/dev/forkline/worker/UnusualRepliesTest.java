@@ -169,6 +169,16 @@ class UnusualRepliesTest extends Rig {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"<form id='17'/>", "<title>Disk full</title>"})
+  void aWriteCompletesOnXmlThatSaysSoTwice(String root) throws Exception {
+    server.script =
+        request -> request.reply(200, "<?xml version='1.0'?>" + root, "Content-Type: text/xml");
+
+    assertThat(leader.write(tool("write", "output: body"), "{}"))
+        .isInstanceOf(Outcome.Succeeded.class);
+  }
+
+  @ParameterizedTest
   @CsvSource({"text/plain, <html></html>", "application/xml, <table><title>a</title></table>"})
   void aReadStillGetsItsTextAndItsXml(String type, String body) throws Exception {
     server.script = request -> request.reply(200, body, "Content-Type: " + type);

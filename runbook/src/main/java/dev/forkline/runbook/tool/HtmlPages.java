@@ -57,8 +57,10 @@ final class HtmlPages {
             || type.name().contains("yaml")
             || text.startsWith("<?xml")
             || text.startsWith("{");
+    boolean surelyXml =
+        type.name().contains("xml") && !type.name().contains("html") && text.startsWith("<?xml");
     return SURE.matcher(text).lookingAt()
-        || ((write || !otherFormat) && LIKELY.matcher(text).lookingAt())
+        || (((write && !surelyXml) || !otherFormat) && LIKELY.matcher(text).lookingAt())
         || (write
             && !otherFormat
             && (POSSIBLE.matcher(text).lookingAt() || ROOT_INSIDE.matcher(text).find()));

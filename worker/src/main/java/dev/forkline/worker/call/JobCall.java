@@ -177,7 +177,8 @@ final class JobCall implements JobMachine.Shell {
                   ofPage -> RequestBuilder.build(asked, dialect, ofPage, key, id, used::get),
                   new Redirects(
                       request == JobRequest.CANCEL ? id.asText() : null,
-                      request == JobRequest.SUBMIT && call.isEarly() && !tool.isUncached()),
+                      request == JobRequest.SUBMIT && call.isEarly() && !tool.isUncached(),
+                      target -> JobAddresses.include(target, tool, dialect, args, used::get)),
                   request == JobRequest.FETCH ? Verdicts::fetched : this::read,
                   askedToWait,
                   sendBy,

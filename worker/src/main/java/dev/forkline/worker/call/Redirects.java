@@ -8,6 +8,7 @@ import dev.forkline.runbook.tool.ToolRequest;
 import java.net.URLDecoder;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cancelledJob the id of the job that the request cancels, or null if it only reads
  * @param shunsCaches whether the request is early, and its tool may be behind a cache
+ * @param namesAJob whether a target is that of one job, which no later submit is led to
  */
-record Redirects(@Nullable String cancelledJob, boolean shunsCaches) {
+record Redirects(@Nullable String cancelledJob, boolean shunsCaches, Predicate<String> namesAJob) {
   static final Set<Integer> STATUSES = Set.of(301, 302, 303, 307, 308);
 
   /**
@@ -36,8 +38,11 @@ record Redirects(@Nullable String cancelledJob, boolean shunsCaches) {
   }
 
   /** The planner keeps early GETs out of caches, but cannot know that a POST will become one. */
-  boolean mustAwaitItsTurn(ToolRequest request, int status) {
-    return shunsCaches && status == 303 && request.method().equals("POST");
+  boolean mustAwaitItsTurn(ToolRequest request, int status, ToolRequest there) {
+    return shunsCaches
+        && status == 303
+        && request.method().equals("POST")
+        && !namesAJob.test(there.target());
   }
 
   /** Whether it keeps each parameter, and the last segment, by which a request names a thing. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Bytes;
 import dev.forkline.transport.config.CommandConfig;
+import dev.forkline.worker.call.Verdicts;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ final class ProcessSession {
 
   private static final int KEPT_ERROR_BYTES = 2 << 10;
   private static final long LAST_WORDS_MILLIS = 200;
+  private static final long KILLING_MILLIS = 3_000;
 
   final KeptPipes pipes;
 
@@ -77,11 +80,31 @@ final class ProcessSession {
   }
 
   /** Returns once none of these runs, and lets the rest go. */
-  void kill(ProcessTree doomed) throws InterruptedException {
+  private void kill(ProcessTree doomed) throws InterruptedException {
     pipes.bequeath(doomed, new Will.Kill());
     doomed.kill();
     awaitLastWords();
     pipes.letGo();
+  }
+
+  /** The same for a write. A read goes on without another user's process, which it may not kill. */
+  void killAfter(Verdicts call, ProcessTree doomed) throws InterruptedException {
+    if (call.write()) {
+      kill(doomed);
+      return;
+    }
+    var gone = new CountDownLatch(1);
+    PIPES.execute(
+        () -> {
+          try {
+            kill(doomed);
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          } finally {
+            gone.countDown();
+          }
+        });
+    var _ = gone.await(KILLING_MILLIS, MILLISECONDS);
   }
 
   private void awaitLastWords() {

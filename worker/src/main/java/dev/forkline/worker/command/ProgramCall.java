@@ -83,7 +83,7 @@ final class ProgramCall {
       }
     } finally {
       if (code == null || code != 0) {
-        session.kill(session.tree);
+        session.killAfter(verdicts, session.tree);
       }
     }
     if (code != null) {
@@ -111,7 +111,7 @@ final class ProgramCall {
   private Outcome success(ProcessSession session) throws InterruptedException {
     if (!awaitEndOfOutput(() -> showsItsOwnEnd(session.pipes))) {
       if (!verdicts.write()) {
-        session.kill(session.tree);
+        session.killAfter(verdicts, session.tree);
         return new Outcome.Unknown(HELD_OPEN, 0);
       }
       unreadable = HELD_OPEN;
@@ -123,7 +123,7 @@ final class ProgramCall {
     }
     Outcome outcome = judgeOutput();
     if (!(outcome instanceof Outcome.Succeeded)) {
-      session.kill(session.tree);
+      session.killAfter(verdicts, session.tree);
     }
     return outcome;
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.worker.call.CommandOrder;
+import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.command.StdioWire.Ending;
 import dev.forkline.worker.mcp.ParsingTurn;
 import io.modelcontextprotocol.spec.McpSchema;
@@ -137,12 +138,12 @@ final class StdioServer {
   }
 
   /** Returns once it has gone, with all that its last request is known to have started. */
-  void kill() throws InterruptedException {
+  void killAfter(Verdicts call) throws InterruptedException {
     // A helper may exit with it, and nothing would then lead to its children.
     ofLastRequest =
         new ProcessTree.NextCall(
             ofLastRequest.alone(), ofLastRequest.withHelpers().withAllThatRuns());
-    session.kill(ofLastRequest.alone());
+    session.killAfter(call, ofLastRequest.alone());
   }
 
   /** Completes once nothing runs that could act on its last request. */

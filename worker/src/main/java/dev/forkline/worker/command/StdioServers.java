@@ -73,7 +73,7 @@ final class StdioServers {
       failed = outcome instanceof Outcome.Unknown;
     } finally {
       if (failed) {
-        server.kill();
+        server.killAfter(order.verdicts());
       } else if (server.isUsable()) {
         server.rest();
         keep(server);

@@ -1,5 +1,7 @@
 package dev.forkline.worker.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
@@ -40,7 +42,7 @@ final class Inflation {
     try (var inflater = new Inflater(gzip || !hasZlibHeader(coded.array()))) {
       if (gzip) {
         readMembers(inflater);
-      } else if (readStream(inflater) && coded.hasRemaining()) {
+      } else if (readStream(inflater) && !isAtItsEnd()) {
         throw new IOException("other bytes follow its end");
       }
     } catch (BufferUnderflowException e) {
@@ -56,7 +58,7 @@ final class Inflation {
   }
 
   private void readMembers(Inflater inflater) throws IOException, DataFormatException {
-    while (coded.hasRemaining()) {
+    while (!isAtItsEnd()) {
       skipHeader();
       inflater.reset();
       sum.reset();
@@ -67,6 +69,13 @@ final class Inflation {
         throw new IOException("its checksum is wrong");
       }
     }
+  }
+
+  /** Some servers add a line break, which is no part of any member. */
+  private boolean isAtItsEnd() {
+    String rest =
+        new String(coded.array(), coded.position(), Math.min(3, coded.remaining()), US_ASCII);
+    return rest.isEmpty() || (coded.position() > 0 && (rest.equals("\n") || rest.equals("\r\n")));
   }
 
   private void skipHeader() throws IOException {
