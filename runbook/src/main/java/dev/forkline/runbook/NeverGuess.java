@@ -46,7 +46,7 @@ record NeverGuess(Set<String> args, List<List<String>> outputs) {
 
   /** For one reply, or a list of them. */
   boolean allows(Usage parts) {
-    return !isReadBy(parts) && items(parts).noneMatch(this::isReadBy);
+    return outputs.isEmpty() || (!isReadBy(parts) && items(parts).noneMatch(this::isReadBy));
   }
 
   private boolean isReadBy(Usage ofReply) {
