@@ -11,6 +11,8 @@ import java.util.Map;
 public final class ReplyIntake {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+  static final long MESSAGE_BYTES = HEAP_BYTES / 4;
+
   /** Enough to keep the logs busy. Any more would only stand in their queues. */
   private static final long ARRIVING_BYTES = 8 << 20;
 

@@ -199,6 +199,11 @@ public final class WorkerPool implements Workers, Link.Handler {
   }
 
   @Override
+  public long messageBytes() {
+    return ReplyIntake.MESSAGE_BYTES;
+  }
+
+  @Override
   public ArgsRoom argsRoom() {
     return intake.args;
   }

@@ -1,5 +1,6 @@
 package dev.forkline.core.port;
 
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
@@ -41,6 +42,11 @@ public interface Workers extends WorkerGroup {
   /** The same for their steps' evaluated arguments. */
   default ArgsRoom argsRoom() {
     return ArgsRoom.unlimited();
+  }
+
+  /** What the long messages of all shards' open approvals may take together. */
+  default long messageBytes() {
+    return ByteBudget.unlimited().capacityBytes();
   }
 
   /**

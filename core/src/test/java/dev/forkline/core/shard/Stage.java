@@ -80,6 +80,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   ReadRoom room = ReadRoom.unlimited();
 
   ArgsRoom args = ArgsRoom.unlimited();
+  long messageBytes = Integer.MAX_VALUE;
 
   /** Of the workflow that was opened last. */
   @Nullable Outlook outlook;
@@ -261,6 +262,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public ReadRoom readRoom() {
     return room;
+  }
+
+  @Override
+  public long messageBytes() {
+    return messageBytes;
   }
 
   @Override

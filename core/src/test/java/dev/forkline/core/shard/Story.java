@@ -221,6 +221,7 @@ final class Story {
 
   void elect(boolean canCommit) {
     leader.resign(now);
+    posted.removeIf(Event.Admitted.class::isInstance); // A ticket holds for one term.
     leader = newLeader();
     replicating = canCommit;
     on(new Event.TimePassed());

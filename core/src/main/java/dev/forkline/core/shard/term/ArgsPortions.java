@@ -20,11 +20,16 @@ import org.jspecify.annotations.Nullable;
 public final class ArgsPortions {
   private final Context context;
   private final ArgsRoom room;
+
+  /** The shard's own, since a replica holds its messages whether or not it leads. */
+  private final ByteBudget messages;
+
   private final Map<Long, Portion> open = new LinkedHashMap<>();
 
   public ArgsPortions(Context context) {
     this.context = context;
     room = context.node.workers().argsRoom();
+    messages = new ByteBudget(context.node.workers().messageBytes() / context.seat.shards());
   }
 
   public boolean isLarge(long bytes) {
@@ -60,6 +65,11 @@ public final class ArgsPortions {
   /** The same, for an attempt at a write. */
   public Portion takeForAttempt(ByteBudget.Line line, long bytes, Runnable onGrant) {
     return take(room.attempts().portion(line), bytes, onGrant);
+  }
+
+  /** The same, for an approval's message. */
+  public Portion takeForMessage(ByteBudget.Line line, long bytes, Runnable onGrant) {
+    return take(messages.portion(line), bytes, onGrant);
   }
 
   private Portion take(ByteBudget.Reservation empty, long bytes, Runnable onGrant) {
@@ -106,6 +116,13 @@ public final class ArgsPortions {
 
     public boolean isGranted() {
       return granted;
+    }
+
+    /** Stops waiting, and holds so much whether or not it fits. */
+    public void overdraw(long bytes) {
+      held.resize(bytes);
+      held.stopWaiting();
+      granted = true;
     }
 
     public void close() {

@@ -65,6 +65,7 @@ public final class Run implements ReadsOwner, TurnHost {
   private final ConnectionWarming warming;
   private final Notices notices;
   private final LogRoom room;
+  private final MessageRoom messageRoom;
   private final TurnChoice turns;
   private final Consumer<String> park;
 
@@ -129,6 +130,10 @@ public final class Run implements ReadsOwner, TurnHost {
       reads.pauses.inherit(progress.pauses(), context.seat.skewMillis());
     }
     room = new LogRoom(parts, prefix.submission(), this::wake);
+    messageRoom = new MessageRoom(parts.portions(), prefix.submission(), this::wake);
+    if (progress.phase() instanceof Phase.Approving logged) {
+      messageRoom.hold(logged.message());
+    }
     notices = new Notices(parts, prefix, progressLog, reads.offThreadEvals(), room);
 
     turns = new TurnChoice(context, this, parts.writes(), parts.mail());
@@ -276,7 +281,7 @@ public final class Run implements ReadsOwner, TurnHost {
     if (over || readsBug != null || progress().stop() != null || progress().owedNotice() != null) {
       return;
     }
-    if (turn != null && turn.nature().rests()) {
+    if (turn != null ? turn.nature().rests() : messageRoom.isAwaited()) {
       rest();
     } else if (turn == null && kept != null) {
       if (kept.waitsForRoom()) {
@@ -398,11 +403,16 @@ public final class Run implements ReadsOwner, TurnHost {
     if (logged != null) {
       return logged;
     }
-    if (prefix.next().isEnd() && room.isAwaited()) {
+    // A dry run and a stopped workflow show no approval.
+    boolean asks = !prefix.submission().dryRun() && progress().stop() == null;
+    if ((prefix.next().isEnd() && room.isAwaited()) || (asks && messageRoom.isAwaited())) {
       return null;
     }
     Demand demand = kept != null ? kept.take() : evaluate();
     if (demand instanceof Demand.Finish(Json output) && !room.admits(output)) {
+      return null;
+    }
+    if (asks && demand instanceof Demand.Approval it && !messageRoom.admits(it.message())) {
       return null;
     }
     if (kept == null && demand instanceof Demand.Calls calls && prefix.isRead(prefix.next())) {
@@ -434,6 +444,7 @@ public final class Run implements ReadsOwner, TurnHost {
 
   private void endTurn() {
     turn = null;
+    messageRoom.giveBack();
     noticed = noticed.size() > 1 ? List.of(noticed.getLast()) : noticed;
     if (kept != null) {
       kept.close();
@@ -444,6 +455,9 @@ public final class Run implements ReadsOwner, TurnHost {
   private Turn begin(Demand demand) {
     begun = true;
     turnAt = context.now();
+    if (demand instanceof Demand.Approval approval) {
+      messageRoom.hold(approval.message());
+    }
     turn = turns.turnFor(demand, kept);
     return turn;
   }
@@ -650,6 +664,9 @@ public final class Run implements ReadsOwner, TurnHost {
   }
 
   public Reply.@Nullable Retrying retrying() {
+    if (messageRoom.isAwaited()) {
+      return MessageRoom.why(prefix.next().id());
+    }
     return turn == null ? null : turn.retrying();
   }
 
