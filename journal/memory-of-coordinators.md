@@ -22,9 +22,7 @@ The runs of plain writes, shared reads and approvals, and the first row, came be
 | Their tools' definitions, at a new leader | One copy for each shard | 6,000 doubts of a tool of 60 kB, and a restart | It came back. |
 | Held notices | `LeftWrites` | 14,000 failures under a hold | 429 after about 6,800 |
 | Small outputs that a live workflow keeps parsed | 16 KiB of them in a workflow | 150 workflows of 100 steps with tiny objects | It lived for the 25 s that were watched. |
-| Approvals' messages | Only the heap's guard | 4,000 of 65,000 characters, and a restart | 429 after about 1,100, and it came back. |
-
-A pool's long lists ([PC4](bugs/PC4.md)) were tried with the default heap only.
+| Approvals' messages | The heap's guard, at that time | 4,000 of 65,000 characters, and a restart | 429 after about 1,100, and it came back. |
 
 ## Mended on the way
 
@@ -44,11 +42,19 @@ Each has its row in [the bounds](../docs/bounds.md).
 | A tool | The predictor's tables, latest replies |
 | A pool's worker | Links, offers, orders that wait for it, reports that overtake its list |
 
-## What still takes no room before it allocates
+## What took no room before it allocated
 
-None of these has been seen to end a node.
+These were tried later, on six shared cores. "Many" is 24 shards, with threads for 16 cores.
 
-- A `Json.view()` takes a few times its text, or about 15 times for one very wide object. Each leader's thread may make one at once.
-- A pool's list counts in its room for its bytes, and not for the objects that it decodes to.
-- A live workflow's own state is bounded only by the heap's guard, which refuses new ones. Many that were accepted while small could each reach an approval with a long message later.
-- The rooms are separate, and their sum is more than the heap. No run filled several at once.
+| Place | Input | Heap | Result |
+| --- | --- | --- | --- |
+| A live workflow's own state | 4,000 that come to long approvals after they are accepted | 256 MiB | **The node died**, also after a restart. With [the fix](bugs/long-approvals.md) it held about 90 MB through two kills, and all were approved. |
+| `Json.view()`, on each leader's thread | 24 writes of one very wide object | 256 MiB, many | **The node died.** With [the fix](bugs/wide-objects.md), all completed. |
+| The objects of [a pool's lists](bugs/PC4.md) | 40 pools at once, each with one list of 99,000 open reads, or 25 of delayed ones | 256 MiB | It lived in all three runs, of which one had threads for 16 cores. |
+| The sum of the rooms | All of these at once, with both fixes | 256 MiB, many | **The node died**, and came back at its restart. |
+| | The same | 512 MiB or 1 GiB, many | It lived, completed the writes, and refused some new workflows. |
+
+## What stays
+
+- The rooms are separate, and their sum is more than the heap. No fix was tried, and there is no marked test. One budget for all would let stages wait for each other, and smaller shares would slow every large node.
+- Under 1 GiB, a very large value [sets its workflow aside](bugs/HE1.md#one-evaluation-by-itself), where the promise is that its step fails. The node lives, as the first row of all shows. To fail the step would make its result depend on which node leads.

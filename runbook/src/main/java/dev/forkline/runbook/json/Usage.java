@@ -181,10 +181,13 @@ public final class Usage {
       return reading.isSpent() ? null : tree;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      reading.wide.giveBack();
     }
   }
 
   private static final class Reading {
+    final WidePermit wide = new WidePermit();
     final TreeMaker maker;
     long sizeLeft;
 
@@ -247,6 +250,9 @@ public final class Usage {
       } else {
         reading.sizeLeft -= key.length();
         object.set(key, part.value(parser, text, reading));
+        if (reading.maker instanceof TreePacker) {
+          reading.wide.takeFor(object.size());
+        }
       }
       if (reading.isSpent()) {
         break;
