@@ -57,6 +57,20 @@ class RareAnswersTest {
     assertThat(answers).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, it cannot go on: why", "2, 'attempt 2 of a failed, and it is tried again: why'"})
+  void aWorkflowThatIsSetAsideHasNoFailedAttempt(int attempts, String shown) throws IOException {
+    String state =
+        "{'id': 'w', 'status': 'running', 'steps': [],"
+            + " 'retrying': {'step': 'a', 'attempts': "
+            + attempts
+            + ", 'reason': 'why'}}";
+    try (var node = new StandInNode(_ -> state)) {
+      assertThat(forkline("get", "w", "--address", node.address(), "--token", "t").out())
+          .contains(shown);
+    }
+  }
+
   @Test
   void aQuestionCannotAddLinesToARefusal() throws IOException {
     String state =

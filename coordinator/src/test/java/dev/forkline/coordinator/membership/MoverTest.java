@@ -1,12 +1,12 @@
 package dev.forkline.coordinator.membership;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.health.HealthMonitor;
+import dev.forkline.coordinator.metadata.LoneLog;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.MetadataReplica;
@@ -18,17 +18,13 @@ import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.replication.GroupStatus;
-import dev.forkline.replication.Log;
-import dev.forkline.replication.Machine;
 import dev.forkline.store.Archive;
 import dev.forkline.store.Retention;
 import dev.forkline.store.Stores;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -95,7 +91,7 @@ class MoverTest {
                   new LeadRequests(mesh, copy, null),
                   health,
                   mayLead::get)) {
-        leadAlone(group);
+        LoneLog.lead(group);
         copy.start();
         mover.start();
         awaitNotes(1);
@@ -111,21 +107,6 @@ class MoverTest {
     while (host.notes.size() < count) {
       Thread.sleep(10);
     }
-  }
-
-  /** Gives the group a log that commits each entry at once. */
-  private static void leadAlone(MetadataReplica group) {
-    var machine = new AtomicReference<Machine>();
-    Object log =
-        Proxy.newProxyInstance(
-            Log.class.getClassLoader(),
-            new Class<?>[] {Log.class},
-            (_, _, append) -> {
-              machine.get().apply(0, (byte[]) append[1]);
-              return completedFuture(0L);
-            });
-    machine.set(group.machine((Log) log));
-    machine.get().leading(1);
   }
 
   private static Contact contact(String id) {

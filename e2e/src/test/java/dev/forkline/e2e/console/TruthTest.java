@@ -15,6 +15,31 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TruthTest extends Stage {
   private static final Reply OK = new Reply(200, "{}");
 
+  /** Only a bug sets one aside, so the page's answers get what its leader would then add. */
+  @Test
+  void aWorkflowThatIsSetAsideHasNoFailedAttempt() throws Exception {
+    var over = new CompletableFuture<Reply>();
+    tool("look", "read", _ -> over.join());
+    runbook("r", "{'id': 'a', 'tool': 'look'}");
+    browser.evaluate(
+        """
+        void (JSON.parse = ((real) => (...text) => {
+          const value = real(...text);
+          const retrying = { step: "a", attempts: 0, reason: "it is set aside" };
+          return value?.id === "w" && value.status === "running" ? { ...value, retrying } : value;
+        })(JSON.parse)) ?? true""");
+    try {
+      workflows.submit("w", "r", json("{}"));
+      sees("Cannot go on");
+
+      visit("workflows/w");
+      sees("it is set aside", "The workflow cannot go on");
+      assertThat(browser.find("body").getText()).doesNotContain("Attempt 0", "tried again");
+    } finally {
+      over.complete(new Reply(200, "{}"));
+    }
+  }
+
   @Test
   void aHeldForEachSaysHowManyItemsHaveGoneAndItsHoldIsNotToolTime() throws Exception {
     var pages = new AtomicInteger();

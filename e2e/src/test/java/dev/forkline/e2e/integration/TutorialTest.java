@@ -1,17 +1,25 @@
 package dev.forkline.e2e.integration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
+import dev.forkline.runbook.Json;
 import dev.forkline.testkit.FreePorts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the tutorial's commands as the page has them, but for its ports. */
+/** Runs the commands of the tutorial and the README as the pages have them, but for their ports. */
 @Tag("long")
 class TutorialTest {
   /** Cleans up after a command that fails, which the page has no need to. */
@@ -40,6 +48,51 @@ class TutorialTest {
           .as("a guessed call in the timeline")
           .containsPattern("(?m)^who .* true +false +false$");
     }
+  }
+
+  /** The two commands before its runbook are the tutorial's demo, and these tests. */
+  @Test
+  void theReadmesRunbookPagesOnce(@TempDir Path directory) throws Exception {
+    String readme = Files.readString(Machine.ROOT.resolve("README.md"));
+    String page = readme.substring(readme.indexOf("```yaml"));
+    String commands =
+        blocks(page, "sh")
+            .replace("/tmp/forkline", directory.resolve("cluster").toString())
+            .replace("forkline up", "forkline up --port " + FreePorts.inARow(20));
+    var pages = new ConcurrentLinkedQueue<Json>();
+    try (var machine = new Machine(directory)) {
+      int port = serveTools(machine, pages::add);
+      machine.write("checkout.yaml", blocks(page, "yaml").replace("9000", "" + port));
+      Files.createSymbolicLink(directory.resolve("bin"), Machine.ROOT.resolve("bin"));
+      String script = "PATH=$PWD/bin:$PATH\n" + PRELUDE + commands + "forkline down\n";
+
+      machine.run(machine.command("bash", machine.write("readme.sh", script))).exits(0);
+    }
+
+    assertThat(pages)
+        .extracting(Json::tree)
+        .containsExactly(Json.parse("{\"service\":\"db\",\"reason\":\"slow\"}").tree());
+  }
+
+  /** Stands in for the reader's own, and returns its port. */
+  private static int serveTools(Machine machine, Consumer<Json> onPage) throws IOException {
+    byte[] reply = "{\"culprit\":\"db\",\"hits\":240,\"signature\":\"slow\"}".getBytes(UTF_8);
+    var tools = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    tools.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            byte[] args = exchange.getRequestBody().readAllBytes();
+            if (exchange.getRequestURI().getPath().equals("/page")) {
+              onPage.accept(Json.parse(args));
+            }
+            exchange.sendResponseHeaders(200, reply.length);
+            exchange.getResponseBody().write(reply);
+          }
+        });
+    tools.start();
+    machine.<AutoCloseable>own(() -> tools.stop(0));
+    return tools.getAddress().getPort();
   }
 
   private static String blocks(String page, String language) {

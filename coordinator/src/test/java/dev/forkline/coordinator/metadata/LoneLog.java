@@ -1,0 +1,27 @@
+package dev.forkline.coordinator.metadata;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.forkline.replication.Log;
+import dev.forkline.replication.Machine;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** A log that commits each entry at once. */
+public final class LoneLog {
+  private LoneLog() {}
+
+  public static void lead(MetadataReplica group) {
+    var machine = new AtomicReference<Machine>();
+    Object log =
+        Proxy.newProxyInstance(
+            Log.class.getClassLoader(),
+            new Class<?>[] {Log.class},
+            (_, _, append) -> {
+              machine.get().apply(0, (byte[]) append[1]);
+              return completedFuture(0L);
+            });
+    machine.set(group.machine((Log) log));
+    machine.get().leading(1);
+  }
+}
