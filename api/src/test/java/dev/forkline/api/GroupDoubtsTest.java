@@ -7,6 +7,8 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Several writes of one workflow are in doubt at once. */
 class GroupDoubtsTest {
@@ -101,6 +103,25 @@ class GroupDoubtsTest {
                 .path("doubts")
                 .findValuesAsText("n"))
         .containsExactly("1", "3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"doubts, wait: 1ms", "carried_doubts, approval: {message: Go on}"})
+  void eachDoubtOfOneForEachTellsOfItsOwnWrite(String field, String nextStep) {
+    run(
+        """
+        steps:
+          - {id: s, tool: flaky, for_each: [1, 2], args: {n: "${{ item }}"},
+             idempotency_key: "${{ item }}", idempotency_window: 1h, on_doubt: continue}
+          - {id: t, %s}
+        """
+            .formatted(nextStep));
+    Rig.until(() -> team.settled("w").path(field).size() == 2);
+    JsonNode doubts = team.settled("w").path(field);
+
+    assertThat(doubts.findValuesAsText("attempt")).containsExactly("1", "1001");
+    assertThat(doubts.findValuesAsText("n")).containsExactly("1", "2");
+    assertThat(doubts.findValuesAsText("idempotency_key")).hasSize(2).doesNotHaveDuplicates();
   }
 
   @Test

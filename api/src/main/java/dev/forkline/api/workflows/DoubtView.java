@@ -9,6 +9,7 @@ import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
@@ -59,7 +60,10 @@ record DoubtView(
       if (left != null) {
         return new Details(left.tool(), null, left.sending(), List.of());
       }
-      NextStep.Doubted member = memberOf(found, shown.step(), shown.index());
+      return of(memberOf(found, shown.step(), shown.index()));
+    }
+
+    static Details of(NextStep.@Nullable Doubted member) {
       return member == null
           ? NONE
           : new Details(member.tool(), member.args(), member.write(), member.neededOutput());
@@ -127,16 +131,20 @@ record DoubtView(
   static List<DoubtView> allLeft(
       Reply.Found left, Function<ShownDoubt, List<String>> neededBySharers) {
     var byStep = new HashMap<String, List<String>>(); // No key's text is known, so items are alike.
-    return shownBy(left).stream()
-        .map(
-            shown ->
-                of(
-                    left.submission().key(),
-                    shown,
-                    isHalted(shown.doubt(), left),
-                    byStep.computeIfAbsent(shown.step(), _ -> neededBySharers.apply(shown)),
-                    Details.of(left, shown)))
-        .toList();
+    List<ShownDoubt> doubts = shownBy(left);
+    // The items of a for_each have one step and no index, so only their order tells them apart.
+    List<NextStep.Doubted> writes = writesOf(left).toList();
+    var views = new ArrayList<DoubtView>();
+    for (ShownDoubt shown : doubts) {
+      views.add(
+          of(
+              left.submission().key(),
+              shown,
+              isHalted(shown.doubt(), left),
+              byStep.computeIfAbsent(shown.step(), _ -> neededBySharers.apply(shown)),
+              Details.of(writes.size() == doubts.size() ? writes.get(views.size()) : null)));
+    }
+    return views;
   }
 
   private static boolean isHalted(Doubt left, Reply.Found found) {
@@ -161,11 +169,14 @@ record DoubtView(
 
   static NextStep.@Nullable Doubted memberOf(
       Reply.Found found, String step, @Nullable Integer index) {
-    NextStep next = found.remarks().next();
-    return Stream.ofNullable(next == null ? null : next.doubts())
-        .flatMap(List::stream)
+    return writesOf(found)
         .filter(it -> it.step().equals(step) && Objects.equals(it.index(), index))
         .findFirst()
         .orElse(null);
+  }
+
+  private static Stream<NextStep.Doubted> writesOf(Reply.Found found) {
+    NextStep next = found.remarks().next();
+    return Stream.ofNullable(next == null ? null : next.doubts()).flatMap(List::stream);
   }
 }

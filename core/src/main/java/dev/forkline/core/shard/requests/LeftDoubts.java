@@ -7,7 +7,6 @@ import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.ShownDoubt;
-import dev.forkline.core.state.Store;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Runbook;
@@ -19,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** The doubts that have outlived an ended workflow's steps, as a person names them. */
+/** The doubts that have outlived a workflow's steps, as a person names them. */
 final class LeftDoubts {
   private record Place(int step, boolean hasAtOnce) {
     static final Place UNKNOWN = new Place(Integer.MAX_VALUE, false);
@@ -30,7 +29,7 @@ final class LeftDoubts {
   /** In written order, and then the notices. */
   static List<ShownDoubt> of(Context context, WorkflowKey key, List<WriteDriver> left) {
     Map<String, Place> places =
-        context.node.quarantine().surviving(key, () -> places(context.store, key), _ -> Map.of());
+        context.node.quarantine().surviving(key, () -> places(context, key), _ -> Map.of());
     Function<Doubt, Place> placeOf =
         doubt -> places.getOrDefault(doubt.write().step(), Place.UNKNOWN);
     return left.stream()
@@ -47,9 +46,9 @@ final class LeftDoubts {
     return new ShownDoubt(doubt.write().step(), index, doubt.onceCarriedOn(), 0);
   }
 
-  private static Map<String, Place> places(Store store, WorkflowKey key) {
-    Submission submission = store.submission(key);
-    Program program = submission == null ? null : store.program(submission.program());
+  private static Map<String, Place> places(Context context, WorkflowKey key) {
+    Submission submission = context.store.submission(key);
+    Program program = submission == null ? null : context.programOf(submission);
     if (program == null) {
       return Map.of();
     }
