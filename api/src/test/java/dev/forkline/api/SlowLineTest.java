@@ -80,6 +80,29 @@ class SlowLineTest {
   }
 
   @Test
+  void norDoesABurstOfSmallReads() throws IOException {
+    String commands =
+        "commands: {r: {effect: read, run: ['true']}, c: {effect: write, run: [echo]}}";
+    site.start(site.configure(line.getLocalPort(), commands));
+    Client team = site.team;
+    team.put("/tools/r", "{pool: site, command: r, effect: read}").expect(201);
+    team.put("/tools/t", "{pool: site, command: c, effect: write}").expect(201);
+    team.put("/runbooks/page", "steps: [{id: a, tool: t, on_doubt: continue}]").expect(201);
+    String sweep =
+        "steps: [{id: a, tool: r, for_each: %s, args: {n: '${{ item }}', q: %s}}]"
+            .formatted(IntStream.range(0, 100).boxed().toList(), "q".repeat(3_500));
+    team.put("/runbooks/sweep", sweep).expect(201);
+    for (int i = 0; i < 4; i++) {
+      team.put("/workflows/sweep" + i, "{'runbook': 'sweep'}").expect(201);
+    }
+    Rig.until(() -> carried.get() > 100_000);
+
+    team.put("/workflows/page", "{'runbook': 'page'}").expect(201);
+
+    assertThat(team.settled("page").at("/steps/0/status").asText()).isEqualTo("completed");
+  }
+
+  @Test
   void aWorkerWaitsAsLongForItsNextLinkAsItsLastOneTook() throws IOException {
     openingMillis = 3_000;
     site.start(site.configure(line.getLocalPort(), "commands: {c: {effect: read, run: [echo]}}"));

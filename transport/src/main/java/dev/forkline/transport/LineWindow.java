@@ -23,6 +23,7 @@ final class LineWindow {
   private long filledAtBytes;
   private long filledAtNanos;
   private long quickestNanos = Long.MAX_VALUE;
+  private volatile long freeBytes = Long.MAX_VALUE;
 
   /** Returns whether to ask for a receipt now. A full window asks again, since one can be lost. */
   boolean sent(int bytes, long nowNanos) {
@@ -34,6 +35,7 @@ final class LineWindow {
       filledAtBytes = sentBytes;
       filledAtNanos = nowNanos;
     }
+    noteWhatIsFree();
     return sentBytes - askedBytes >= LEAST_BYTES / 4 || roomBytes() == 0;
   }
 
@@ -52,6 +54,18 @@ final class LineWindow {
       windowBytes = Math.min(MOST_BYTES, windowBytes + bytes);
     }
     arrivedBytes += bytes;
+    noteWhatIsFree();
+  }
+
+  private void noteWhatIsFree() {
+    if (quickestNanos != Long.MAX_VALUE) {
+      freeBytes = windowBytes - (sentBytes - arrivedBytes);
+    }
+  }
+
+  /** What is left of the window. Only this may be called on any thread. */
+  long freeBytes() {
+    return freeBytes;
   }
 
   /** How much that can wait may be sent now. A line that passes no receipt has no window. */

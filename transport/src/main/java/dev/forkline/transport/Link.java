@@ -57,6 +57,13 @@ public interface Link {
     return false;
   }
 
+  /**
+   * Whether a slow line has all that it can carry soon, so that what can wait should be a parcel.
+   */
+  default boolean isBackedUp() {
+    return false;
+  }
+
   boolean isOpen();
 
   void close();

@@ -141,6 +141,11 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
+  public boolean isBackedUp() {
+    return window != null && backlogBytes.get() >= window.freeBytes();
+  }
+
+  @Override
   public boolean isOpen() {
     return open;
   }

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * The orders with large arguments that wait for one worker to have room. The worker knows nothing
- * of them yet, so this answers for it.
+ * The orders with large arguments that wait for one worker to have room, and the reads that wait
+ * for its line. The worker knows nothing of them yet, so this answers for it.
  */
 final class LargeOrders {
   /** Lower than for replies: nothing else stops a burst of orders that are sent plainly. */
@@ -64,7 +64,9 @@ final class LargeOrders {
   }
 
   private boolean offer(ToolCall call, ToWorker order, BooleanSupplier mayLeave) {
-    if (call.args().size() <= SMALL_ARGS_BYTES && call.tool().size() <= ByteBudget.SMALL_BYTES) {
+    boolean small =
+        call.args().size() <= SMALL_ARGS_BYTES && call.tool().size() <= ByteBudget.SMALL_BYTES;
+    if (small && !(order instanceof ToWorker.Read && link.isBackedUp())) {
       return false;
     }
     var entry = new Waiting(order, mayLeave);
@@ -76,7 +78,7 @@ final class LargeOrders {
           waiting.remove(call.id());
           waitingBytes.addAndGet(-bytes);
         };
-    link.send(new Parcel(call.line(), bytes, () -> entry.encode(link), onGone));
+    link.send(new Parcel(call.line(), small ? 0 : bytes, () -> entry.encode(link), onGone));
     return true;
   }
 
