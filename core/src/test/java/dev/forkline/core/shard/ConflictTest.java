@@ -401,4 +401,77 @@ class ConflictTest {
     two.reply("look", "1");
     assertThat(two.status("a")).isEqualTo(Status.COMPLETED);
   }
+
+  /** The read meets a refuted guess, which stays open for 4 s. */
+  private static Story pastItsTimeOutBesideACopy(String deadline, String fields) {
+    var hasty =
+        new Story(
+            """
+            %s
+            steps:
+              - {id: judge, tool: owners}
+              - {id: act, tool: page}
+              - {id: look, tool: logs, timeout: 1s, %s}
+            """
+                .formatted(deadline, fields));
+    hasty.submit("a");
+    hasty.guess("a", "look", "{}");
+    hasty.reply("judge", "1");
+    hasty.endWrite(Story.success("{}"));
+    for (int tick = 0; tick < 40; tick++) {
+      hasty.end(hasty.reads.getLast(), new Outcome.Rejected("HTTP 423", false));
+      hasty.pass(100);
+    }
+    return hasty;
+  }
+
+  @Test
+  void aCopyThatOutlastsItsStepsTimeOutCostsOnlyTries() {
+    Story hasty = pastItsTimeOutBesideACopy("", "retry_for: 1m");
+
+    hasty.end(hasty.readsOf("look").getFirst(), Story.success("1"));
+    hasty.pass(3_000);
+    hasty.reply("look", "2");
+
+    assertThat(hasty.status("a")).isEqualTo(Status.COMPLETED);
+    assertThat(hasty.get("a").steps().getLast().output()).hasToString("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', retry_for: 2s, FAILED", "deadline: 15s, on_error: continue, COMPLETED"})
+  void whichEndWithTheStepsTime(String deadline, String fields, Status status) {
+    assertThat(pastItsTimeOutBesideACopy(deadline, fields).status("a")).isEqualTo(status);
+  }
+
+  @Test
+  void aCopysRejectionFromBeforeAWriteSaysNothingOfTheReadAfterIt() {
+    Story refuted = besideARefutedGuess(false);
+
+    refuted.end(refuted.readsOf("look").get(1), new Outcome.Rejected("HTTP 423", false));
+    refuted.end(refuted.readsOf("look").getFirst(), new Outcome.Rejected("HTTP 404", false));
+    refuted.pass(1_000);
+    refuted.reply("look", "2");
+
+    assertThat(refuted.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "logs, '', true, RUNNING",
+    "logs, '', false, FAILED",
+    "health, '', true, FAILED",
+    "logs, on_error: continue, true, COMPLETED"
+  })
+  void a409MayBeForAnEarlyReadThatAnEndedRunHasLeft(
+      String tool, String fields, boolean conflict, Status status) {
+    var next =
+        new Story(
+            "steps: [{id: judge, tool: owners}, {id: look, tool: %s, %s}]".formatted(tool, fields));
+    next.submit("a");
+    next.reply("judge", "1");
+
+    next.end(next.reads.getLast(), new Outcome.Rejected("a copy", conflict));
+
+    assertThat(next.status("a")).isEqualTo(status);
+  }
 }

@@ -428,10 +428,21 @@ public final class ReadCall implements Outlook.Call {
       attempts.mayHaveUnseenCopyUntil(awaitsCopyUntil(lostAt));
     }
     long lastNewsAt = rejected.sentAt - NEWS_OF_GUESSES_MILLIS;
-    if (conflict && context.node.gate().hadGuessesSince(target(), lastNewsAt)) {
+    if (conflict
+        && (mayMeetAnotherRunsEarlyRead()
+            || context.node.gate().hadGuessesSince(target(), lastNewsAt))) {
       attempts.mayHaveGuessedCopyUntil(awaitsGuessUntil(now));
     }
     return attempts.mayBeForACopy(rejected, conflict);
+  }
+
+  /**
+   * A run that has failed or been cancelled leaves its early reads at their tools, and no gate
+   * counts those as guesses. An optional step holds up the next ones for that only in a resume.
+   */
+  private boolean mayMeetAnotherRunsEarlyRead() {
+    return reads.isReadEarlyInItsMode(step)
+        && (reads.isResumed() || (step.index() > 0 && !isOptional()));
   }
 
   /** A lost copy runs on past the step's own time-out, just as an abandoned attempt does. */
@@ -552,11 +563,21 @@ public final class ReadCall implements Outlook.Call {
     if (suspect == null || retired || result != null) {
       return;
     }
-    switch (suspect.judge(step, limits, context.now())) {
+    SuspectRejection judged = suspect;
+    switch (judged.judge(step, limits, context.now())) {
       case WAIT -> {}
       case SEND_AGAIN -> suspect = null;
+      case OUTLASTED -> {
+        suspect = null;
+        if (hasTimeToAskAgain()) {
+          onFailed(judged.asTimedOut(context.now()), limits.timeoutReason(), null);
+        } else {
+          end(judged.result());
+        }
+        reads.wake();
+      }
       case STANDS -> {
-        end(suspect.result());
+        end(judged.result());
         reads.wake();
       }
     }

@@ -24,6 +24,14 @@ final class RequestCopies {
     }
   }
 
+  /** Of an attempt that was sent then, after that barrier. */
+  private record Rejection(long sentAt, int after) {
+    /** Whether the tool's answer may have changed since, for all that this call may assume. */
+    boolean isTooOldFor(ReadCall call) {
+      return after < call.version().after() || sentAt < call.freshFrom();
+    }
+  }
+
   /** Lasts for as long as any attempt at one request is open. */
   private static final class Overlap {
     private final Request request;
@@ -32,8 +40,8 @@ final class RequestCopies {
     /** How many have ended that the tool may have worked on. */
     private int taken;
 
-    /** How many it has rejected, other than with a 409. */
-    private int rejected;
+    /** Those that it has rejected, other than with a 409. */
+    private final List<Rejection> rejected = new ArrayList<>(0);
 
     Overlap(Request request) {
       this.request = request;
@@ -49,12 +57,17 @@ final class RequestCopies {
     private Visit(Overlap overlap) {
       this.overlap = overlap;
       takenBefore = overlap.taken;
-      rejectedBefore = overlap.rejected;
+      rejectedBefore = overlap.rejected.size();
     }
 
-    /** Copies that were rejected alike excuse nothing, so a bad request is not sent again. */
-    boolean isExcused(boolean conflict) {
-      return overlap.taken > takenBefore || (conflict && overlap.rejected > rejectedBefore);
+    /**
+     * A rejected copy whose answer holds for this call excuses only a 409, so a bad request is not
+     * sent again.
+     */
+    boolean isExcused(ReadCall call, boolean conflict) {
+      return overlap.taken > takenBefore
+          || overlap.rejected.subList(rejectedBefore, overlap.rejected.size()).stream()
+              .anyMatch(copy -> conflict || copy.isTooOldFor(call));
     }
   }
 
@@ -70,7 +83,9 @@ final class RequestCopies {
     Overlap overlap = requireNonNull(ended.visit).overlap;
     overlap.open.remove(ended);
     if (outcome instanceof Outcome.Rejected(_, boolean conflict)) {
-      overlap.rejected += conflict ? 0 : 1;
+      if (!conflict) {
+        overlap.rejected.add(new Rejection(ended.sentAt, ended.call.version().after()));
+      }
     } else if (!ended.lost) {
       overlap.taken++;
     }

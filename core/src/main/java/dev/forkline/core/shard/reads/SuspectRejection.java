@@ -15,6 +15,10 @@ final class SuspectRejection {
   enum Verdict {
     WAIT,
     SEND_AGAIN,
+
+    /** The step has waited for as long as it may, and a copy is still open. */
+    OUTLASTED,
+
     STANDS
   }
 
@@ -33,6 +37,12 @@ final class SuspectRejection {
     return ReadResult.of(rejected, null, outcome.reason());
   }
 
+  /** The attempt, as the one that the serial run would have waited for in vain until now. */
+  ReadAttempt asTimedOut(long now) {
+    rejected.tookMillis = now - rejected.sentAt;
+    return rejected;
+  }
+
   Verdict judge(Step step, CallLimits limits, long now) {
     if (rejected.sentAt < rejected.call.freshFrom()) {
       return Verdict.SEND_AGAIN;
@@ -41,13 +51,14 @@ final class SuspectRejection {
     if (copy == null) {
       boolean excused =
           (awaited != null && awaited.lost)
-              || (rejected.visit != null && rejected.visit.isExcused(outcome.conflict()));
+              || (rejected.visit != null
+                  && rejected.visit.isExcused(rejected.call, outcome.conflict()));
       return excused ? Verdict.SEND_AGAIN : Verdict.STANDS;
     }
     awaited = copy;
     long until = rejected.call.isInTurn() ? patientUntil(copy, step, limits) : Alarms.NEVER;
     if (now >= until) {
-      return Verdict.STANDS;
+      return Verdict.OUTLASTED;
     }
     reads.wakeAt(Math.min(until, now + Backoff.RECHECK_MILLIS)); // An unwanted copy wakes nobody.
     return Verdict.WAIT;

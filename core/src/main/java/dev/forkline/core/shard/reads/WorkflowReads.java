@@ -238,6 +238,14 @@ public final class WorkflowReads {
     return Ordering.mayStartEarly(prefix::tool, step) && context.hasFormat(Formats.FOURTH);
   }
 
+  boolean isReadEarlyInItsMode(Step step) {
+    return prefix.submission().mode() != Mode.SERIAL && mayStartEarly(step);
+  }
+
+  boolean isResumed() {
+    return prefix.submission().resumedFrom() != null;
+  }
+
   void watchPaused(Version version) {
     if (paused == null) {
       paused = new PausedVersions(this, context);
