@@ -367,6 +367,7 @@ class CallerTest {
   @Test
   void norIsAJobsEarlySubmit() throws Exception {
     assertThat(earlyJobThatRedirectsTo("/a")).isEqualTo(Outcome.awaitingItsTurn());
+    assertThat(earlyJobThatRedirectsTo("/jobs/latest")).isEqualTo(Outcome.awaitingItsTurn());
     assertThat(earlyJobThatRedirectsTo("/jobs/find?q=a")).isEqualTo(Outcome.awaitingItsTurn());
   }
 
@@ -397,7 +398,7 @@ class CallerTest {
             server.url(),
             "timeout: 10m",
             """
-            job: {id: body.id, done: 'true', every: 100ms, fetch: {path: '/results/${{ job_id }}'}, poll: {path: '/jobs/${{ job_id }}', query: {form: json}}}""");
+            job: {id: body.id, done: 'true', every: 100ms, fetch: {path: '/results/${{ job_id }}/all'}, poll: {path: '/jobs/${{ job_id }}', query: {form: json}}}""");
     var ended = new CompletableFuture<Outcome>();
 
     caller(Map.of())

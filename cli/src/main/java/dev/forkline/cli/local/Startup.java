@@ -68,8 +68,9 @@ final class Startup {
     String token = new ClusterTokens(nodes.getFirst().config().token()).presented();
     List<Cluster> views =
         apis.stream().map(api -> new Cluster(List.of(api), token, Duration.ZERO, null)).toList();
-    try {
-      await(views, patience);
+    // Any one of them may have been removed from the cluster.
+    try (var any = new Cluster(apis, token, Duration.ZERO, null)) {
+      await(views, any, patience);
       awaitBalance(views.getFirst());
     } finally {
       views.forEach(Cluster::close);
@@ -79,13 +80,13 @@ final class Startup {
     }
   }
 
-  private void await(List<Cluster> views, Duration patience)
+  private void await(List<Cluster> views, Cluster any, Duration patience)
       throws IOException, InterruptedException {
     long progressAt = System.nanoTime();
     while (true) {
       startMissing();
       int joinedBefore = joined.size();
-      String unenrolled = enrolment.advance(views.getFirst());
+      String unenrolled = enrolment.advance(any);
       String obstacle = obstacle(views, unenrolled);
       if (obstacle == null) {
         return;

@@ -11,37 +11,41 @@ import dev.forkline.runbook.tool.RequestBuilder;
 import dev.forkline.runbook.tool.RequestException;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The targets by which a tool's polls, fetches and cancels name one job. */
 final class JobAddresses {
   private static final String ANY_ID = "7301946582";
 
+  /** No answer may depend on a real one. */
+  private static final String ANY_SECRET = "secret";
+
+  /** With a digit, unlike a name such as "latest". */
+  private static final String ID = "[^/?&\\d]*+\\d[^/?&]*+";
+
   private JobAddresses() {}
 
-  static boolean include(
-      String target,
-      Tool tool,
-      Dialect dialect,
-      Json args,
-      Function<String, @Nullable String> secrets) {
+  static boolean include(String target, Tool tool, Dialect dialect, Json args) {
     Job job = requireNonNull(tool.endpoint().job());
     return Stream.of(job.poll(), job.fetch(), job.cancel())
         .filter(Objects::nonNull)
-        .map(request -> targetOf(tool.through(request), dialect, args, secrets))
-        .flatMap(model -> Stream.of(model, model.replaceFirst("\\?.*", "")))
+        .map(request -> targetOf(tool.through(request), dialect, args))
+        .flatMap(
+            model ->
+                Stream.of(
+                    model,
+                    model.replaceFirst("\\?.*", ""),
+                    model.replaceFirst(ANY_ID + "/.*", ANY_ID)))
         .anyMatch(model -> fits(target, model));
   }
 
   /** Empty if it needs a real id. */
-  private static String targetOf(
-      Tool request, Dialect dialect, Json args, Function<String, @Nullable String> secrets) {
+  private static String targetOf(Tool request, Dialect dialect, Json args) {
     try {
-      return RequestBuilder.build(request, dialect, args, null, TextNode.valueOf(ANY_ID), secrets)
+      return RequestBuilder.build(
+              request, dialect, args, null, TextNode.valueOf(ANY_ID), _ -> ANY_SECRET)
           .target();
     } catch (RequestException e) {
       return "";
@@ -53,6 +57,6 @@ final class JobAddresses {
         && target.matches(
             Arrays.stream(model.split(ANY_ID, -1))
                 .map(Pattern::quote)
-                .collect(Collectors.joining("[^/?&]+")));
+                .collect(Collectors.joining(ID)));
   }
 }
