@@ -27,7 +27,9 @@ final class ProcessSession {
 
   private static final int KEPT_ERROR_BYTES = 2 << 10;
   private static final long LAST_WORDS_MILLIS = 200;
-  private static final long KILLING_MILLIS = 3_000;
+
+  /** Well within the 2 s for which a leader awaits the report of a time-out. */
+  private static final long KILLING_MILLIS = 500;
 
   final KeptPipes pipes;
 
