@@ -4,11 +4,13 @@
 
 **Cause.** A receipt stays for up to 8 minutes after its window. Once the time had been set back, it lay in the future, and covered every claim until then.
 
-**Fix.** A receipt from over 10 s ahead is of unknown age. The next write is not sent or shared, and a person is asked.
-We did not take the key for free. A backup from clocks that ran fast gives the same receipt, and its window may still be open.
+**Fix.** A receipt from over 10 s ahead is of unknown age. Its key is free if its window had closed by the time that this node saved in its last run, or if a whole window has passed since this leader began. Otherwise the next write is not sent or shared, and a person is asked.
+We did not take every such key for free. A backup from clocks that ran fast gives the same receipt, and its window may still be open.
 
-**Test.** `StretchedTimesTest.aReceiptFromALeadThatWasEndedSwallowsNoPage`, seen failing. The tester's case wants three pages with nobody asked, and so still fails.
+**What failed.** The first fix always asked, so the tester's case still paged once for three incidents. So did the leader's own age alone, since the next incident came within a window of the restart.
+
+**Test.** `StretchedTimesTest.aReceiptFromALeadThatWasEndedSwallowsNoPage`, seen failing, and `nobodyIsAskedIfAWholeWindowHasPassedBeforeOrSince`. The tester's case now passes, with one replica and with three.
 
 **What is left.** If nobody uses such a key until the time has caught up, it holds once more for its window. The manual's steps now leave only those that are kept longer, as after a resolve.
 
-**Cost.** One doubt for each such key.
+**Cost.** One doubt for each key that neither rule frees.

@@ -243,6 +243,11 @@ public final class ClusterClock {
     recalled = millis;
   }
 
+  /** That time, or 0. It lies ahead if a lead has since been ended. */
+  public synchronized long reachedBeforeStart() {
+    return recalled == null ? 0 : recalled;
+  }
+
   /**
    * Takes what the wall clocks say now, which counts only for a tie.
    *

@@ -282,7 +282,8 @@ final class LeaderShell {
             this::post,
             crashes.quarantine,
             definitions,
-            node.clock()::leadOverWallsMillis);
+            node.clock()::leadOverWallsMillis,
+            node.clock().reachedBeforeStart());
     leader = Leader.askingFirst(seat, store, surroundings, tick(), this::perform);
     time.counted.onLoaded();
     takeCensus();

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param sharedReads null on a node that shares no reads
  * @param post queues an event for this leader, from any thread, and never delivers it re-entrantly
  * @param clockLeadMillis how far the cluster's time, which never goes back, is past the time of day
+ * @param reachedBeforeStart a time that the cluster had reached before this node started, or 0
  */
 public record NodePorts(
     Catalog catalog,
@@ -30,7 +31,8 @@ public record NodePorts(
     Consumer<Event> post,
     Quarantine quarantine,
     ProgramRoom programs,
-    LongSupplier clockLeadMillis) {
+    LongSupplier clockLeadMillis,
+    long reachedBeforeStart) {
   /** A node with room for any definitions. */
   public NodePorts(
       Catalog catalog,
@@ -53,7 +55,8 @@ public record NodePorts(
         post,
         quarantine,
         ProgramRoom.BOUNDLESS,
-        () -> 0);
+        () -> 0,
+        0);
   }
 
   /** A node on which work takes no time. */
@@ -91,7 +94,8 @@ public record NodePorts(
         post,
         quarantine,
         programs,
-        clockLeadMillis);
+        clockLeadMillis,
+        reachedBeforeStart);
   }
 
   /** A node that parks the workflows which make its leaders throw. */
@@ -107,10 +111,11 @@ public record NodePorts(
         post,
         known,
         programs,
-        clockLeadMillis);
+        clockLeadMillis,
+        reachedBeforeStart);
   }
 
-  public NodePorts leadingWallClocksBy(LongSupplier millis) {
+  public NodePorts leadingWallClocksBy(LongSupplier millis, long reached) {
     return new NodePorts(
         catalog,
         workers,
@@ -122,6 +127,7 @@ public record NodePorts(
         post,
         quarantine,
         programs,
-        millis);
+        millis,
+        reached);
   }
 }

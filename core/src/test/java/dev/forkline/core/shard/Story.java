@@ -93,6 +93,9 @@ final class Story {
   /** How far the cluster's time is past the time of day. */
   long clockLead;
 
+  /** The time that the next leader's node has saved in an earlier run. */
+  long reachedBeforeStart;
+
   final StoryTime time = new StoryTime();
 
   /** The node's, so it outlasts each leader. */
@@ -161,7 +164,7 @@ final class Story {
     node =
         node.sharingThrough(sharedReads)
             .suspecting(quarantine)
-            .leadingWallClocksBy(() -> clockLead);
+            .leadingWallClocksBy(() -> clockLead, reachedBeforeStart);
     return new Leader(new ShardTerm(0, 1, ++term, skewMillis), store, node, now);
   }
 

@@ -6,11 +6,12 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A coordinator's fault must not lengthen a window, or a time that is spared. */
 class StretchedTimesTest {
-  @Test
-  void aReceiptFromALeadThatWasEndedSwallowsNoPage() {
+  private static Story withAReceiptFromALeadThatWasEnded(long afterMillis) {
     var story =
         new Story("steps: [{id: w, tool: page, idempotency_key: k, idempotency_window: 3s}]");
     story.pass(3_600_000);
@@ -18,8 +19,30 @@ class StretchedTimesTest {
     var write = story.writes.getLast();
     story.report(
         new FromWorker.WriteEnded(write.call().id(), write.write(), Story.success("{}"), 1));
+    story.reachedBeforeStart = story.now() + afterMillis;
     story.passUnnoticed(-3_500_000);
     story.failOver();
+    return story;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 0", "0, 3000"})
+  void nobodyIsAskedIfAWholeWindowHasPassedBeforeOrSince(long beforeMillis, long sinceMillis) {
+    Story story = withAReceiptFromALeadThatWasEnded(beforeMillis);
+    story.pass(sinceMillis);
+
+    story.submit("b");
+    story.endWrite(Story.success("{}"));
+    story.submit("c");
+
+    assertThat(story.writes).hasSize(2);
+    assertThat(story.get("c").steps().getFirst().sharedFrom()).isEqualTo("b");
+  }
+
+  @Test
+  void aReceiptFromALeadThatWasEndedSwallowsNoPage() {
+    Story story = withAReceiptFromALeadThatWasEnded(2999);
+    story.pass(2999);
 
     story.submit("b");
     story.pass(2000);

@@ -157,6 +157,22 @@ public final class KeyLocks {
     return receipt.at() - SET_BACK_MILLIS > context.now();
   }
 
+  /**
+   * Whether a key of unknown age is over all the same: its window had closed before the time was
+   * set back, or a whole one has passed since this leader began.
+   */
+  private boolean isOverAtAnyAge(KeyMessage.Claim claim, SharedKey key) {
+    if (key.receipt() == null || !isOfUnknownAge(key.receipt()) || claim.restoredAt() != null) {
+      return false;
+    }
+    long began = requireNonNullElse(claim.since(), context.now());
+    long skew = context.seat.skewMillis();
+    boolean hadClosed = key.expiresAt() + skew <= context.node.reachedBeforeStart();
+    long overAt = context.seatedAt() + (hadClosed ? 0 : key.windowMillis() + skew);
+    // A wait that is dated ahead too may have begun within the window.
+    return began >= overAt && began - SET_BACK_MILLIS <= context.now();
+  }
+
   /** However long it then took to get here, as when a leader that knew of it was lost. */
   private static boolean wasMadeWithin(KeyMessage.Claim claim, SharedKey key) {
     return claim.since() != null
@@ -313,10 +329,13 @@ public final class KeyLocks {
 
     void claim(KeyMessage.Claim claim, OlderKeys.@Nullable Findings findings) {
       WriteId claimant = claim.claimant();
+      boolean over = key != null && isOverAtAnyAge(claim, key);
       // The holder's shard timed the window, on its own clock.
       boolean free = key == null || context.now() - context.seat.skewMillis() >= key.expiresAt();
+      free |= over;
       boolean covered =
           key != null
+              && !over
               && key.receipt() != null
               && (wasMadeWithin(claim, key) || context.now() < key.expiresAt());
       if (claim.former() != null && (key == null || !key.isOlder() || (free && !covered))) {
