@@ -8,6 +8,7 @@ import dev.forkline.cli.remote.CommandInputs;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.client.Workflows;
+import dev.forkline.core.state.WriteId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -154,10 +155,15 @@ public final class ResolveCommand extends WorkflowCommand {
 
   /**
    * While a workflow lives, only the doubts of a group name their own tools. One that has ended may
-   * have left doubts of which no step tells.
+   * have left doubts of which no step tells, unless it has failed: its writes are then among its
+   * steps, and without any it has one notice at most.
    */
   private static boolean mayHaveSiblings(JsonNode doubt, JsonNode state) {
-    return doubt.has("tool") || Workflows.hasEnded(state);
+    if (!Workflows.hasEnded(state)) {
+      return doubt.has("tool");
+    }
+    return !state.path("status").asText().equals("failed")
+        || !doubt.path("step").asText().startsWith(WriteId.NOTICE_PREFIX);
   }
 
   /** A missing node if it has been deleted. */

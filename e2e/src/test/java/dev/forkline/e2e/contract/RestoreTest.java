@@ -155,6 +155,27 @@ class RestoreTest {
     assertThat(act.calls()).isEmpty();
   }
 
+  @Test
+  void theNoticeOfAWorkflowThatFailedBeforeAnyWriteNeedsNoStep() throws IOException {
+    LocalCluster old = start();
+    old.forkline("apply", Files.writeString(directory.resolve("all.yaml"), definitions())).exits(0);
+    culprit.answers(Reply.status(400));
+    old.forkline("hold", "cluster", "--reason", "so that nothing is sent").exits(0);
+    old.api().put("/workflows/broken", json("{runbook: 'noticed'}")).isCreated();
+    new Workflow(old.api(), "broken").ends("failed");
+    Path backup = directory.resolve("backup.zip");
+    old.forkline("backup", backup).exits(0);
+    old.down();
+
+    LocalCluster restored = start("--restore", backup);
+    restored.forkline("release", "cluster").exits(0);
+    var broken = new Workflow(restored.api(), "broken");
+    Patience.await("the notice asks").until(() -> broken.state().has("in_doubt"));
+    restored.forkline("resolve", "broken", "--not-applied").exits(0);
+
+    assertThat(act.awaitCalls(1)).hasSize(1);
+  }
+
   private void assertTokensWaitForAPerson(LocalCluster restored) {
     assertThat(List.of(whoAmI(restored, "kept"), whoAmI(restored, "leaked"))).containsOnly(503);
     assertThat(restored.forkline("release", "cluster").exits(1)).contains("token keep");
