@@ -36,4 +36,16 @@ The README's ids match the marks, though no marked test shows UC4's joined text.
 7. **The changelog has the row on sorted loops twice**, and the first gives the old advice. The row on `split` gives that too, though such a resend is now compared.
 8. **Two additions to the API** are close to features: a member's `waits_for` and `reason`, and a control's `by_cluster`. Each mends a listed bug of the console.
 
-Since then, a write's excuse ends after its minute, and both excuses of the fault rig need the tools to be slow throughout. Nobody else has read those changes, and the two have no test. The changelog and KN12's verdict are mended, and the unshown writes are a known issue. The rest stands.
+Since then, a write's excuse ends after its minute, and both excuses of the fault rig need the tools to be slow throughout. The changelog and KN12's verdict are mended, and the unshown writes are a known issue. The rest stands.
+
+## The three narrowed excuses, read again
+
+Another model, which wrote none of them, read 89de24ba. It tried the fault rig's two on doctored records, and only read the simulator's. All three are stricter than they were, and none is yet as strict as its promise. No test pins the narrowing.
+
+| Excuse | What is met | What is not |
+| --- | --- | --- |
+| `RetryRules` | A throttled write gets one minute, and no more. | Any guess in the run still earns it, at any server and however long ago. So does a write whose deadline cuts that minute short. Once anything has been guessed, no failure of a read is charged at all, though the manual gives a minute. |
+| `followsALostFailure` | One slow probe is no longer enough. | It sums probes whose spans overlap, since each lasts a second past its answer. Ten probes of 0.5 s, within 7 s, passed for 15 s. It still asks for no lost leader and no unanswered read: that record had no fault but the probes. |
+| `mayBothHaveWaitedUnread` | Objection 3. A copy that arrives after the slow spell is no longer excused. | A resend after a 429 is excused, and so is one in a spell of 1.5 s, though the reason is a time-out of 3 s. |
+
+The last can also fail a right cluster. It wants one probe to cover both the cancel and the copy, so two that overlap excuse nothing. Joining probes into spells would mend that, and the sum.

@@ -8,4 +8,5 @@ Found by a tester of the core.
 - **Not chosen.** To name reads by less of the definition. Workers, older leaders and the log of retries all know the present names.
 - **A slip.** At first the step looked only at its first item's call, and so kept later ones that could never be sent again. The test's `timeout` row caught that, and seed 1677 hung until it was mended.
 - **Tests.** The last two of `CurrentDefinitionTest`.
+- **With the fix taken out.** Both tests fail. So does the `timeout` row with only the slip put back.
 - **What stays.** Any other change still starts the step's calls again, so a mended `url` helps at once. A new leader adopts no call that was sent under the old name, and makes it again.

@@ -6,4 +6,5 @@ A known issue of the [work that is set aside](../set-aside/passing-shards-on.md)
 - **Cause.** Leases lapse together, and one reading was enough against a peer's older word that it had one.
 - **Fix.** The node must be alone without a lease for 2 s.
 - **Test.** `LeaseLapseTest`, of the rule alone.
+- **With the fix taken out.** Both tests fail without the 2 s. None runs the monitor that calls the rule.
 - **Cost.** A node that really has no lease keeps its shards 2 s longer, unless the others take them.

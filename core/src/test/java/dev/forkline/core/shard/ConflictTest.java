@@ -157,6 +157,22 @@ class ConflictTest {
     assertTheNextReplyCounts();
   }
 
+  @Test
+  void norDoThoseUseUpItsRetryTime() {
+    var patient = new Story("steps: [{id: look, tool: logs, timeout: 30s}]");
+    patient.submit("a");
+    patient.on(new Event.WorkerLost(Story.WORKER));
+    for (int second = 0; second < 10; second++) { // Twice its tool's retry_for.
+      patient.end(patient.reads.getLast(), new Outcome.Rejected("HTTP 400", false));
+      patient.pass(1_000);
+    }
+    patient.pass(15_000);
+
+    patient.end(patient.reads.getLast(), Story.success("1"));
+
+    assertThat(patient.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void norOneForACopyThatWasLostWithBothItsWorkerAndItsLeader(boolean conflict) {
