@@ -30,6 +30,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -410,6 +411,32 @@ class CallerTest {
             _ -> {},
             ended::complete);
     return ended.get();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"429", "503"})
+  void troubleAfterASubmitsRedirectStartsNoSecondJob(int status) throws Exception {
+    var statuses = new ConcurrentLinkedQueue<>(List.of(303, status, 200, 200));
+    server.script = request -> request.reply(statuses.remove(), "{\"id\": 1}", "Location: /a");
+    Json tool =
+        StandInLeader.tool(
+            "read",
+            server.url(),
+            "timeout: 10m",
+            "job: {id: body.id, done: 'true', every: 10ms, poll: {path: '/${{ job_id }}'}}");
+    var ended = new CompletableFuture<Outcome>();
+
+    caller(Map.of())
+        .read(
+            call(tool, null),
+            SEND_BY,
+            ReplyRoom.unlimited(),
+            new CompletableFuture<>(),
+            _ -> {},
+            ended::complete);
+
+    assertThat(ended.get()).isInstanceOf(Outcome.Succeeded.class);
+    assertThat(server.seen).hasSize(4).filteredOn(it -> it.line().startsWith("POST")).hasSize(1);
   }
 
   @Test

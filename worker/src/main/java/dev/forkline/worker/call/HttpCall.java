@@ -58,6 +58,9 @@ final class HttpCall {
   /** Whether those have led to something else than the page, such as a place to sign in. */
   private boolean ledAstray;
 
+  /** Whether a submit has started its job, so that only the request after its 303 may repeat. */
+  private boolean jobExists;
+
   private boolean timedOut;
 
   HttpCall(
@@ -113,7 +116,10 @@ final class HttpCall {
     signer.heard(ending);
     // Only a reply leaves this thread, so a late one cannot overtake its time-out.
     if (!(ending instanceof RequestEnding.Replied reply)) {
-      report.accept(paging.verdicts().of(ending));
+      Outcome failure = paging.verdicts().of(ending);
+      if (!jobExists || timedOut || !sendsAgain(request, failure)) {
+        report.accept(failure);
+      }
       return;
     }
     Consumer<Outcome> told =
@@ -124,7 +130,7 @@ final class HttpCall {
     ReplyRoom room = first.room();
     Executor reading = CallThreads.forReply(reply, room.line(), thread);
     // Only a redirect has an effect, since a tool with pages is never read inline.
-    if (reading.equals(INLINE) && !Redirects.STATUSES.contains(reply.status())) {
+    if (reading.equals(INLINE) && !jobExists && !Redirects.STATUSES.contains(reply.status())) {
       Outcome quick = CallThreads.ifQuick(() -> requireNonNull(read(request, reply)));
       if (quick != null && (quick.bytes() <= ByteBudget.SMALL_BYTES || room.isAmple())) {
         told.accept(quick);
@@ -197,19 +203,22 @@ final class HttpCall {
     if (pages != null && outcome instanceof Outcome.Succeeded page) {
       return turnPage(request, paging.after(reply, page.output(), pages));
     }
-    if (paging.pages() > 0 && outcome instanceof Outcome.NotApplied wait) {
-      // To start again from the first page would meet the same limit at the same page.
-      long pause = Math.max(wait.retryAfterMillis(), MIN_PAUSE_MILLIS);
-      if (http.now() + pause < first.dueAt()) {
-        askedToWait.accept(wait.retryAfterMillis());
-        send(
-            request,
-            Long.MAX_VALUE,
-            CompletableFuture.delayedExecutor(pause, MILLISECONDS, INLINE));
-        return null;
-      }
+    return sendsAgain(request, outcome) ? null : outcome;
+  }
+
+  /** To start afresh would meet the same limit at the same page, or start a second job. */
+  private boolean sendsAgain(ToolRequest request, Outcome outcome) {
+    boolean mayPass =
+        outcome instanceof Outcome.NotApplied
+            ? jobExists || paging.pages() > 0
+            : jobExists && outcome instanceof Outcome.Unknown;
+    long pause = Math.max(outcome.retryAfterMillis(), MIN_PAUSE_MILLIS);
+    if (!mayPass || http.now() + pause >= first.dueAt()) {
+      return false;
     }
-    return outcome;
+    askedToWait.accept(outcome.retryAfterMillis());
+    send(request, Long.MAX_VALUE, CompletableFuture.delayedExecutor(pause, MILLISECONDS, INLINE));
+    return true;
   }
 
   private @Nullable Outcome redirect(ToolRequest request, int status, String location) {
@@ -221,6 +230,7 @@ final class HttpCall {
       if (redirects.mustAwaitItsTurn(request, status, there)) {
         return Outcome.awaitingItsTurn();
       }
+      jobExists |= status == 303 && redirects.submits();
       ledAstray |= paging.pages() > 0 && !Redirects.asksForTheSame(there, request);
       send(there, Long.MAX_VALUE, INLINE);
       return null;

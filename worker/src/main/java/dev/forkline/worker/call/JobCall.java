@@ -178,7 +178,8 @@ final class JobCall implements JobMachine.Shell {
                   new Redirects(
                       request == JobRequest.CANCEL ? id.asText() : null,
                       request == JobRequest.SUBMIT && call.isEarly() && !tool.isUncached(),
-                      target -> JobAddresses.include(target, tool, dialect, args)),
+                      target -> JobAddresses.include(target, tool, dialect, args),
+                      request == JobRequest.SUBMIT),
                   request == JobRequest.FETCH ? Verdicts::fetched : this::read,
                   askedToWait,
                   sendBy,

@@ -18,8 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param cancelledJob the id of the job that the request cancels, or null if it only reads
  * @param shunsCaches whether the request is early, and its tool may be behind a cache
  * @param namesAJob whether a target is that of one job, which no later submit is led to
+ * @param submits whether the request starts a job, which a 303 says that it has done
  */
-record Redirects(@Nullable String cancelledJob, boolean shunsCaches, Predicate<String> namesAJob) {
+record Redirects(
+    @Nullable String cancelledJob,
+    boolean shunsCaches,
+    Predicate<String> namesAJob,
+    boolean submits) {
   static final Set<Integer> STATUSES = Set.of(301, 302, 303, 307, 308);
 
   /**
