@@ -128,4 +128,28 @@ class RefutedJobTest {
     assertTheLastJobCompletesIt(edited);
     assertThat(edited.reads).hasSize(1);
   }
+
+  /** No planner's alarm wakes it. */
+  private static Story editedAtRest(String field, String value) {
+    var edited = new Story("steps: [{id: search, tool: search}]");
+    edited.stage.planning = false;
+    edited.submit("w");
+    edited.pass(2_500);
+    edited.stage.redefine("search", field, value);
+    edited.pass(1_000);
+    return edited;
+  }
+
+  @Test
+  void aNewRequestReplacesAJobThoughNothingElseHappens() {
+    assertOnlyTheSecondJobRunsOn(editedAtRest("url", "http://127.0.0.1/mended"));
+  }
+
+  @Test
+  void aNewTimeOutAloneLetsItFinish() {
+    Story edited = editedAtRest("timeout", "9m");
+
+    assertTheLastJobCompletesIt(edited);
+    assertThat(edited.reads).hasSize(1);
+  }
 }

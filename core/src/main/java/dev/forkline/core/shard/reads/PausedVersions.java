@@ -1,5 +1,7 @@
 package dev.forkline.core.shard.reads;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Context;
@@ -7,8 +9,9 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Wakes a workflow when the tool of one of its paused reads has changed. That may end the pause,
- * and nothing else need happen for minutes. A look here costs far less than a move.
+ * Wakes a workflow when the tool of a read has changed that waits out a pause or a job. That may
+ * end the pause or void the job, and nothing else need happen for minutes. A look here costs far
+ * less than a move.
  */
 final class PausedVersions {
   private static final long LOOK_EVERY_MILLIS = 1000;
@@ -30,8 +33,8 @@ final class PausedVersions {
   }
 
   private void look() {
-    paused.removeIf(version -> !isPaused(version));
-    if (paused.removeIf(version -> !reads.isCurrent(version))) {
+    paused.removeIf(version -> !isPaused(version) && !awaitsAJob(version));
+    if (paused.removeIf(version -> !reads.isCurrent(version) && gainsByAMove(version))) {
       reads.wake();
     }
     if (!paused.isEmpty()) {
@@ -42,5 +45,15 @@ final class PausedVersions {
   private boolean isPaused(Version version) {
     ReadCall call = reads.find(version);
     return call != null && call.isPaused(true);
+  }
+
+  private boolean awaitsAJob(Version version) {
+    ReadCall call = reads.find(version);
+    return call != null && call.awaitsAJob();
+  }
+
+  /** A move would also replace a job whose reply still counts, as after a new time-out. */
+  private boolean gainsByAMove(Version version) {
+    return isPaused(version) || !requireNonNull(reads.find(version)).wouldKeepItsReply();
   }
 }

@@ -117,6 +117,18 @@ public final class ReadCall implements Outlook.Call {
       }
     }
     require();
+    if (awaitsAJob()) {
+      reads.watchPaused(version);
+    }
+  }
+
+  boolean awaitsAJob() {
+    return tool.endpoint().job() != null && result == null;
+  }
+
+  /** Whether a reply under its own definition would count under its tool's present one. */
+  boolean wouldKeepItsReply() {
+    return RequestDigest.givesTheSame(tool, reads.presentTool(step));
   }
 
   /** Whether all that it has, and is waiting for, holds under this definition too. */

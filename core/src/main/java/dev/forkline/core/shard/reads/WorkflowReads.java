@@ -246,6 +246,10 @@ public final class WorkflowReads {
     return prefix.submission().resumedFrom() != null;
   }
 
+  Tool presentTool(Step step) {
+    return prefix.tool(step);
+  }
+
   void watchPaused(Version version) {
     if (paused == null) {
       paused = new PausedVersions(this, context);
