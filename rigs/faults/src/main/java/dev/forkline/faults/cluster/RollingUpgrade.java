@@ -1,5 +1,7 @@
 package dev.forkline.faults.cluster;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import dev.forkline.faults.clients.Api;
 import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Fault;
@@ -57,13 +59,18 @@ public final class RollingUpgrade {
     }
     restart(coordinators.getFirst(), older);
     restart(coordinators.getFirst(), launcher);
-    for (Node worker : cluster.workers()) {
+    var ofPool = cluster.workers().stream().collect(partitioningBy(Node::isOfPool));
+    for (Node worker : ofPool.getOrDefault(false, List.of())) {
       check(format() == olderFormat, "the format stays while " + worker.id() + " is older");
       restart(worker, launcher);
     }
     check(
         Clock.await(LIMIT, () -> format() == NEWEST_FORMAT),
         "the format becomes the newest by itself");
+    // A pool's workers are their owner's to upgrade, and do not hold the format back.
+    for (Node worker : ofPool.getOrDefault(true, List.of())) {
+      restart(worker, launcher);
+    }
     cluster.launchWith(launcher);
     nemesis.run(kinds, seed, Duration.ofNanos(1000 * (end - Clock.now())));
   }
@@ -82,7 +89,7 @@ public final class RollingUpgrade {
         ? api.get(node.api(), "/readyz").status() == 200
         : api.get(api.anyNode(), "/v1/cluster")
             .json()
-            .path("workers")
+            .at(node.isOfPool() ? "/pools/0/workers" : "/workers")
             .valueStream()
             .anyMatch(
                 w -> w.path("id").asText().equals(node.id()) && !w.path("draining").asBoolean());
