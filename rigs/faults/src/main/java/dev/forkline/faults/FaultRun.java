@@ -56,6 +56,7 @@ final class FaultRun {
   // Ids and keys stay taken, so each run on one cluster needs a namespace of its own.
   private final String namespace = "faults-" + Clock.started().toEpochMilli();
   private final RestoreDrill drill;
+  private final CompletableFuture<Boolean> upgraded = new CompletableFuture<>();
   private int toolPort;
   private @Nullable String poolToken;
   private @Nullable SiteLoad site;
@@ -106,10 +107,16 @@ final class FaultRun {
                   int newest = (int) (plan.rate() * plan.duration().toSeconds() / 2);
                   liveTaken.completeAsync(() -> live.take(cluster, api, newest), halfway);
                   if (founder.equals(launcher)) {
+                    upgraded.complete(true);
                     nemesis.run(kinds, plan.seed(), plan.duration());
                   } else {
                     new RollingUpgrade(cluster, api, recorder, log)
-                        .run(launcher, kinds, plan.seed(), plan.duration());
+                        .run(
+                            launcher,
+                            kinds,
+                            plan.seed(),
+                            plan.duration(),
+                            () -> upgraded.complete(true));
                   }
                   liveTaken.join();
                 });
@@ -205,10 +212,11 @@ final class FaultRun {
       background.scheduleWithFixedDelay(
           () -> log.accept(load.progress()), 30, 30, TimeUnit.SECONDS);
       var injecting = CompletableFuture.runAsync(faults, background);
+      var _ = injecting.whenComplete((_, _) -> upgraded.complete(false));
       try (var beside = Executors.newVirtualThreadPerTaskExecutor()) {
         admin.start(tools.url(), plan.duration(), beside);
         if (site != null) {
-          site.start(plan.duration(), beside);
+          site.start(plan.duration(), upgraded, beside);
         }
         neighbour.start(plan.rate(), plan.duration(), beside);
         beside.execute(() -> recorder.expectAnswers(() -> pledges.make(plan.duration())));

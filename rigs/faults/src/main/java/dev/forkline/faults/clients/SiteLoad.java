@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,7 +49,11 @@ public final class SiteLoad {
     api.insist("PUT", home + "/runbooks/" + SiteWrite.RUNBOOK, SiteWrite.runbook());
   }
 
-  public void start(Duration duration, Executor threads) {
+  /**
+   * Nothing is submitted before {@code upgraded}: the workers of earlier releases are known to
+   * break these rules, and are past mending.
+   */
+  public void start(Duration duration, CompletableFuture<?> upgraded, Executor threads) {
     long end = Clock.now() + Clock.micros(duration);
     Runnable client =
         () -> {
@@ -63,6 +68,7 @@ public final class SiteLoad {
       long headStart = 400L * i; // So that a fault meets every kind of write.
       threads.execute(
           () -> {
+            upgraded.join();
             Clock.sleep(headStart);
             recorder.expectAnswers(client);
           });

@@ -46,7 +46,8 @@ public final class RollingUpgrade {
   }
 
   /** What the upgrade leaves of {@code duration} is spent on {@code kinds}. */
-  public void run(String launcher, Set<FaultKind> kinds, long seed, Duration duration) {
+  public void run(
+      String launcher, Set<FaultKind> kinds, long seed, Duration duration, Runnable onUpgraded) {
     long end = Clock.now() + Clock.micros(duration);
     var nemesis = new Nemesis(cluster, api, recorder, log);
     String older = cluster.launcher();
@@ -72,6 +73,7 @@ public final class RollingUpgrade {
       restart(worker, launcher);
     }
     cluster.launchWith(launcher);
+    onUpgraded.run();
     nemesis.run(kinds, seed, Duration.ofNanos(1000 * (end - Clock.now())));
   }
 
