@@ -11,4 +11,4 @@
 
 **Tests.** `OutputCheckTest.anOutputThatFailsAStepByWayOfAnother…` and `theKnownPartOfAText…`. All 13 new rows were seen failing. `soIsNoneThatALaterReplyOrAGuardMaySave` has the outputs that must pass.
 
-**Cost.** As [TC5](TC5.md)'s. Within one expression, a branch that a later reply may skip is still taken to run.
+**Cost.** As [TC5](TC5.md)'s. The first version refused true replies: see [XW2](XW2.md).

@@ -39,7 +39,9 @@ final class DryEvaluation {
   private final Runbook runbook;
   private final SwayedSteps swayed = new SwayedSteps();
 
-  /** Whether no later reply can keep the place that is being evaluated from running. */
+  /**
+   * Whether the place that is being evaluated is sure to run, and its failure to end the workflow.
+   */
   private boolean isReached = true;
 
   private Scope scope;
@@ -81,6 +83,8 @@ final class DryEvaluation {
   /** Returns whether the workflow is sure to end there. */
   private boolean rehearse(Step step) {
     Site site = site("step \"" + step.id() + "\"", step.index());
+    boolean wasReached = isReached;
+    isReached &= !step.continuesOnError();
     Expression condition = step.condition();
     Boolean runs = condition == null ? Boolean.TRUE : site.test(condition);
     if (Boolean.FALSE.equals(runs)) {
@@ -88,9 +92,9 @@ final class DryEvaluation {
       if (site.anyReadOutput) {
         swayed.skip(step);
       }
+      isReached = wasReached;
       return false;
     }
-    boolean wasReached = isReached;
     isReached &= runs != null;
     Site fields = site(site.name, step.index());
     switch (step.action()) {
@@ -122,6 +126,7 @@ final class DryEvaluation {
     private final Budget foreseeing = new Budget();
     private ScopeBindings values;
     private boolean isInKey;
+    private boolean wantsCertainty;
     private @Nullable JsonNode item;
     private boolean hasIndex;
     private boolean itemIsOfOutput;
@@ -154,8 +159,8 @@ final class DryEvaluation {
       hasIndex = items != null;
       itemIsOfOutput = hasIndex && readOutput;
       givenItems = itemIsOfOutput ? items : null;
+      isReached &= forEach == null || (items != null && !step.continuesPerItem());
       if (forEach != null && items == null) {
-        isReached = false;
         items = triedItems(forEach);
         itemIsOfOutput = items != null;
       }
@@ -232,17 +237,27 @@ final class DryEvaluation {
         case Template.Items(var items) ->
             new Template.Items(items.stream().map(this::filled).toList()).render(this);
         case Template.Value value -> sketch(value);
-        case Template.Text text -> {
-          var known = new ArrayList<>(List.of(text.pieces().getFirst()));
-          for (int i = 0; i < text.expressions().size(); i++) {
-            JsonNode part =
-                valueOrGap(new Template.Text(List.of("-", ""), List.of(text.expressions().get(i))));
-            String before = part.isTextual() ? known.removeLast() + part.asText().substring(1) : "";
-            known.add(before + text.pieces().get(i + 1));
-          }
-          yield known.size() == 1 ? valueOrGap(text) : OpenArgs.textWithGaps(known);
-        }
+        case Template.Text text -> sketch(text);
       };
+    }
+
+    private JsonNode sketch(Template.Text text) {
+      var known = new ArrayList<>(List.of(text.pieces().getFirst()));
+      var untried = new ArrayList<>(known);
+      for (int i = 0; i < text.expressions().size(); i++) {
+        JsonNode part =
+            valueOrGap(new Template.Text(List.of("-", ""), List.of(text.expressions().get(i))));
+        String after = text.pieces().get(i + 1);
+        if (part.isTextual()) {
+          String letters = part.asText().substring(1);
+          known.add(known.removeLast() + letters + after);
+          untried.add(untried.removeLast() + (readOutput ? "1" : letters) + after);
+        } else {
+          known.add(after);
+          untried.add(after);
+        }
+      }
+      return known.size() == 1 ? valueOrGap(text) : OpenArgs.textWithGaps(known, untried);
     }
 
     private Template filled(Template part) {
@@ -286,17 +301,39 @@ final class DryEvaluation {
       } catch (ExpressionException e) {
         allSucceeded = false;
         if (metUnknown) {
-          within.stream()
-              .filter(it -> it.accesses().stream().anyMatch(this::isTried))
-              .map(this::foresight)
-              .map(it -> it.sureFailure(wanted))
-              .filter(Objects::nonNull)
-              .forEach(sure -> fail(sure.getMessage()));
+          within.forEach(it -> foresee(it, wanted));
         } else if (readOutput && !budget().isSpent()) {
           fail(e.getMessage());
         }
         return null;
       }
+    }
+
+    /** A runbook may well guard its read of a step that the output sways by a later reply. */
+    private void foresee(Expression expression, Wanted wanted) {
+      if (expression.accesses().stream().anyMatch(this::isTried)) {
+        failOn(foresight(expression).sureFailure(wanted));
+      }
+      if (expression.accesses().stream().anyMatch(this::isSwayed)) {
+        wantsCertainty = true;
+        failOn(foresight(expression).sureFailure(wanted));
+        wantsCertainty = false;
+      }
+    }
+
+    private void failOn(@Nullable ExpressionException sure) {
+      if (sure != null) {
+        fail(sure.getMessage());
+      }
+    }
+
+    private boolean isSwayed(AccessPath access) {
+      return isReached && swayed.isReadBy(access);
+    }
+
+    @Override
+    public boolean wantsCertainty() {
+      return wantsCertainty;
     }
 
     private void fail(String cause) {
@@ -309,7 +346,7 @@ final class DryEvaluation {
         metUnknown = true;
         throw new ExpressionException("it is not known yet");
       }
-      readOutput |= isTried(access);
+      readOutput |= isTried(access) || isSwayed(access);
       return values.follow(access);
     }
 
@@ -335,7 +372,7 @@ final class DryEvaluation {
     @Override
     public List<JsonNode> unfinishedList(AccessPath access) {
       if (swayed.isReadBy(access)) {
-        return isReached ? swayed.rows(access) : List.of();
+        return wantsCertainty ? swayed.rows(access) : List.of();
       }
       if (!tried.isForEach()
           || access.variable() != Variable.STEPS
@@ -382,7 +419,7 @@ final class DryEvaluation {
           : access.variable() == Variable.STEPS
               && (access.member() == null
                   || tried.id().equals(access.member())
-                  || (isReached && swayed.isReadBy(access)));
+                  || (wantsCertainty && isSwayed(access)));
     }
 
     @Override

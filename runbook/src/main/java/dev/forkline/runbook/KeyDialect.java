@@ -36,6 +36,8 @@ public final class KeyDialect {
         Stream.concat(Stream.of(key), Stream.ofNullable(list))
             .flatMap(Template::accesses)
             .forEach(access -> note(access, runbook, step, read));
+        // Its reply is shared with other runbooks, whose keys may read it.
+        differs |= anyDiffers(tools.apply(step).endpoint().expressions());
         differs |= list != null && anyDiffers(list.expressions().stream());
       }
       if (differs) {

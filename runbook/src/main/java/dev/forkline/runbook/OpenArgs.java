@@ -22,19 +22,19 @@ final class OpenArgs {
 
   private static final JsonNode STAND_INS = Json.parse("[\"1\", 1, true, [], {}]").tree();
 
-  private record TextWithGaps(List<String> known) {}
+  private record TextWithGaps(List<String> known, List<String> untried) {}
 
   private OpenArgs() {}
 
-  /** It has a gap between each two of these. */
-  static JsonNode textWithGaps(List<String> known) {
-    return new POJONode(new TextWithGaps(known));
+  /** It has a gap between each two of these. {@code untried} has a stand-in for the output. */
+  static JsonNode textWithGaps(List<String> known, List<String> untried) {
+    return new POJONode(new TextWithGaps(known, untried));
   }
 
   /**
    * An objection that is no gap's fault: it is the same, word for word, whatever fills them, and
-   * names no argument that has one. Or else it comes with the known parts of texts, whatever fills
-   * their gaps, and goes without them.
+   * names no argument that has one. Or else it comes with the output's parts of texts, whatever
+   * fills their gaps, and goes without those parts.
    */
   static Optional<String> objection(JsonNode args, Function<Json, @Nullable String> tool) {
     if (!args.isObject()) {
@@ -83,11 +83,10 @@ final class OpenArgs {
     return part.isPojo() || part.valueStream().anyMatch(OpenArgs::hasGap);
   }
 
-  private static JsonNode filled(JsonNode part, JsonNode standIn, boolean withKnown) {
-    if (withKnown
-        && part instanceof POJONode gap
-        && gap.getPojo() instanceof TextWithGaps(var known)) {
-      return TextNode.valueOf(String.join(standIn.asText(), known));
+  private static JsonNode filled(JsonNode part, JsonNode standIn, boolean withOutput) {
+    if (part instanceof POJONode gap
+        && gap.getPojo() instanceof TextWithGaps(var known, var untried)) {
+      return TextNode.valueOf(String.join(standIn.asText(), withOutput ? known : untried));
     }
     if (!hasGap(part)) {
       return part;
@@ -95,10 +94,10 @@ final class OpenArgs {
     if (part.isArray()) {
       return JsonNodeFactory.instance
           .arrayNode()
-          .addAll(part.valueStream().map(item -> filled(item, standIn, withKnown)).toList());
+          .addAll(part.valueStream().map(item -> filled(item, standIn, withOutput)).toList());
     }
     ObjectNode object = JsonNodeFactory.instance.objectNode();
-    part.forEachEntry((key, member) -> object.set(key, filled(member, standIn, withKnown)));
+    part.forEachEntry((key, member) -> object.set(key, filled(member, standIn, withOutput)));
     return part.isObject() ? object : standIn;
   }
 }

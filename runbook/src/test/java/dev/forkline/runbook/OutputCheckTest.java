@@ -232,6 +232,22 @@ class OutputCheckTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {"${{ steps.w }}T${{ steps.l.time }}Z", "${{ steps.w + \"T\" + steps.l.time }}"})
+  void anObjectionThatAnotherOutputWouldGetTooIsNotItsFault(String at) {
+    Runbook runbook =
+        runbook("steps: [%s, %s, {id: z, tool: t, args: {at: '%s'}}]".formatted(WRITE, LATER, at));
+    var check =
+        OutputCheck.ofAnyWorkflow(
+            runbook,
+            runbook.steps().getFirst(),
+            (_, args) ->
+                args.toString().matches(".*\"(\\d+|.*T..:.*)\".*") ? null : args + " has no time");
+
+    assertThat(check.flawOf(Json.parse("\"2027-01-09\""))).isNull();
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '`',
@@ -239,6 +255,7 @@ class OutputCheckTest {
           """
           if: steps.w > 0   | steps.q.team                                   | 0           | 1
           if: steps.w > 0   | steps.l.team + steps.q.team                    | 0           | 1
+          if: steps.w > 0   | steps.l.ok ? steps.q.team : steps.q.boss       | 0           | 1
           for_each: steps.w | steps.q[0].team                                | []          | [1]
           for_each: steps.w | steps.l.team + steps.q[0].team                 | []          | [1]
           for_each: steps.w | steps.q[1].team                                | [1]         | [1, 2]
@@ -266,6 +283,15 @@ class OutputCheckTest {
           if: steps.w > 0                       | for_each: steps.l.all, args: {a: '${{ steps.q.team }}'}                 | 0
           if: steps.w > 0                       | args: {a: '${{ steps.q.?team.orValue(1) }}'}                            | 0
           if: steps.w > 0                       | args: {a: '${{ steps.q == null ? steps.l.team : steps.q.team }}'}       | 0
+          if: steps.w > 0                       | args: {a: '${{ steps.l != null ? steps.l.team : steps.q.team }}'}       | 0
+          if: steps.w > 0                       | args: {a: '${{ steps.l.ok ? steps.q.team : 1 }}'}                       | 0
+          if: steps.w > 0                       | args: {a: '${{ steps.l.?team.orValue(steps.q.team) }}'}                 | 0
+          if: steps.w > 0                       | args: {a: '${{ steps.l.ok && steps.q.ok }}'}                            | 0
+          if: steps.w > 0                       | `args: {a: '${{ steps.q.ok || steps.l.ok }}'}`                          | 0
+          if: steps.w > 0                       | args: {a: '${{ steps.l.all.map(x, x + steps.q.team) }}'}                | 0
+          if: steps.w > 0                       | on_error: continue, args: {a: '${{ steps.q.team }}'}                    | 0
+          if: steps.w > 0                       | for_each: [1], on_item_error: continue, args: {a: '${{ steps.q.a }}'}   | 0
+          for_each: steps.w                     | args: {a: '${{ steps.q[0].ok ? steps.q[1].team : 1 }}'}                 | [1]
           for_each: steps.w                     | args: {a: '${{ size(steps.q) > 1 ? steps.q[1].team : steps.l.team }}'}  | [1]
           for_each: steps.w                     | if: 'steps.q.exists(r, r.ok)', args: {a: '${{ steps.q[1].team }}'}      | [1]
           for_each: steps.w                     | args: {a: '${{ steps.q[?1].orValue(1) }}', b: '${{ steps.q }}'}         | [1]

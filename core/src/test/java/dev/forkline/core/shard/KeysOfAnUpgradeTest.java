@@ -45,6 +45,15 @@ class KeysOfAnUpgradeTest {
     assertThat(dialectOf("{id: z, tool: logs}, {id: a, tool: owners}")).isEqualTo(Dialect.SORTING);
   }
 
+  @Test
+  void soDoesAWriteWhoseReplyAnotherRunbooksKeyMayRead() {
+    var story = new Story("steps: [{id: p, %s k}]".formatted(KEYED));
+    story.stage.redefine("page", "output", "${{ " + LOOP + " }}");
+    story.submit("w");
+
+    assertThat(Dialect.of(story.writes.getFirst().call().rules())).isEqualTo(Dialect.REVISED);
+  }
+
   /** The output of the tool "logs" has the loop, and a page's key reads the step "a". */
   private static Dialect dialectOf(String reads) {
     var story =

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public final class Foresight {
 
     boolean isTried(AccessPath access);
 
+    /** Whether a part that an unknown value may skip is taken not to run. */
+    boolean wantsCertainty();
+
     /**
      * A list that rests on the value on trial, if it is read whole. An item that is yet to come is
      * a missing node or a gap, and an item's member a gap. Empty if there is no such item.
@@ -51,9 +55,10 @@ public final class Foresight {
   /**
    * What a sketch has in place of what is not known.
    *
-   * @param between makes a text with a gap between each two of its known pieces
+   * @param between makes a text with a gap between each two of its known pieces. It gets those
+   *     twice, the second time with a harmless stand-in for each that is on trial
    */
-  public record Gaps(JsonNode whole, Function<List<String>, JsonNode> between) {}
+  public record Gaps(JsonNode whole, BiFunction<List<String>, List<String>, JsonNode> between) {}
 
   /** What the expression's place takes. */
   public enum Wanted {
@@ -307,6 +312,7 @@ public final class Foresight {
       return node.call().function().equals("or") ? first : first.isTried() ? value.tried() : value;
     }
     Foreseen other = visit(operands.getLast(), names);
+    other = held.isEmpty() ? other : skippable(other);
     return other instanceof Doomed ? other : apply(node, List.of(first, other));
   }
 
@@ -331,7 +337,11 @@ public final class Foresight {
       sides.add(side);
     }
     boolean mayBeSaved =
-        decisive && sides.stream().anyMatch(side -> side instanceof Open && side.isTried());
+        sides.stream()
+            .anyMatch(
+                side ->
+                    side instanceof Open
+                        && (values.wantsCertainty() || (decisive && side.isTried())));
     for (Foreseen side : sides) {
       if (side instanceof Doomed && !mayBeSaved) {
         return side;
@@ -352,6 +362,10 @@ public final class Foresight {
     }
     Foreseen yes = visit(operands.get(1), names);
     Foreseen no = visit(operands.get(2), names);
+    if (!(yes instanceof Doomed && no instanceof Doomed)) {
+      yes = skippable(yes);
+      no = skippable(no);
+    }
     List<Foreseen> tried = Stream.of(yes, no).filter(Foreseen::isTried).toList();
     if (!tried.isEmpty() && tried.stream().allMatch(Doomed.class::isInstance)) {
       return tried.getFirst();
@@ -402,12 +416,17 @@ public final class Foresight {
       names.put(loop.iterVar(), Foreseen.anything());
       step = visit(loop.loopStep(), names);
     }
+    step = skippable(step);
     if (before instanceof Doomed || step instanceof Doomed) {
       return before instanceof Doomed ? before : step;
     }
     return gathersItems
         ? OpenContainers.add(before, OpenContainers.someOf(step))
         : new Open(start.kinds(), before.isTried() || step.isTried());
+  }
+
+  private Foreseen skippable(Foreseen part) {
+    return part instanceof Doomed && values.wantsCertainty() ? Foreseen.anything() : part;
   }
 
   private static Foreseen truth(Foreseen part) {

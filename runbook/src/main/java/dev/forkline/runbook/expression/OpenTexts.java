@@ -73,16 +73,22 @@ final class OpenTexts {
   /** Wholly a gap, unless a known piece rests on the value on trial. */
   static JsonNode sketch(Foreseen text, Foresight.Gaps gaps) {
     var known = new ArrayList<>(List.of(""));
-    boolean isTried = false;
+    var untried = new ArrayList<>(known);
     for (Part piece : piecesOf(text)) {
-      if (piece.isSure() && piece.value() instanceof Known(String letters, _)) {
+      if (piece.isSure() && piece.value() instanceof Known(String letters, boolean isTried)) {
         known.add(known.removeLast() + letters);
-        isTried |= piece.isTried();
+        untried.add(untried.removeLast() + (isTried ? plain(letters) : letters));
       } else {
         known.add("");
+        untried.add("");
       }
     }
-    return isTried ? gaps.between().apply(known) : gaps.whole();
+    return known.equals(untried) ? gaps.whole() : gaps.between().apply(known, untried);
+  }
+
+  /** A piece on trial may hold the runbook's own text too, so only its punctuation goes. */
+  private static String plain(String piece) {
+    return CharMatcher.forPredicate(Character::isLetterOrDigit).retainFrom(piece);
   }
 
   private static List<Part> piecesOf(Foreseen text) {
