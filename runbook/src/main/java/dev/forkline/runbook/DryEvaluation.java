@@ -89,7 +89,7 @@ final class DryEvaluation {
     Boolean runs = condition == null ? Boolean.TRUE : site.test(condition);
     if (Boolean.FALSE.equals(runs)) {
       scope = scope.with(step.index(), NullNode.getInstance());
-      if (site.anyReadOutput) {
+      if (site.anyReadOutput && site.readReply) {
         swayed.skip(step);
       }
       isReached = wasReached;
@@ -140,6 +140,7 @@ final class DryEvaluation {
 
     // Of them all.
     private boolean anyReadOutput;
+    private boolean readReply;
     private boolean allSucceeded = true;
 
     Site(String name, ScopeBindings values) {
@@ -347,7 +348,16 @@ final class DryEvaluation {
         throw new ExpressionException("it is not known yet");
       }
       readOutput |= isTried(access) || isSwayed(access);
+      readReply |= isSwayed(access) || (isTried(access) && !isOfShape(access));
       return values.follow(access);
+    }
+
+    /** Whether it asks only if the step has run, or how many items it has, as no reply changes. */
+    private boolean isOfShape(AccessPath access) {
+      return access.variable() == Variable.STEPS
+          && access.hops().size() == 1
+          && access.purpose() != AccessPath.Purpose.VALUE
+          && (tried.isForEach() || access.purpose() != AccessPath.Purpose.SIZE);
     }
 
     @Override

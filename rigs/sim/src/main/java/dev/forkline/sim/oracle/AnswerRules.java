@@ -10,6 +10,8 @@ import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.Violation;
 import dev.forkline.sim.world.World;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Rules 6 and 7, for what a client is told. */
 record AnswerRules(World world, History history) {
@@ -70,11 +72,7 @@ record AnswerRules(World world, History history) {
   private void checkRefusal(Request request, Reply.Cause cause, int statesWhenAsked) {
     WorkflowKey key = request.key();
     if (cause == Reply.Cause.INVALID) {
-      require(
-          request instanceof Request.Resolve word && word.output() != null && !word.force(),
-          "a valid request is not called invalid",
-          key);
-      history.dossier(key).outputRefused = true;
+      noteRefusedOutput(request);
     }
     require(
         cause != Reply.Cause.NOT_FOUND || statesWhenAsked == 0,
@@ -83,6 +81,19 @@ record AnswerRules(World world, History history) {
     if (cause == Reply.Cause.CONFLICT && request instanceof Request.Submit submit) {
       require(!isSame(submit, history.course(key)), "a repeated submission is no conflict", key);
     }
+  }
+
+  private void noteRefusedOutput(Request request) {
+    Request spoken = request instanceof Request.ResolveShared(_, var word) ? word : request;
+    require(
+        spoken instanceof Request.Resolve word && word.output() != null && !word.force(),
+        "a valid request is not called invalid",
+        request.key());
+    RefusedOutput.of(
+        Stream.of(request.key(), spoken.key())
+            .map(history::dossier)
+            .filter(reader -> reader.course != null && !reader.course.isEnded())
+            .collect(Collectors.toSet()));
   }
 
   private static boolean isSame(Request.Submit submit, Course course) {

@@ -21,8 +21,7 @@ final class Dossier {
 
   boolean created;
 
-  /** Whether a tool's own reply was refused as a person's output, since a later step must fail. */
-  boolean outputRefused;
+  final List<RefusedOutput> refusedOutputs = new ArrayList<>();
 
   boolean wasAsked(Predicate<Request> wanted) {
     return requests.stream().anyMatch(wanted);

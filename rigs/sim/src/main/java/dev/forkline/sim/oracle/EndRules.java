@@ -42,10 +42,9 @@ record EndRules(World world) {
           case RUNNING, WAITING, IN_DOUBT -> false;
         };
     require(right, "rule 4: a workflow ends as its serial run does", course + ": " + end.status());
-    require(
-        !course.dossier.outputRefused || !whole || course.hasBrokenExpression(),
-        "a true output is refused only if the serial run fails on it",
-        course);
+    course.dossier.refusedOutputs.forEach(
+        it -> it.onReaderEnded(course, !whole || course.hasBrokenExpression()));
+    course.dossier.refusedOutputs.clear();
   }
 
   private static boolean fellShort(Course course) {
