@@ -1,0 +1,41 @@
+# The testers' cases, run as a whole
+
+The testers of all rounds have left 265 scripts. Each starts real nodes, tries one bug, and holds, fails, or breaks before it can judge. They are kept outside this repository, and ran unchanged.
+
+A case asks for about four cores, and time allowed only one. Nodes then waited up to 1.8 s for a core, so several cases ran out of their own time limits.
+
+## First run, on 3c7b8d2c
+
+242 of 265 held.
+
+### The product was wrong
+
+| Case | Reason | Afterwards |
+| --- | --- | --- |
+| `operator/restored-notice-outlives-history` | It broke on starved cores, and its rerun failed: [`resolve` refused a lone notice](bugs/lone-notice-needs-its-step.md). | Fixed in f24ab61c |
+| `core/computed-step-stalls` | [A runbook of 1,500 steps held up its shard](bugs/long-runbook-holds-its-shard.md) for 5 s, in 3 runs of 4. | A quarter of the delay is gone in 99d1939a. The rest is open. |
+
+### Cannot hold
+
+| Case | Reason | With its premise mended |
+| --- | --- | --- |
+| `oncall/silence-over-a-safe-restart` | [ON6](bugs/ON6.md): its rule lacks `forkline_active_at`, so its deliveries are those of a relapse. | A copy with the manual's annotation and flag paged once. |
+| `clients/silenced-alert-runs-again` | [KN43](bugs/KN43.md): the same, with no annotation at all. | |
+| `restores/key-of-0.1-repeats-during-the-upgrade` | [KN7](bugs/KN7.md): the coordinators that still run 0.2 send the repeats. The case would accept a refused upgrade, which prevents none. | |
+| `known/founder-captures-workers` | It broke on 76b0e516 too. It waits for workers at a coordinator that has restarted alone, and so cannot check a worker's token. | A copy whose workers have the cluster's token held. |
+
+### Held when run again
+
+`wire/proxy-repeats-a-delete` broke since Squid was missing. The others are leads, and none shows a lost or repeated write.
+
+| Case | How it ended | What is known |
+| --- | --- | --- |
+| `replicas/wrong-clock-with-tls`, `replicas/stray-with-three-replicas`, `storage/backup-of-a-rotten-file`, `storage/flipped-manifest`, `storage/restore-twice`, `storage/restore-beside-an-old-disk` | A node or a shard was not ready in time. | All in five minutes, in which builds and tests shared the cores. Their logs show starts of 20 s and more, event loops blocked for up to 14 s, or a cluster that was still forming step by step. |
+| `replicas/slow-clock-late-boot` | 503 in its fifth round; the time was right in four. | Its log shows that the late node took over a minute to serve. It has not been run again yet. |
+| `leads/growth-counts-workflows-twice`, `reshape/growth-refuses-under-a-quota` | A growth had not ended after 90 s, and 60 s. | Their logs are gone. They held in 6 and 4 more runs. On a part of one core the second broke again: it waited in `copying` for all 16 shards to have short rounds at one moment, and ended by itself after 90 s. |
+| `restores/resume-sends-a-groups-member-unasked` | Its approval got 409. | The case took 212 s, and its workflow has a deadline of 75 s. That it had passed is inferred. |
+| `operations/bulk-decision-reaches-past-its-list` | `approve` exited with 1. | Its logs show that a starved node was handing shards over, the first try took effect, and the second got 409. The command said that an earlier try may have taken effect. |
+| `stress/room-wait-puts-write-in-doubt` | 105 of 200 writes were in doubt, and had not reached the tool. | It held 4 times, and once with a coordinator stopped meanwhile. Stalling the case's own tool gives the same line, since the tool counts a request only when it has read all of it. That this happened is not proven. |
+| `sites/slow-mcp-start-cuts-a-write` | One write of three was in doubt. | It was not cut: the server did all three whole. The case leaves 0.8 s to spare. Not traced further. |
+| `heavy/reply-headers-end-a-worker` | 17 of the neighbour's 111 pages were in doubt. No worker died. | **Not traced**, as its logs are gone. It held 7 times. |
+| `core/condition-stops-shard`, `stress/small-heap-refuses-neighbour` | 14 of 96 workflows did not complete; 2 of 618 submissions got 503. | Not traced beyond the load. |
