@@ -49,3 +49,20 @@ Another model, which wrote none of them, read 89de24ba. It tried the fault rig's
 | `mayBothHaveWaitedUnread` | Objection 3. A copy that arrives after the slow spell is no longer excused. | A resend after a 429 is excused, and so is one in a spell of 1.5 s, though the reason is a time-out of 3 s. |
 
 The last can also fail a right cluster. It wants one probe to cover both the cancel and the copy, so two that overlap excuse nothing. Joining probes into spells would mend that, and the sum.
+
+## The changes from 3c7b8d2c to 5ee8a714
+
+The same model read these, but for its own to `Story`, `MoverTest` and `TutorialTest`. It ran only the old `OutputCheckTest`.
+
+| Change | Verdict |
+| --- | --- |
+| Simulator, a refused output | Rightly looser, since P136 demands some refusals. **Looser than that promise:** any broken expression justifies one, even before the write or apart from its output. So does any end before the last step, and with no live reader nothing is checked. It still catches one after which all goes well. It counts two readers at most, so a third sharer's refusal might fail a right run. |
+| Simulator, the writes of a workflow that is set aside | Stricter from format 5 on, where an applied write must be among the items. A skipped item would count too, and the older excuse still goes by the error's words, in any format. |
+| Faults, a pool in an upgrade run | More than before, when it had none. But 312a465f keeps its commands back until the upgrade has ended, so **none is checked in a mixed cluster**, even under a new coordinator and an old worker. |
+| V38's marked test | Replaced in `LateReportTest`, with the same times and the same demand. |
+| `OutputCheckTest` | Stricter. The old class also passes whole, without its marks. |
+| `CallerTest`, a job's early submit | It follows a fix, and has more cases. That of a redirect whose reply names no job is gone. |
+| `ParkingTest`, a cancelled write | It follows a fix, and checks the item's arguments but not its result. |
+| `StretchedTimesTest`, a lead that was ended | Stricter, at both edges of the window |
+| The tests of UL1, UL3, UC5, V89 and too-slow-a-line | Only their marks are gone. |
+| `StepOrderTest`, `ReadBudgetTest`, `PiecesTest`, `CommandOutputTest` | The same checks |
