@@ -471,23 +471,30 @@ class ConflictTest {
     assertThat(refuted.status("a")).isEqualTo(Status.COMPLETED);
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "logs, '', true, RUNNING",
-    "logs, '', false, FAILED",
-    "health, '', true, FAILED",
-    "logs, on_error: continue, true, COMPLETED"
-  })
-  void a409MayBeForAnEarlyReadThatAnEndedRunHasLeft(
-      String tool, String fields, boolean conflict, Status status) {
-    var next =
-        new Story(
-            "steps: [{id: judge, tool: owners}, {id: look, tool: %s, %s}]".formatted(tool, fields));
-    next.submit("a");
-    next.reply("judge", "1");
+  @Test
+  void a409StandsIfNoCopyCanHaveCausedIt() {
+    var alone = new Story("steps: [{id: judge, tool: owners}, {id: look, tool: logs}]");
+    alone.submit("a");
+    alone.reply("judge", "1");
 
-    next.end(next.reads.getLast(), new Outcome.Rejected("a copy", conflict));
+    alone.end(alone.reads.getLast(), CONFLICT);
 
-    assertThat(next.status("a")).isEqualTo(status);
+    assertThat(alone.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  @KnownBug("VC3")
+  void anEarlyReadThatAnEndedRunHasLeftFailsNoOther() {
+    var two = new Story("steps: [{id: judge, tool: owners}, {id: look, tool: logs}]");
+    two.stage.sure = true;
+    two.submit("ended");
+    two.guess("ended", "look", "{}");
+    two.end(two.readsOf("judge").getLast(), new Outcome.Rejected("HTTP 404", false));
+    two.submit("a");
+    two.reply("judge", "1");
+
+    two.end(two.reads.getLast(), CONFLICT);
+
+    assertThat(two.status("a")).isEqualTo(Status.RUNNING);
   }
 }

@@ -341,7 +341,11 @@ public final class ReadCall implements Outlook.Call {
     } else if (inTurn
         && overdue != null
         && attempts.isFresh(overdue)
-        && retries.hasRunOutBehind(overdue, ticket.lacksOnlyAPlace(), now)) {
+        && retries.hasRunOutBehind(
+            overdue,
+            ticket.lacksOnlyAPlace(),
+            hasTimeToAskAgain() && reads.hasAnEarlyReadAt(tool),
+            now)) {
       end(ReadResult.of(overdue, null, gaveUp(limits.timeoutReason())));
       reads.wake();
     }
@@ -440,21 +444,10 @@ public final class ReadCall implements Outlook.Call {
       attempts.mayHaveUnseenCopyUntil(awaitsCopyUntil(lostAt));
     }
     long lastNewsAt = rejected.sentAt - NEWS_OF_GUESSES_MILLIS;
-    if (conflict
-        && (mayMeetAnotherRunsEarlyRead()
-            || context.node.gate().hadGuessesSince(target(), lastNewsAt))) {
+    if (conflict && context.node.gate().hadGuessesSince(target(), lastNewsAt)) {
       attempts.mayHaveGuessedCopyUntil(awaitsGuessUntil(now));
     }
     return attempts.mayBeForACopy(rejected, conflict);
-  }
-
-  /**
-   * A run that has failed or been cancelled leaves its early reads at their tools, and no gate
-   * counts those as guesses. An optional step holds up the next ones for that only in a resume.
-   */
-  private boolean mayMeetAnotherRunsEarlyRead() {
-    return reads.isReadEarlyInItsMode(step)
-        && (reads.isResumed() || (step.index() > 0 && !isOptional()));
   }
 
   /** A lost copy runs on past the step's own time-out, just as an abandoned attempt does. */
@@ -787,6 +780,11 @@ public final class ReadCall implements Outlook.Call {
   @Override
   public int open() {
     return attempts.awaited() + (sharer != null && sharer.isJoined() ? 1 : 0);
+  }
+
+  /** Whether an attempt ahead of its turn has a place at its tool, awaited or not. */
+  boolean holdsAPlaceEarly() {
+    return !inTurn && (attempts.awaited() > 0 || retries.hasAbandonedOneAtTool());
   }
 
   int ownOpen() {

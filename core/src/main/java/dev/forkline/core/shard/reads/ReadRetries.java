@@ -62,6 +62,9 @@ final class ReadRetries {
   /** Whether its queued attempt was last seen to lack only a place. */
   private boolean hasToken;
 
+  /** Whether a later step of its workflow was last seen to hold a place that it waits for. */
+  private boolean behindAnEarlyRead;
+
   /** Until then, the gate takes that attempt only if the tool is answering. */
   private long restedAt;
 
@@ -235,7 +238,17 @@ final class ReadRetries {
     hasToken = false;
   }
 
+  /** The serial run would have had that place, so the wait counts only from now. */
+  private void excuseAnEarlyRead(long now) {
+    if (behindAnEarlyRead && queuedAt != Alarms.NEVER) {
+      excuse(queuedAt, now);
+      queuedAt = now;
+    }
+  }
+
   void leftQueue(long now) {
+    excuseAnEarlyRead(now);
+    behindAnEarlyRead = false;
     if (queuedAt < now && !isBehindItself() && isBehindGuesses()) {
       excuse(queuedAt, now);
     } else if (!limits.excusesQueueing() || isBehindItself()) {
@@ -260,6 +273,7 @@ final class ReadRetries {
   void onEnded(ReadAttempt attempt, Outcome outcome, long now) {
     lateOrders = outcome instanceof Outcome.NotSent ? lateOrders : 0;
     if (attempt.equals(abandoned)) {
+      excuseAnEarlyRead(now);
       if (!mayAwaitAToken()) {
         budget.chargeWait(queuedAt, now);
       }
@@ -268,7 +282,10 @@ final class ReadRetries {
   }
 
   private boolean isBehindItself() {
-    return queuedAt != Alarms.NEVER && hasAbandonedOneAtTool() && !mayAwaitAToken();
+    return queuedAt != Alarms.NEVER
+        && !behindAnEarlyRead
+        && hasAbandonedOneAtTool()
+        && !mayAwaitAToken();
   }
 
   /**
@@ -287,7 +304,10 @@ final class ReadRetries {
    * Whether its time has run out in the queue, behind the attempt that it replaces. To wait on
    * would undo the step's time-out. If not, it is woken when that may be so.
    */
-  boolean hasRunOutBehind(ReadAttempt overdue, boolean lacksOnlyAPlace, long now) {
+  boolean hasRunOutBehind(
+      ReadAttempt overdue, boolean lacksOnlyAPlace, boolean besideAnEarlyRead, long now) {
+    excuseAnEarlyRead(now);
+    behindAnEarlyRead = besideAnEarlyRead;
     hasToken = lacksOnlyAPlace;
     if (!budget.hasStarted()) {
       // That attempt was not the serial run's, whose own would have taken as long.

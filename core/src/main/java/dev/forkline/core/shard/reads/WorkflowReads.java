@@ -35,6 +35,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolAddress;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.UnusedArgs;
 import dev.forkline.runbook.expression.Dialect;
@@ -236,14 +237,6 @@ public final class WorkflowReads {
    */
   private boolean mayStartEarly(Step step) {
     return Ordering.mayStartEarly(prefix::tool, step) && context.hasFormat(Formats.FOURTH);
-  }
-
-  boolean isReadEarlyInItsMode(Step step) {
-    return prefix.submission().mode() != Mode.SERIAL && mayStartEarly(step);
-  }
-
-  boolean isResumed() {
-    return prefix.submission().resumedFrom() != null;
   }
 
   Tool presentTool(Step step) {
@@ -590,6 +583,19 @@ public final class WorkflowReads {
 
   int wastedEarly(int step) {
     return wastedEarly.getOrDefault(step, 0);
+  }
+
+  /** Whether a later step holds a place under this tool's limit, or under its server's. */
+  boolean hasAnEarlyReadAt(Tool tool) {
+    String server = ToolAddress.of(tool).server();
+    boolean serverHasALimit = context.node.catalog().serverLimits().containsKey(server);
+    return calls.values().stream()
+        .filter(ReadCall::holdsAPlaceEarly)
+        .map(ReadCall::tool)
+        .anyMatch(
+            other ->
+                other.name().equals(tool.name())
+                    || (serverHasALimit && ToolAddress.of(other).server().equals(server)));
   }
 
   boolean hasDeadline() {
