@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +32,43 @@ class ThrottledByGuessesTest {
 
     assertThat(story.writes).hasSize(1);
     assertThat(story.permits.blamed).isEqualTo(retryAfterMillis > 3_000);
+  }
+
+  /** The server's one token goes to its first call, and the next comes after the deadline. */
+  private static StepRecord.Result readAtAServerWithOneToken(boolean anotherGuesses) {
+    var story =
+        new Story(
+            """
+            deadline: 30s
+            steps:
+              - {id: judge, tool: owners}
+              - {id: look, tool: logs, args: {of: "${{ steps.judge }}"}, on_error: continue}
+            """);
+    story.submit("other");
+    if (anotherGuesses) {
+      story.guess("other", "look", "{'of': 0}");
+    }
+    story.permits.crowded = !story.readsOf("look").isEmpty();
+    story.submit("a");
+    story.reply("judge", "1");
+
+    story.end(
+        story.reads.getLast(),
+        story.permits.crowded ? new Outcome.NotApplied("429", 45_000, true) : Story.success("2"));
+    story.pass(100);
+
+    return story.get("a").steps().getLast().result();
+  }
+
+  @Test
+  void aloneAnOptionalReadGetsTheToken() {
+    assertThat(readAtAServerWithOneToken(false)).isEqualTo(StepRecord.Result.COMPLETED);
+  }
+
+  @Test
+  @KnownBug("NR1")
+  void andNoGuessTakesItAway() {
+    assertThat(readAtAServerWithOneToken(true)).isEqualTo(StepRecord.Result.COMPLETED);
   }
 
   @ParameterizedTest
