@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,11 +84,22 @@ class RefusedWorkflowTest {
 
   @Test
   void butNotWhileTheQueueMoves() {
+    assertThat(leavesWhileTheHeadSucceeds(4)).isFalse();
+  }
+
+  @Test
+  @KnownBug("XR5")
+  void thoughEvenThenBeforeItsDeadline() {
+    assertThat(leavesWhileTheHeadSucceeds(6)).isTrue();
+  }
+
+  /** Its deadline is 30 s off, and each round takes 5 s or a little more. */
+  private boolean leavesWhileTheHeadSucceeds(int rounds) {
     startLargeStorm();
     CallGate.Permit pressed = ask(site.now, site.now + 30_000);
     startStorm();
 
-    for (int round = 0; round < 4; round++) {
+    for (int round = 0; round < rounds; round++) {
       refuseFor(5_000);
       while (!refused.getFirst().isGranted()) {
         refuseFor(10);
@@ -95,7 +107,7 @@ class RefusedWorkflowTest {
       refused.removeFirst().end(new Outcome.Succeeded(Json.NULL, null), 1, site.now);
     }
 
-    assertThat(pressed.isGranted()).isFalse();
+    return pressed.isGranted();
   }
 
   /** Most of it has yet to make an attempt. */
