@@ -373,6 +373,20 @@ class ConflictTest {
   }
 
   @Test
+  @KnownBug("CR4")
+  void aLostCopyFailsNoStepThatCouldStillMeetItsDeadline() {
+    var urgent = new Story("deadline: 1m\nsteps: [{id: look, tool: logs, timeout: 30s}]");
+    urgent.submit("a");
+    urgent.on(new Event.WorkerLost(Story.WORKER));
+    for (int second = 0; second < 20; second++) {
+      urgent.end(urgent.reads.getLast(), new Outcome.Rejected("HTTP 400", false));
+      urgent.pass(1_000);
+    }
+
+    assertThat(urgent.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
   void aLostCopyThatOutlastsItsStepsTimeOutCostsOnlyTries() {
     var hasty = new Story("steps: [{id: look, tool: owners, timeout: 1s}]");
     hasty.submit("a");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +44,18 @@ class KeysOfAnUpgradeTest {
   @Test
   void aLoopThatNoKeyReadsIsSorted() {
     assertThat(dialectOf("{id: z, tool: logs}, {id: a, tool: owners}")).isEqualTo(Dialect.SORTING);
+  }
+
+  @Test
+  @KnownBug("XW1")
+  void aSharedWriteHasOneDialectThoughItsToolGainsALoopMeanwhile() {
+    var story = new Story("steps: [{id: a, tool: logs}, {id: p, %s k}]".formatted(KEYED));
+    story.submit("w");
+
+    story.stage.redefine("page", "output", "${{ " + LOOP + " }}");
+    story.reply("a", "1");
+
+    assertThat(Dialect.of(story.writes.getFirst().call().rules())).isEqualTo(Dialect.REVISED);
   }
 
   @Test

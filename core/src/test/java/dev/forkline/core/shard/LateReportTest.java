@@ -9,6 +9,7 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.worker.WorkerEffect;
 import dev.forkline.core.worker.WorkerEvent;
 import dev.forkline.core.worker.WorkerState;
+import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,21 @@ class LateReportTest {
 
     story.submit("b");
     converse();
+    story.pass(2000);
+
+    assertThat(story.writes).hasSize(2);
+  }
+
+  @Test
+  @KnownBug("V38")
+  void alsoWhileEveryReportIsHeldUpOnASlowLine() {
+    toolReplies(Story.success("{}"));
+    story.pass(2000);
+    leaderReads();
+    story.pass(2000);
+    converse();
+
+    story.submit("b");
     story.pass(2000);
 
     assertThat(story.writes).hasSize(2);

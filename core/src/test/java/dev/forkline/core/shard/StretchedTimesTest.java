@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +54,18 @@ class StretchedTimesTest {
 
     story.resolve("b", "w", 1, null, false);
     story.pass(2000);
+    assertThat(story.writes).hasSize(2);
+  }
+
+  @Test
+  @KnownBug("UD1")
+  void norOnceTheTimeHasCaughtUpWithIt() {
+    Story story = withAReceiptFromALeadThatWasEnded(3000);
+    story.pass(3_501_000);
+
+    story.submit("b");
+    story.pass(2000);
+
     assertThat(story.writes).hasSize(2);
   }
 
