@@ -24,7 +24,7 @@ Each such place is a bug, unless no fix is possible or it is a setting that work
 | P77: a reply that cannot be used completes a write, unless it is a page | An undecodable one of a vague type is a doubt. | [Mended](bugs/unreadable-page.md) for `br` and `zstd`. Where no byte can be decoded, a page and an answer look the same, so the doubt stays. |
 | P29, P141: one key, one set of bytes | After a rotation and a person's word, the key goes with other bytes. | No fix. The old secret is stored nowhere. A new key would let the tool apply the write twice if the person is wrong, and to send nothing would overrule them. |
 | P32: a late outcome settles a doubt | Only for 60 s, not in a drain, and no refusal does. | Every reply that arrives counts, but for [a final refusal](bugs/KN35.md). None can once the socket is closed, and until then the sender has not stopped and a drain cannot end. Some bound is needed. Its length is a choice. |
-| P104, P105: a job is counted, and cancelled | Not if its submit's reply is lost, its host is barred or its namespace deleted | No fix. Only that reply names the job. A cancel to a barred host breaks P126, and a deleted namespace has no allowed hosts. |
+| P104, P105: a job is counted, and cancelled | Not if its submit's reply is lost, its host is barred or its namespace deleted | No fix. Only that reply names the job. A cancel to a barred host breaks P126, and a deleted namespace has no allowed hosts. An early job that a 303 leaves running is **open**, as [VW1](bugs/VW1.md). |
 | P125: secrets are masked | One of under 6 characters only in some places. Tools can send secrets to allowed hosts. | No fix. `1234` inside a text is the same bytes as data, so to mask it would spoil right answers. Sending a secret to an allowed host is its purpose. |
 | P126: only allowed hosts | A pool's worker goes by its own `allow`. | A setting that works as documented. The cluster cannot bind a machine that the tenant owns, where a command can call anything. |
 | P157: a time-out kills all that a command started | A detached daemon escapes, and a command outlives a killed worker. | The second is [mended](bugs/SI1.md). The daemon is still spared, since other writes may run through it, but it now [holds back `sender_stopped`](bugs/daemon-still-sends.md). |
@@ -36,6 +36,7 @@ Each such place is a bug, unless no fix is possible or it is a setting that work
 | KN14: jobs are followed, and only real failures fail a step | 2 of 83 jobs were abandoned, and seven steps timed out. | The jobs were [late-job-clock](bugs/late-job-clock.md). The time-outs were not traced, for want of their record. [Later ones](testing-the-fixes.md#failed-runs) were real, at starved tools. |
 | KN15: workers keep their links | They dropped two for 4 to 8 s after a power cut. | By reading, mended in c5c96db5, a day after that run: a restarted coordinator sent its founding's list. No test shows it. |
 | No timer or key window is cut short | They end early when most clocks jump forward. | No fix is possible. A sleep of all nodes looks the same, and to stay behind then [swallows pages](clocks.md#following-the-wall-clocks). |
+| A shared key is free after its window | It can hold for longer. | **Open** for what [V38](bugs/V38.md) and [UD1](bugs/UD1.md) leave. |
 | A wrong clock on a minority changes nothing | If only some start, one wrong clock stops the shards, and clocks that are wrong alike set the time. | No fix is possible. Of two clocks with no witness, either may be the wrong one, and a guess repeats or swallows pages. Clocks that are wrong alike look like a longer outage, and are a majority. |
 | Nodes become ready by themselves | With one replica dead, a power cut of another makes the shard wait. | No fix is possible while an old disk must be survived. After a boot, it looks like a current one, and the dead replica may have the only other copy of a step. |
 | An old disk of a founder runs nothing before it has asked | With its config rolled back too, it can run alone. | No fix is possible. That machine is, byte for byte, a cluster of one that never grew, which must start. It does listen for 1.2 s first. |
