@@ -1,11 +1,14 @@
-# VW1: an early job whose submit got a 303 was left running
+# VW1: an early job whose submit gets a 303 is left running (open)
 
 Found by the tester of clients and connectors. It came from our fix of [NW2](NW2.md).
 
-- **Showed.** `POST /jobs` answered `303 /jobs/ID`. Ten workflows made twenty jobs, and twelve ran at once under a limit of two.
-- **Cause.** An early submit followed no 303, lest it fill a cache. The job had begun, and nothing polled or cancelled it.
-- **Fix.** It follows a 303 that leads to the address of a poll, fetch or cancel (`JobAddresses`). That names one job, so no later submit gets its cached reply.
-- **Test.** `CallerTest.unlessItLeadsToItsOwnJob`, seen failing.
-- **Cost.** None.
+- **Shows.** `POST /jobs` answers `303 /jobs/ID`. Ten workflows made twenty jobs, and twelve ran at once under a limit of two. No output was wrong.
+- **Cause.** An early submit follows no 303, lest it fill a cache. The job has begun, and nothing polls or cancels it.
+- **Test.** `CallerTest.noEarlySubmitStartsAJobThatIsThenLeft`, marked.
 
-**Open.** A 303 to any other address still leaves its job, and `noEarlySubmitStartsAJobThatIsThenLeft` is marked. To follow it is NW2, which pages on a stale reply. To keep its place until `timeout` would hold up the step's own job. Neither was built.
+| Fix | Result |
+| --- | --- |
+| Follow a 303 that looks like the address of a poll, fetch or cancel | Built, and the case held. But a saved search's name looks the same, and [XP1](XP1.md) paged on a stale reply. That is worse, so we undid it. |
+| Cancel at that address, with no GET | Not built. It could delete that saved search. |
+| Keep its place until `timeout` | Not built. It would hold up the step's own job. |
+| Each worker remembers such a tool, and sends it no more early submits | Drafted, and not tested. It would leave one burst of jobs for each worker. |

@@ -34,6 +34,7 @@ class SlowLineTest {
   @AutoClose private final ServerSocket line = new ServerSocket(0, 0, HERE);
   @AutoClose private final Site site;
   private final AtomicLong carried = new AtomicLong();
+  private final AtomicLong carriedDown = new AtomicLong();
   private final List<Socket> accepted = new CopyOnWriteArrayList<>();
   private volatile long openingMillis;
 
@@ -103,6 +104,43 @@ class SlowLineTest {
   }
 
   @Test
+  void norDoesABurstOfSmallWrites() throws IOException {
+    site.start(
+        site.configure(line.getLocalPort(), "commands: {c: {effect: write, run: ['true']}}"));
+    Client team = site.team;
+    team.put("/tools/t", "{pool: site, command: c, effect: write}").expect(201);
+    String burst =
+        "steps: [{id: a, tool: t, on_doubt: continue, args: {q: %s}}]".formatted("q".repeat(3_500));
+    team.put("/runbooks/r", burst).expect(201);
+    List<String> ids = IntStream.range(0, 200).mapToObj(i -> "w" + i).toList();
+
+    ids.parallelStream()
+        .forEach(id -> team.put("/workflows/" + id, "{'runbook': 'r'}").expect(201));
+
+    assertThat(ids)
+        .map(id -> team.settled(id).at("/steps/0/status").asText())
+        .containsOnly("completed");
+  }
+
+  @Test
+  void readsThatWaitForTheLineDoNotEachCarryTheirTool() throws IOException {
+    site.start(site.configure(line.getLocalPort(), "commands: {r: {effect: read, run: ['true']}}"));
+    Client team = site.team;
+    String tool =
+        "{pool: site, command: r, effect: read, description: %s}".formatted("d".repeat(8_000));
+    team.put("/tools/r", tool).expect(201);
+    String sweep =
+        "steps: [{id: a, tool: r, for_each: %s, args: {n: '${{ item }}', q: %s}}]"
+            .formatted(IntStream.range(0, 100).boxed().toList(), "q".repeat(1_000));
+    team.put("/runbooks/sweep", sweep).expect(201);
+
+    team.put("/workflows/sweep", "{'runbook': 'sweep'}").expect(201);
+
+    assertThat(team.settled("sweep").get("status").asText()).isEqualTo("completed");
+    assertThat(carriedDown.get()).isLessThan(100 * 8_000 / 2);
+  }
+
+  @Test
   void aWorkerWaitsAsLongForItsNextLinkAsItsLastOneTook() throws IOException {
     openingMillis = 3_000;
     site.start(site.configure(line.getLocalPort(), "commands: {c: {effect: read, run: [echo]}}"));
@@ -138,6 +176,7 @@ class SlowLineTest {
         Thread.sleep(count / BYTES_A_MILLISECOND);
         out.write(chunk, 0, count);
         carried.addAndGet(count);
+        carriedDown.addAndGet(accepted.contains(to) ? count : 0);
       }
     } catch (IOException | InterruptedException closed) {
       // Its other half ends too.

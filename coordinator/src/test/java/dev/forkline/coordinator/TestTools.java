@@ -12,25 +12,37 @@ import java.util.concurrent.Executors;
 
 /** A read that echoes its arguments, and a write that counts its calls for each workflow. */
 final class TestTools implements AutoCloseable {
-  private final HttpServer server;
+  private final HttpServer server = listening();
+
+  /** Of its own, or a page would wait for the guesses at the read, and then for stalled pages. */
+  private final HttpServer pager = listening();
+
   private final Map<String, Integer> pages = new ConcurrentHashMap<>();
   private volatile CompletableFuture<Integer> pageStatus = CompletableFuture.completedFuture(200);
 
   TestTools() throws IOException {
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 256);
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/echo", call -> answer(call, 200));
-    server.createContext(
+    pager.createContext(
         "/page",
         call -> {
           pages.merge(call.getRequestHeaders().getFirst("Forkline-Workflow"), 1, Integer::sum);
           answer(call, pageStatus.join());
         });
     server.start();
+    pager.start();
+  }
+
+  private static HttpServer listening() throws IOException {
+    var made = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 256);
+    made.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    return made;
   }
 
   String url(String tool) {
-    return "http://127.0.0.1:" + server.getAddress().getPort() + "/" + tool;
+    return "http://127.0.0.1:"
+        + (tool.equals("page") ? pager : server).getAddress().getPort()
+        + "/"
+        + tool;
   }
 
   /** Pages get no answer until the future has a status for them. */
@@ -46,6 +58,7 @@ final class TestTools implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
+    pager.stop(0);
   }
 
   private static void answer(HttpExchange call, int status) throws IOException {

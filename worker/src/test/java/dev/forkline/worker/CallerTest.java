@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -365,34 +366,30 @@ class CallerTest {
     assertThat(server.seen).hasSize(requests);
   }
 
-  @Test
-  void norIsAJobsEarlySubmit() throws Exception {
-    assertThat(earlyJobThatRedirectsTo("/a")).isEqualTo(Outcome.awaitingItsTurn());
-    assertThat(earlyJobThatRedirectsTo("/jobs/latest")).isEqualTo(Outcome.awaitingItsTurn());
-    assertThat(earlyJobThatRedirectsTo("/jobs/find?q=a")).isEqualTo(Outcome.awaitingItsTurn());
-  }
-
   @ParameterizedTest
-  @ValueSource(strings = {"/jobs/1", "/jobs/1?form=json", "/results/1"})
-  void unlessItLeadsToItsOwnJob(String location) throws Exception {
-    assertThat(earlyJobThatRedirectsTo(location)).isInstanceOf(Outcome.Succeeded.class);
+  @ValueSource(strings = {"/a", "/jobs/checkout-5xx"})
+  void norIsAJobsEarlySubmit(String location) throws Exception {
+    assertThat(earlyJobThatRedirectsTo(location)).isEqualTo(Outcome.awaitingItsTurn());
   }
 
   @Test
   @KnownBug("VW1")
   void noEarlySubmitStartsAJobThatIsThenLeft() throws Exception {
-    Outcome outcome = earlyJobThatRedirectsTo("/a");
+    Outcome outcome = earlyJobThatRedirectsTo("/jobs/1");
 
     assertThat(outcome instanceof Outcome.Succeeded || server.seen.isEmpty()).isTrue();
   }
 
   private Outcome earlyJobThatRedirectsTo(String location) throws Exception {
+    return jobThatRedirects(location, ToolCall::wantingAge, 303, 200, 200, 200);
+  }
+
+  private Outcome jobThatRedirects(
+      String location, UnaryOperator<ToolCall> timing, Integer... answers) throws Exception {
+    var statuses = new ConcurrentLinkedQueue<>(List.of(answers));
     server.script =
         request ->
-            request.reply(
-                request.line().startsWith("POST") ? 303 : 200,
-                "{\"id\": 1}",
-                "Location: " + server.url() + location);
+            request.reply(statuses.remove(), "{\"id\": 1}", "Location: " + server.url() + location);
     Json tool =
         StandInLeader.tool(
             "read",
@@ -404,7 +401,7 @@ class CallerTest {
 
     caller(Map.of())
         .read(
-            call(tool, null).wantingAge(),
+            timing.apply(call(tool, null)),
             SEND_BY,
             ReplyRoom.unlimited(),
             new CompletableFuture<>(),
@@ -414,29 +411,22 @@ class CallerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"429", "503"})
-  void troubleAfterASubmitsRedirectStartsNoSecondJob(int status) throws Exception {
-    var statuses = new ConcurrentLinkedQueue<>(List.of(303, status, 200, 200));
-    server.script = request -> request.reply(statuses.remove(), "{\"id\": 1}", "Location: /a");
-    Json tool =
-        StandInLeader.tool(
-            "read",
-            server.url(),
-            "timeout: 10m",
-            "job: {id: body.id, done: 'true', every: 10ms, poll: {path: '/${{ job_id }}'}}");
-    var ended = new CompletableFuture<Outcome>();
+  @CsvSource({"429, /jobs/1", "503, /jobs/1", "503, /jobs/1?form=json", "503, /results/1"})
+  void troubleAfterASubmitsRedirectStartsNoSecondJob(int status, String location) throws Exception {
+    assertThat(jobInItsTurn(location, 303, status, 200, 200, 200))
+        .isInstanceOf(Outcome.Succeeded.class);
+    assertThat(server.seen).hasSize(5).filteredOn(it -> it.line().startsWith("POST")).hasSize(1);
+  }
 
-    caller(Map.of())
-        .read(
-            call(tool, null),
-            SEND_BY,
-            ReplyRoom.unlimited(),
-            new CompletableFuture<>(),
-            _ -> {},
-            ended::complete);
+  @Test
+  void butAPageThatIsNoJobsIsNotAskedAgain() throws Exception {
+    assertThat(jobInItsTurn("/maintenance", 303, 503, 200, 200, 200))
+        .isNotInstanceOf(Outcome.Succeeded.class);
+    assertThat(server.seen).hasSize(2);
+  }
 
-    assertThat(ended.get()).isInstanceOf(Outcome.Succeeded.class);
-    assertThat(server.seen).hasSize(4).filteredOn(it -> it.line().startsWith("POST")).hasSize(1);
+  private Outcome jobInItsTurn(String location, Integer... answers) throws Exception {
+    return jobThatRedirects(location, call -> call, answers);
   }
 
   @Test

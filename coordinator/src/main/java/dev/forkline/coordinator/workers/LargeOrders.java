@@ -17,26 +17,28 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * The orders with large arguments that wait for one worker to have room, and the reads that wait
- * for its line. The worker knows nothing of them yet, so this answers for it.
+ * The orders with large arguments that wait for one worker to have room, and any that wait for its
+ * line. The worker knows nothing of them yet, so this answers for it.
  */
 final class LargeOrders {
   /** Lower than for replies: nothing else stops a burst of orders that are sent plainly. */
   private static final int SMALL_ARGS_BYTES = 4 << 10;
 
   private record Waiting(ToWorker order, BooleanSupplier mayLeave) {
-    byte[] encode(Link link) {
-      Downlink packed = OrderPacker.packAlone(order);
+    byte[] encode(Link link, Downlink packed) {
       return link.encode(mayLeave.getAsBoolean() ? packed : packed.withdrawn());
     }
   }
 
   private final Link link;
+  private final OrderPacker packer;
   private final Consumer<FromWorker> leaders;
   private final Map<CallId, Waiting> waiting = new ConcurrentHashMap<>();
   private final AtomicLong waitingBytes = new AtomicLong();
 
-  LargeOrders(Link link, Consumer<FromWorker> leaders) {
+  /** All that packs with {@code packer} holds its lock until its message is queued. */
+  LargeOrders(Link link, OrderPacker packer, Consumer<FromWorker> leaders) {
+    this.packer = packer;
     this.link = link;
     this.leaders = leaders;
   }
@@ -66,7 +68,7 @@ final class LargeOrders {
   private boolean offer(ToolCall call, ToWorker order, BooleanSupplier mayLeave) {
     boolean small =
         call.args().size() <= SMALL_ARGS_BYTES && call.tool().size() <= ByteBudget.SMALL_BYTES;
-    if (small && !(order instanceof ToWorker.Read && link.isBackedUp())) {
+    if (small && !link.isBackedUp()) {
       return false;
     }
     var entry = new Waiting(order, mayLeave);
@@ -78,8 +80,20 @@ final class LargeOrders {
           waiting.remove(call.id());
           waitingBytes.addAndGet(-bytes);
         };
-    link.send(new Parcel(call.line(), small ? 0 : bytes, () -> entry.encode(link), onGone));
+    link.send(
+        new Parcel(
+            call.line(),
+            small ? 0 : bytes,
+            () -> entry.encode(link, small ? packWhole(order) : OrderPacker.packAlone(order)),
+            onGone));
     return true;
+  }
+
+  /** For one that is written at once, and so keeps the packer's order unless another is queued. */
+  private Downlink packWhole(ToWorker order) {
+    synchronized (packer) {
+      return link.waitingBytes() == 0 ? packer.pack(order) : OrderPacker.packAlone(order);
+    }
   }
 
   long waitingBytes() {

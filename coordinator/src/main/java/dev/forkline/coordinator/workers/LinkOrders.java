@@ -17,7 +17,7 @@ public final class LinkOrders {
   /** {@code leaders} gets what this node reports in the worker's place. */
   public LinkOrders(Link link, Consumer<FromWorker> leaders) {
     this.link = link;
-    large = new LargeOrders(link, leaders);
+    large = new LargeOrders(link, packer, leaders);
   }
 
   /** A write is withdrawn unless {@code mayLeave} says so when the socket has room for it. */

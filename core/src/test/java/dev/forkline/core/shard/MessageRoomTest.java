@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
@@ -88,6 +89,17 @@ class MessageRoomTest {
 
     assertThat(first).allMatch(id -> story.status(id) == Status.FAILED);
     assertThat(asking(story, LONG)).isNotEmpty().isEqualTo(second);
+  }
+
+  @Test
+  void oneThatWaitsCannotBeDecidedUnderANewLeader() {
+    Story story = crowd("", LONG);
+    story.failOver();
+
+    Reply answer = story.ask(new Request.Decide(Story.key("w39"), "ok", true, "", "ana"));
+
+    assertThat(answer).isInstanceOf(Reply.Refused.class);
+    assertThat(story.status("w39")).isEqualTo(Status.RUNNING);
   }
 
   @Test

@@ -225,12 +225,12 @@ final class HttpCall {
     if (++redirectsInARow > MAX_REDIRECTS) {
       return failure("the tool redirects more than " + MAX_REDIRECTS + " times");
     }
+    if (redirects.mustAwaitItsTurn(request, status)) {
+      return Outcome.awaitingItsTurn();
+    }
     try {
       ToolRequest there = redirects.follow(request, status, location, home());
-      if (redirects.mustAwaitItsTurn(request, status, there)) {
-        return Outcome.awaitingItsTurn();
-      }
-      jobExists |= status == 303 && redirects.submits();
+      jobExists |= status == 303 && redirects.namesItsJob().test(there.target());
       ledAstray |= paging.pages() > 0 && !Redirects.asksForTheSame(there, request);
       send(there, Long.MAX_VALUE, INLINE);
       return null;

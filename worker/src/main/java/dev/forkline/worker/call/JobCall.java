@@ -178,8 +178,9 @@ final class JobCall implements JobMachine.Shell {
                   new Redirects(
                       request == JobRequest.CANCEL ? id.asText() : null,
                       request == JobRequest.SUBMIT && call.isEarly() && !tool.isUncached(),
-                      target -> JobAddresses.include(target, tool, dialect, args),
-                      request == JobRequest.SUBMIT),
+                      target ->
+                          request == JobRequest.SUBMIT
+                              && JobAddresses.include(target, tool, dialect, args)),
                   request == JobRequest.FETCH ? Verdicts::fetched : this::read,
                   askedToWait,
                   sendBy,

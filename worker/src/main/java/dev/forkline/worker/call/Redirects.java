@@ -17,14 +17,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cancelledJob the id of the job that the request cancels, or null if it only reads
  * @param shunsCaches whether the request is early, and its tool may be behind a cache
- * @param namesAJob whether a target is that of one job, which no later submit is led to
- * @param submits whether the request starts a job, which a 303 says that it has done
+ * @param namesItsJob for a job's submit, whether a target is that of one job
  */
 record Redirects(
-    @Nullable String cancelledJob,
-    boolean shunsCaches,
-    Predicate<String> namesAJob,
-    boolean submits) {
+    @Nullable String cancelledJob, boolean shunsCaches, Predicate<String> namesItsJob) {
   static final Set<Integer> STATUSES = Set.of(301, 302, 303, 307, 308);
 
   /**
@@ -43,11 +39,8 @@ record Redirects(
   }
 
   /** The planner keeps early GETs out of caches, but cannot know that a POST will become one. */
-  boolean mustAwaitItsTurn(ToolRequest request, int status, ToolRequest there) {
-    return shunsCaches
-        && status == 303
-        && request.method().equals("POST")
-        && !namesAJob.test(there.target());
+  boolean mustAwaitItsTurn(ToolRequest request, int status) {
+    return shunsCaches && status == 303 && request.method().equals("POST");
   }
 
   /** Whether it keeps each parameter, and the last segment, by which a request names a thing. */

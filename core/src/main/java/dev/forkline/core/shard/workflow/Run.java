@@ -183,11 +183,21 @@ public final class Run implements ReadsOwner, TurnHost {
     if (!parksAsSuspect() && !prefix.isRead(prefix.next())) {
       Demand demand =
           orPark(() -> requireNonNullElseGet(turns.loggedDemand(), this::evaluateAtOnce));
-      if (demand != null) {
+      if (demand != null && !lacksRoomToAsk(demand)) {
         begin(demand);
         claimant.insist(this::advance);
       }
     }
+  }
+
+  private boolean showsApprovals() {
+    return !prefix.submission().dryRun() && progress().stop() == null;
+  }
+
+  private boolean lacksRoomToAsk(@Nullable Demand demand) {
+    return showsApprovals()
+        && demand instanceof Demand.Approval it
+        && !messageRoom.admits(it.message());
   }
 
   private Demand evaluateAtOnce() {
@@ -403,16 +413,15 @@ public final class Run implements ReadsOwner, TurnHost {
     if (logged != null) {
       return logged;
     }
-    // A dry run and a stopped workflow show no approval.
-    boolean asks = !prefix.submission().dryRun() && progress().stop() == null;
-    if ((prefix.next().isEnd() && room.isAwaited()) || (asks && messageRoom.isAwaited())) {
+    if ((prefix.next().isEnd() && room.isAwaited())
+        || (showsApprovals() && messageRoom.isAwaited())) {
       return null;
     }
     Demand demand = kept != null ? kept.take() : evaluate();
     if (demand instanceof Demand.Finish(Json output) && !room.admits(output)) {
       return null;
     }
-    if (asks && demand instanceof Demand.Approval it && !messageRoom.admits(it.message())) {
+    if (lacksRoomToAsk(demand)) {
       return null;
     }
     if (kept == null && demand instanceof Demand.Calls calls && prefix.isRead(prefix.next())) {
