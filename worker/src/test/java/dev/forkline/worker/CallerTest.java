@@ -419,6 +419,13 @@ class CallerTest {
   }
 
   @Test
+  @KnownBug("VW4")
+  void norDoesItIfTheJobsIdHasNoDigit() throws Exception {
+    assertThat(jobInItsTurn("/jobs/one", 303, 503, 200, 200, 200))
+        .isInstanceOf(Outcome.Succeeded.class);
+  }
+
+  @Test
   void butAPageThatIsNoJobsIsNotAskedAgain() throws Exception {
     assertThat(jobInItsTurn("/maintenance", 303, 503, 200, 200, 200))
         .isNotInstanceOf(Outcome.Succeeded.class);
