@@ -1,10 +1,7 @@
 package dev.forkline.runbook;
 
-import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
-import dev.forkline.runbook.expression.Template;
-import dev.forkline.runbook.expression.Variable;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Function;
@@ -17,32 +14,18 @@ import java.util.stream.Stream;
 public final class KeyDialect {
   private KeyDialect() {}
 
-  /** The newest that spells its keys as the revised one does. */
+  /** A keyed write counts whoever reads it, since its reply is shared with other runbooks. */
   public static Dialect newestFor(Runbook runbook, Function<Step, Tool> tools) {
     var read = new BitSet();
     for (Step step : runbook.steps().reversed()) {
       Action.Call call = step.call();
-      if (call == null) {
+      if (call == null || (call.sharedKey() == null && !read.get(step.index()))) {
         continue;
       }
-      boolean differs = false;
-      if (read.get(step.index())) {
-        Arrays.stream(step.dependencies()).forEach(read::set);
-        differs = anyDiffers(expressionsOf(step, call, tools.apply(step)));
-      }
-      Template key = call.sharedKey();
-      if (key != null) {
-        Template list = key.accesses().anyMatch(KeyDialect::isOfItem) ? call.forEach() : null;
-        Stream.concat(Stream.of(key), Stream.ofNullable(list))
-            .flatMap(Template::accesses)
-            .forEach(access -> note(access, runbook, step, read));
-        // Its reply is shared with other runbooks, whose keys may read it.
-        differs |= anyDiffers(tools.apply(step).endpoint().expressions());
-        differs |= list != null && anyDiffers(list.expressions().stream());
-      }
-      if (differs) {
+      if (expressionsOf(step, call, tools.apply(step)).anyMatch(Expression::differsWhenSorting)) {
         return Dialect.REVISED;
       }
+      Arrays.stream(step.dependencies()).forEach(read::set);
     }
     return Dialect.SORTING;
   }
@@ -52,24 +35,5 @@ public final class KeyDialect {
     return Stream.of(
             Stream.ofNullable(step.condition()), call.expressions(), tool.endpoint().expressions())
         .flatMap(Function.identity());
-  }
-
-  private static boolean anyDiffers(Stream<Expression> expressions) {
-    return expressions.anyMatch(Expression::differsWhenSorting);
-  }
-
-  private static boolean isOfItem(AccessPath access) {
-    return access.variable() == Variable.ITEM || access.variable() == Variable.INDEX;
-  }
-
-  private static void note(AccessPath access, Runbook runbook, Step reader, BitSet read) {
-    if (access.variable() != Variable.STEPS) {
-      return;
-    }
-    if (access.member() == null) {
-      read.set(0, reader.index());
-    } else {
-      read.set(runbook.outline().indexOf(access.member()));
-    }
   }
 }

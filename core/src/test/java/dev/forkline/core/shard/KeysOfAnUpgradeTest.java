@@ -47,6 +47,15 @@ class KeysOfAnUpgradeTest {
   }
 
   @Test
+  void orWhoseReplyMayRepeatALoopOfItsArguments() {
+    var story =
+        new Story("steps: [{id: p, args: {n: \"${{ %s }}\"}, %s k}]".formatted(LOOP, KEYED));
+    story.submit("w");
+
+    assertThat(story.writtenArgs()).containsExactly("{'n':'b,a'}");
+  }
+
+  @Test
   @KnownBug("XW1")
   void aSharedWriteHasOneDialectThoughItsToolGainsALoopMeanwhile() {
     var story = new Story("steps: [{id: a, tool: logs}, {id: p, %s k}]".formatted(KEYED));
