@@ -13,6 +13,7 @@ Every run of 9 January that looked into [KN46](bugs/KN46.md) or [the first lead]
 | 5 | `39ae4ca3` | Upgrade, `--rate 40`, quick | 6 | **Stopped** after two violations of `NODES_RECOVER`, both the rig's |
 | 6 | `39ae4ca3` and later, with the rig's first mend | The same | 6 | **Failed**, with 283 violations |
 | 7 | `312a465f`, before a rebase | `--seconds 400 --rate 20 --workers 3 --pool --only KILL_WORKER,STOP_WORKER` and the upgrade, quick | 6 | Passed. The upgrade outlasted the load, so no command ran. |
+| 8 | `5ec48e14` | All | 9, and 12 from 360 s | **Failed**, with 28 violations of two rules about time. All other rules held, for 66,000 workflows and 34 faults. |
 
 ## What the failures were
 
@@ -22,3 +23,5 @@ Every run of 9 January that looked into [KN46](bugs/KN46.md) or [the first lead]
 | 5 | A pool's worker "is not up", and the format "did not stay" | An upgrade had never been run with a pool. The rig looked for a pool's workers among the cluster's own, and expected the format to wait for them. It now upgrades them after the format has risen. |
 | 6 | 22 of `AT_MOST_ONCE`, 226 of `COMMAND_IS_WHOLE`, 1 of `NOTHING_LEFT` | The workers of `76b0e516` showed [SI1](bugs/SI1.md), [SI2](bugs/SI2.md) and [SI3](bugs/SI3.md). All were among the first 513 of 708 workflows of commands, which by their pace ended as the last old worker stopped. The rig now starts commands only after the upgrade. Old workers' HTTP calls are still judged. |
 | 6 | 34 of `NO_STALL`, up to 8.5 s, within 4 s of each other | **Not proven.** CI had just begun on the same cores and disk, and one coordinator was dead. Twice, for 2.5 and 3 s, no shard on either other node answered a read, though the nodes heard each other and answered 503. That fits a stall of the disk that both use. No sync times were kept. |
+| 8 | 27 of `NO_STALL`, up to 23 s | [Open](bugs/long-election.md). |
+| 8 | 1 of `NODES_RECOVER` | Open. After a second crash, the rig gives a node 60 s to be ready. This one was well after about 17 s, and on full cores then spent the documented 45 s on taking its shards back, as in [KN10](slow-starts.md). Neither limit was changed. |
