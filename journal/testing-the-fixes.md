@@ -23,6 +23,12 @@ Every tester was a model that wrote none of the code.
 | Guesses, limits and `resolve` | 30 min | UC1 to UC6. UC1 came from a fix, which is undone. |
 | Daemons, MCP and slow lines | 30 min | UW1 to UW3. UW2 came from our fixes. |
 | Early reads and changed tools | 30 min | UL1 to UL5. UL4 and UL5 came from our fixes. |
+| The core, with the checker, at 3c7b8d2c | An hour | VC1 to VC3 |
+| Clients and connectors, at 3c7b8d2c | An hour | VW1 to VW5. VW1 came from our fixes. |
+| The operator's tools, at 3c7b8d2c | An hour | VO1 to VO4. All but VO4 came from our fixes. |
+| Early reads, copies and storms of 429s | 30 min | XR1 to XR5. XR1 and XR4 came from a fix, which is undone. |
+| Keys, doubts, `resolve` and rooms | 30 min | XW1 to XW3, all from our fixes |
+| Slow lines and jobs' redirects | 20 min | XP1 to XP5. XP1, XP2 and XP4 came from our fixes, of which one is undone. |
 
 No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW or ND id, of any UW or UL id, or of FD2's remainder.
 
@@ -54,6 +60,10 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | CI, df52b7f4, on shared cores | Lint; seeds 5978 and 27722 | Mended; [a fix is undone](bugs/TC5.md). |
 | CI, a96bc6e5, with about 200 runnable threads on 32 cores | Lint | Mended |
 | | `NO_STALL`, 6.7 s, in an upgrade | **Open**, as KN12. c0 was killed 4 s after c2 had come up on the new release. Six of c2's groups first missed c0 over 4 s after the kill, and its log is silent for 3.3 s before that. Nothing shows why. |
+| CI, a6578a34 and 3c7b8d2c, twice | Nothing | |
+| CI, a4940c3d, with about 450 runnable threads, stopped among its planted bugs | Seed 19163, and probably for it the planted bugs' control; `ResolvedOutputTest`; `GrowthTest` | The oracle did not know of [a sharer's refused output](bugs/TC5.md). A skip was blamed on an item that could not change it. [A wrong set-up](bugs/growth-test-waits-for-room.md). All are mended. |
+| 300,000 seeds from 400000000, at 3b4b3a6a | [One](bugs/seed-400267651.md) | Mended |
+| The checker with `--deadly` at 3c7b8d2c, seed 7301, on six saturated cores and without its epilogues | V54, V89, V130, V132 | **Not traced** to the end. V89 had a bug that is now mended. 37 answers took 7 to 19 s. |
 | The checker, by a tester on three cores, seed 77101 | V54, V55, V58, V75, V89, V132 | V75 and V89 were [the checker's faults](bugs/KN45.md). The rest are **not traced**. |
 | Testers' own loads | Writes past a deadline, retries before a `Retry-After`, and one write applied twice | That write was resolved as not applied while the tester's stalled tool had yet to read it. The rest are put down to the same lag, and are **not traced**. |
 | | Five coordinators behind a tester's proxy did not balance in 120 s; a doubt still showed 200 ms after its resolve. | **Not traced** |
@@ -69,7 +79,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 CI now starts 12 JVMs at once on 32 cores, not 16, and plants its bugs after the tests. That gives the fault tests more CPU, and mends no stall.
 Two election time-outs were raised after failures, which the rules for fault tests forbid. They are back. [The second reading](second-reading.md) has that and its other objections.
 
-On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each passed 500 of 500 runs, unchanged. Since HE6's second fix, `SmallHeapTest` has passed 6 of 6 there, and 44 of 44 at 41f88471.
+On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each passed 500 of 500 runs, unchanged. `SmallHeapTest` passed 140 of 140 at 3c7b8d2c, three at once on four cores.
 
 ## Leads
 
@@ -77,6 +87,9 @@ Those about writes are [followed up](leads-of-writes.md).
 
 - Read: a resolved key's receipt stays for a day, so it can outlast the manual's wait before a lead is ended. `DeadlineCare` sees only current versions of runbooks.
 - Seen on starved cores: with 600 workers, coordinators' handshakes with each other timed out after a restart.
+- Seen in 2 of 4 runs (XP5): after an edit replaced a shared job, one of its sharers ran a job of its own, and missed its deadline. **Not traced.** The replacement may count as a failed call, after two of which each calls for itself.
+- Seen on starved cores: five of 1,501 keys were shared up to 0.8 s late during an upgrade from 76b0e516. A restarted pool's worker logged nothing for 60 s. `ConnectionWatch.limitSendBuffer` logs an exception if its socket has just closed.
+- Read: `EarlyReads` may not count the tokens of early 404s. In a mixed cluster, a new replica may drop a deleted namespace's program that an old leader relies on.
 - Seen once: a resolve with 1.8 MB of tiny objects takes 5 to 7 s.
 - Read: placement gives replicas to a node whose disk is full. An upgrade with only pools' workers may never end.
 - Read: a keeper stops only its script's process group before its JVM is up. A slow stdio server's greeting of over 32 KiB is dropped between attempts. Brotli's window may strain a small heap.

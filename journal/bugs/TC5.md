@@ -13,6 +13,6 @@
 
 **What failed.** The first fix of the third kind failed seeds 5978 and 27722: the tool's own reply was refused, in a runbook that does fail on it. We undid it, in the belief that `force` also skips the wait for a silent sender.
 That was wrong. With an output, `force` skips only this check. So the fix came back, and the simulator's rule was the fault, since it contradicted the promise.
-The rule now lets an unforced output be refused, and then demands that the workflow's serial run has an expression that fails, unless it is cut short first.
+The rule now lets an unforced output be refused, and then demands that the serial run of its workflow, or of the key's holder, has an expression that fails or is cut short. A second reader found that [looser than the promise](../stricter-checks-reading.md), and it missed [XW2](XW2.md), whose runbooks the simulator does not write.
 
 **Cost.** A true reply that fails its runbook in this way needs `force`, as one that fails it directly does.
