@@ -110,12 +110,12 @@ class SlowLineTest {
     Client team = site.team;
     team.put("/tools/t", "{pool: site, command: c, effect: write}").expect(201);
     String burst =
-        "steps: [{id: a, tool: t, on_doubt: continue, args: {q: %s}}]".formatted("q".repeat(3_500));
+        "steps: [{id: a, tool: t, for_each: [0, 1, 2, 3, 4, 5, 6, 7, 8, 9], at_once: 10, on_doubt: continue, args: {q: %s}}]"
+            .formatted("q".repeat(3_500));
     team.put("/runbooks/r", burst).expect(201);
-    List<String> ids = IntStream.range(0, 200).mapToObj(i -> "w" + i).toList();
+    List<String> ids = IntStream.range(0, 20).mapToObj(i -> "w" + i).toList();
 
-    ids.parallelStream()
-        .forEach(id -> team.put("/workflows/" + id, "{'runbook': 'r'}").expect(201));
+    ids.forEach(id -> team.put("/workflows/" + id, "{'runbook': 'r'}").expect(201));
 
     assertThat(ids)
         .map(id -> team.settled(id).at("/steps/0/status").asText())

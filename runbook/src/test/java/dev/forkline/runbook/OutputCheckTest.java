@@ -231,6 +231,24 @@ class OutputCheckTest {
     assertThat(check.flawOf(Json.parse("\"OPS-42\""))).isNull();
   }
 
+  @Test
+  void norIsOneThatGoesWithTheRunbooksOwnPunctuation() {
+    String image = "${{ steps.w + \":\" + steps.l.version }}";
+    Runbook runbook =
+        runbook(
+            "steps: [%s, %s, {id: z, tool: t, args: {v: '%s'}}]".formatted(WRITE, LATER, image));
+    var check =
+        OutputCheck.ofAnyWorkflow(
+            runbook,
+            runbook.steps().getFirst(),
+            (_, args) ->
+                args.tree().path("v").asText().matches(".*:[^.]*")
+                    ? args + " has no version"
+                    : null);
+
+    assertThat(check.flawOf(Json.parse("\"cart\""))).isNull();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"${{ steps.w }}T${{ steps.l.time }}Z", "${{ steps.w + \"T\" + steps.l.time }}"})

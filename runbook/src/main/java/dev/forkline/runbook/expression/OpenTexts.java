@@ -86,9 +86,9 @@ final class OpenTexts {
     return known.equals(untried) ? gaps.whole() : gaps.between().apply(known, untried);
   }
 
-  /** A piece on trial may hold the runbook's own text too, so only its punctuation goes. */
+  /** A piece on trial may hold the runbook's own text too, so only its slashes go. */
   private static String plain(String piece) {
-    return CharMatcher.forPredicate(Character::isLetterOrDigit).retainFrom(piece);
+    return piece.replace("/", "");
   }
 
   private static List<Part> piecesOf(Foreseen text) {
