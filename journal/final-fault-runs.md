@@ -14,6 +14,9 @@ Every run of 9 January that looked into [KN46](bugs/KN46.md) or [the first lead]
 | 6 | `39ae4ca3` and later, with the rig's first mend | The same | 6 | **Failed**, with 283 violations |
 | 7 | `312a465f`, before a rebase | `--seconds 400 --rate 20 --workers 3 --pool --only KILL_WORKER,STOP_WORKER` and the upgrade, quick | 6 | Passed. The upgrade outlasted the load, so no command ran. |
 | 8 | `5ec48e14` | All | 9, and 12 from 360 s | **Failed**, with 28 violations of two rules about time. All other rules held, for 66,000 workflows and 34 faults. |
+| 9 | `5ec48e14` | Upgrade | 12 | **Failed**, with 199 violations of two rules. All others held, for 66,000 workflows and 35 faults, 17 of them upgrades. |
+
+Runs 8 and 9 lack `e6770d16` and all later changes.
 
 ## What the failures were
 
@@ -25,3 +28,5 @@ Every run of 9 January that looked into [KN46](bugs/KN46.md) or [the first lead]
 | 6 | 34 of `NO_STALL`, up to 8.5 s, within 4 s of each other | **Not proven.** CI had just begun on the same cores and disk, and one coordinator was dead. Twice, for 2.5 and 3 s, no shard on either other node answered a read, though the nodes heard each other and answered 503. That fits a stall of the disk that both use. No sync times were kept. |
 | 8 | 27 of `NO_STALL`, up to 23 s | [Open](bugs/long-election.md). |
 | 8 | 1 of `NODES_RECOVER` | Open. After a second crash, the rig gives a node 60 s to be ready. This one was well after about 17 s, and on full cores then spent the documented 45 s on taking its shards back, as in [KN10](slow-starts.md). Neither limit was changed. |
+| 9 | 198 of `NO_STALL`, up to 17 s | **Open, and not traced.** Nearly all fell in a cut between `c0` and `c2`, with about 8,000 workflows open on full cores. In the first bout, most shards stood still together, and the two nodes that said so had syncs of 5.8 and 1.2 s. |
+| 9 | 1 of `GUESS_IS_MARKED` | The rule's mistake, and not mended. The call's arguments came from a real reply, 80 ms old, and every node was killed before that step was committed. The step is optional, and then failed for want of the pool's workers, so the serial run has other arguments. The rule allows for a lost failure, but not for a lost success. |
