@@ -29,8 +29,9 @@ Every tester was a model that wrote none of the code.
 | Early reads, copies and storms of 429s | 30 min | XR1 to XR5. XR1 and XR4 came from a fix, which is undone. |
 | Keys, doubts, `resolve` and rooms | 30 min | XW1 to XW3, all from our fixes |
 | Slow lines and jobs' redirects | 20 min | XP1 to XP5. XP1, XP2 and XP4 came from our fixes, of which one is undone. |
+| The fixes of those finds | 30 min | XW4, XW5 and XR6, all from our fixes |
 
-No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW or ND id, of any UW or UL id, or of FD2's remainder.
+No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW or ND id, of UL4, UL5, FD2's remainder, V89, VC1, VC2, VO3, VO4, XW4 or XW5, or the permits for wide objects.
 
 ## Failed runs
 
@@ -63,7 +64,11 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | CI, a6578a34 and 3c7b8d2c, twice | Nothing | |
 | CI, a4940c3d, with about 450 runnable threads, stopped among its planted bugs | Seed 19163, and probably for it the planted bugs' control; `ResolvedOutputTest`; `GrowthTest` | The oracle did not know of [a sharer's refused output](bugs/TC5.md). A skip was blamed on an item that could not change it. [A wrong set-up](bugs/growth-test-waits-for-room.md). All are mended. |
 | 300,000 seeds from 400000000, at 3b4b3a6a | [One](bugs/seed-400267651.md) | Mended |
-| The checker with `--deadly` at 3c7b8d2c, seed 7301, on six saturated cores and without its epilogues | V54, V89, V130, V132 | **Not traced** to the end. V89 had a bug that is now mended. 37 answers took 7 to 19 s. |
+| The checker with `--deadly` at 3c7b8d2c, seed 7301, on six saturated cores and without its epilogues | V54, V89, V130, V132 | V89 had [a bug](bugs/V89.md), now mended. The rest are **not traced** to the end. 37 answers took 7 to 19 s. |
+| The same at e5275ad1, seed 195292, on six starved cores: 29 of 53 episodes, with both deadly ones and all epilogues, and no growth | V54 (3), V58 (1), V89 (6) and V132 (82), in 3,988,711 cases. 153 rules held, and six had no case. | No data was lost, and no write was wrong. V54 and V58 probably come from workers' stalls, which the record lacks. V89's fit its spared minute, but no hedge was shown. V132 counts ports that are not open yet, which is wrong, but its answers of 7 to 15 s do break the promise. A light rerun of two episodes passed. **The whole run has not passed.** |
+| `forkline faults` at its full rate, with and without an upgrade | Rules about time, and one mistaken rule | [Both failed](final-fault-runs.md). |
+| New tests, looped with about 600 runnable threads | `norDoesABurstOfSmallWrites`, 3 of 11; `GrowthTest`, 1 of 3 | The first made 200 submissions at once, and one got 503. It now makes 20 in turn, for as many writes, and still fails without its fix. In the second a growth [stayed in `copying`](final-cases.md), which is **open**. |
+| The case of XR1, beside nine others | Its resume lost its page once in two runs. | **Not traced.** Alone it passed. |
 | The checker, by a tester on three cores, seed 77101 | V54, V55, V58, V75, V89, V132 | V75 and V89 were [the checker's faults](bugs/KN45.md). The rest are **not traced**. |
 | Testers' own loads | Writes past a deadline, retries before a `Retry-After`, and one write applied twice | That write was resolved as not applied while the tester's stalled tool had yet to read it. The rest are put down to the same lag, and are **not traced**. |
 | | Five coordinators behind a tester's proxy did not balance in 120 s; a doubt still showed 200 ms after its resolve. | **Not traced** |
@@ -89,6 +94,7 @@ Those about writes are [followed up](leads-of-writes.md).
 - Seen on starved cores: with 600 workers, coordinators' handshakes with each other timed out after a restart.
 - Seen in 2 of 4 runs (XP5): after an edit replaced a shared job, one of its sharers ran a job of its own, and missed its deadline. **Not traced.** The replacement may count as a failed call, after two of which each calls for itself.
 - Seen on starved cores: five of 1,501 keys were shared up to 0.8 s late during an upgrade from 76b0e516. A restarted pool's worker logged nothing for 60 s. `ConnectionWatch.limitSendBuffer` logs an exception if its socket has just closed.
+- Seen on starved cores: submissions waited up to 28 s with a majority up, while a restarted coordinator turned sick and well by turns. A pool's worker did not exit within 25 s, probably for a write in another user's process.
 - Read: `EarlyReads` may not count the tokens of early 404s. In a mixed cluster, a new replica may drop a deleted namespace's program that an old leader relies on.
 - Seen once: a resolve with 1.8 MB of tiny objects takes 5 to 7 s.
 - Read: placement gives replicas to a node whose disk is full. An upgrade with only pools' workers may never end.
