@@ -80,9 +80,14 @@ final class LargeOrders {
           waiting.remove(call.id());
           waitingBytes.addAndGet(-bytes);
         };
+    // Together, so that a write need not wait for a turn of each of their steps.
+    var line =
+        small && order instanceof ToWorker.Read
+            ? new ByteBudget.Line(call.workflow().namespace(), "")
+            : call.line();
     link.send(
         new Parcel(
-            call.line(),
+            line,
             small ? 0 : bytes,
             () -> entry.encode(link, small ? packWhole(order) : OrderPacker.packAlone(order)),
             onGone));
