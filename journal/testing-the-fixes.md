@@ -32,7 +32,7 @@ Every tester was a model that wrote none of the code.
 | The fixes of those finds | 30 min | XW4, XW5 and XR6, all from our fixes |
 | The second fixes of slow lines | 25 min | XP6, from our fixes, and XP7 |
 
-No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW or ND id, of UL4, UL5, FD2's remainder, V89, VC1, VC2, VO3, VO4, XP6, XW4 or XW5, or the permits for wide objects.
+No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW or ND id, of UL4, UL5, FD2's remainder, V89, VC1, VC2, VO3, VO4, XP6, XW4 or XW5, the notice's room, or the permits for wide objects.
 
 ## Failed runs
 
@@ -69,6 +69,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | The same at e5275ad1, seed 195292, on six starved cores: 29 of 53 episodes, with both deadly ones and all epilogues, and no growth | V54 (3), V58 (1), V89 (6) and V132 (82), in 3,988,711 cases. 153 rules held, and six had no case. | No data was lost, and no write was wrong. V54 and V58 probably come from workers' stalls, which the record lacks. V89's fit its spared minute, but no hedge was shown. V132 counts ports that are not open yet, which is wrong, but its answers of 7 to 15 s do break the promise. A light rerun of two episodes passed. **The whole run has not passed.** |
 | `forkline faults` at its full rate, with and without an upgrade | Rules about time, and one mistaken rule | [Both failed](final-fault-runs.md). |
 | New tests, looped with about 600 runnable threads | `norDoesABurstOfSmallWrites`, 3 of 11; `GrowthTest`, 1 of 3 | The first made 200 submissions at once, and one got 503. It now makes 20 in turn, for as many writes, and still fails without its fix. In the second a growth [stayed in `copying`](final-cases.md), which is **open**. |
+| 1,000,000 seeds, at 37486c42 | [Eight](bugs/eight-seeds-in-a-million.md) | One is mended. |
 | The case of XR1, beside nine others | Its resume lost its page once in two runs. | **Not traced.** Alone it passed. |
 | The checker, by a tester on three cores, seed 77101 | V54, V55, V58, V75, V89, V132 | V75 and V89 were [the checker's faults](bugs/KN45.md). The rest are **not traced**. |
 | Testers' own loads | Writes past a deadline, retries before a `Retry-After`, and one write applied twice | That write was resolved as not applied while the tester's stalled tool had yet to read it. The rest are put down to the same lag, and are **not traced**. |
@@ -85,7 +86,9 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 CI now starts 12 JVMs at once on 32 cores, not 16, and plants its bugs after the tests. That gives the fault tests more CPU, and mends no stall.
 Two election time-outs were raised after failures, which the rules for fault tests forbid. They are back. [The second reading](second-reading.md) has that and its other objections.
 
-On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each passed 500 of 500 runs, unchanged. `SmallHeapTest` passed 140 of 140 at 3c7b8d2c, three at once on four cores.
+On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each passed 500 of 500 runs, unchanged. At 822319a5, on ten busy cores, the new tests of `SlowLineTest` passed 21 of 21 loops, `GrowthTest`'s mended one 17 of 17, `RemovedFounderTest` 15 of 15 and `UnkillableReadTest` 7 of 7. The last two had passed 5 and 13 more before. `forkline demo` passed on two cores.
+
+`SmallHeapTest` passed 140 of 140 at 3c7b8d2c, three at once on four cores.
 
 ## Leads
 

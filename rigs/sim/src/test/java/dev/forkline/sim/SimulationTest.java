@@ -3,10 +3,13 @@ package dev.forkline.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.sim.world.Race;
+import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int THREADS = Runtime.getRuntime().availableProcessors();
@@ -21,6 +24,27 @@ class SimulationTest {
   @Tag("long")
   void promisesHoldInManyMoreSeedsThatReachEveryRace() {
     assertThat(kept(2_000, 50_000).unreached()).isEmpty();
+  }
+
+  @Test
+  void aStepThatIsMendedWhileItsNoticeWaitsGivesThatRoomBack() {
+    assertThat(kept(500_382_526, 1).seeds()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      longs = {
+        500_027_198,
+        500_177_764,
+        500_429_231,
+        500_519_850,
+        500_561_945,
+        500_752_953,
+        500_809_498
+      })
+  @KnownBug("rare-seeds")
+  void promisesHoldInTheRarestSeeds(long seed) {
+    assertThat(kept(seed, 1).seeds()).isOne();
   }
 
   private static Campaign kept(long first, long count) {

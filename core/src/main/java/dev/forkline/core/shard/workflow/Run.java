@@ -499,6 +499,8 @@ public final class Run implements ReadsOwner, TurnHost {
       fail(failed.id(), failure(failed));
     } else if (prefix.bytes() > MAX_HISTORY_BYTES) {
       fail(record.id(), "its steps hold more than " + MAX_HISTORY_BYTES + " bytes together");
+    } else if (progress().owedNotice() == null) {
+      room.giveBack(); // The step may have been about to fail, and have asked for its notice.
     }
   }
 
