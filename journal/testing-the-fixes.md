@@ -70,6 +70,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | `forkline faults` at its full rate, with and without an upgrade | Rules about time, and one mistaken rule | [Both failed](final-fault-runs.md). |
 | New tests, looped with about 600 runnable threads | `norDoesABurstOfSmallWrites`, 3 of 11; `GrowthTest`, 1 of 3 | The first made 200 submissions at once, and one got 503. It now makes 20 in turn, for as many writes, and still fails without its fix. In the second a growth [stayed in `copying`](final-cases.md), which is **open**. |
 | 1,000,000 seeds, at 37486c42 | [Eight](bugs/eight-seeds-in-a-million.md) | One is mended. |
+| CI, 6f4b19f5, beside other work | `ShortRunTest`: `NO_STALL`, 6.1 s, in an upgrade | [**Open**](bugs/leaderless-after-a-hand-over.md) |
 | The case of XR1, beside nine others | Its resume lost its page once in two runs. | **Not traced.** Alone it passed. |
 | The checker, by a tester on three cores, seed 77101 | V54, V55, V58, V75, V89, V132 | V75 and V89 were [the checker's faults](bugs/KN45.md). The rest are **not traced**. |
 | Testers' own loads | Writes past a deadline, retries before a `Retry-After`, and one write applied twice | That write was resolved as not applied while the tester's stalled tool had yet to read it. The rest are put down to the same lag, and are **not traced**. |
@@ -86,7 +87,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 CI now starts 12 JVMs at once on 32 cores, not 16, and plants its bugs after the tests. That gives the fault tests more CPU, and mends no stall.
 Two election time-outs were raised after failures, which the rules for fault tests forbid. They are back. [The second reading](second-reading.md) has that and its other objections.
 
-On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each passed 500 of 500 runs, unchanged. At 822319a5, on ten busy cores, the new tests of `SlowLineTest` passed 21 of 21 loops, `GrowthTest`'s mended one 17 of 17, `RemovedFounderTest` 15 of 15 and `UnkillableReadTest` 7 of 7. The last two had passed 5 and 13 more before. `forkline demo` passed on two cores.
+On busy cores, `FullDiskTest`'s hanging method and `ResolvedOutputTest`'s each passed 500 of 500 runs, unchanged. At 822319a5, on ten busy cores, the new tests of `SlowLineTest` passed 21 of 21 loops, `GrowthTest`'s mended one 17 of 17, `RemovedFounderTest` 15 of 15 and `UnkillableReadTest` 7 of 7. The last two had passed 5 and 13 more before. `forkline demo` and `bin/test` passed on two cores, the second in 16 minutes. `RestoreTest`'s new method was not looped, and the new browser tests only ten times.
 
 `SmallHeapTest` passed 140 of 140 at 3c7b8d2c, three at once on four cores.
 
