@@ -11,6 +11,7 @@ import dev.forkline.faults.workload.Step;
 import dev.forkline.faults.workload.Tool;
 import dev.forkline.faults.workload.ToolStep;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Promise 1: a read that was made early is as good as one made in its turn. */
 record ReadRules(History history, SerialRun run, List<Fault> faults) {
@@ -117,7 +118,7 @@ record ReadRules(History history, SerialRun run, List<Fault> faults) {
     if (!call.speculative()) {
       history.check(
           Rule.GUESS_IS_MARKED,
-          real || followsALostFailure(turn, call),
+          real || followsALostOutcome(turn, call),
           "the serial run sends",
           turn.arguments(),
           "and not",
@@ -144,10 +145,10 @@ record ReadRules(History history, SerialRun run, List<Fault> faults) {
   }
 
   /**
-   * An optional read may have timed out at starved tools for all its time, under a leader that was
-   * lost before it had committed that. What that leader sent next rested on no guess.
+   * A leader may be lost before it commits how an optional read ended, and under the next one that
+   * read may end the other way. What the first sent meanwhile rested on no guess.
    */
-  private boolean followsALostFailure(Turn turn, Call call) {
+  private boolean followsALostOutcome(Turn turn, Call call) {
     var step = (ToolStep) turn.step();
     Turn source = run.turnOf(step.source()).orElse(null);
     if (source == null
@@ -156,15 +157,25 @@ record ReadRules(History history, SerialRun run, List<Fault> faults) {
         || !optional.has(ToolStep.Trait.CARRIES_ON)) {
       return false;
     }
-    long from = Math.max(history.firstAsked(), source.came());
-    return call.arrived() - from >= Clock.micros(StepRules.OPTIONAL_RETRY_FOR)
-        && step.arguments(history.submission().path("input"), NullNode.instance)
-            .contains(call.args())
-        && faults.stream()
-                .filter(it -> it.slowsTools() && it.overlaps(from, call.arrived()))
-                .mapToLong(it -> Math.min(it.ended(), call.arrived()) - Math.max(it.began(), from))
-                .sum()
-            >= Clock.micros(StepRules.OPTIONAL_RETRY_FOR);
+    long lostBy = call.arrived() + Clock.micros(Tool.TIMEOUT);
+    return faults.stream().anyMatch(it -> it.movesLeaders() && it.overlaps(call.arrived(), lostBy))
+        && outputsBefore(source, call.arrived())
+            .map(output -> step.arguments(history.submission().path("input"), output))
+            .anyMatch(arguments -> arguments.contains(call.args()));
+  }
+
+  /** Its real replies, and null if it may have timed out at starved tools for all its time. */
+  private Stream<JsonNode> outputsBefore(Turn optional, long time) {
+    long from = Math.max(history.firstAsked(), optional.came());
+    long slow = SlowSpell.among(faults).stream().mapToLong(it -> it.microsWithin(from, time)).sum();
+    return Stream.concat(
+        history.calls(optional.step().id()).stream()
+            .filter(it -> it.succeeded() && it.replied() <= time)
+            .filter(it -> optional.arguments().contains(it.args()))
+            .map(Call::reply),
+        slow >= Clock.micros(StepRules.OPTIONAL_RETRY_FOR)
+            ? Stream.of(NullNode.instance)
+            : Stream.empty());
   }
 
   /** A leader that was lost may have confirmed an earlier reply than the one committed. */

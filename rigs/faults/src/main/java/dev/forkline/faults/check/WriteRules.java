@@ -144,14 +144,14 @@ record WriteRules(History history, Cohort cohort, SerialRun run, List<Fault> fau
   /** A time-out, and no reply, brings the resend of a write that a starved tool has yet to read. */
   private boolean mayBothHaveWaitedUnread(Exchange cancel, Call before, Call write) {
     long at = cancel.answered();
+    long timeout = Clock.micros(Tool.TIMEOUT);
     return Tool.named(write.tool()).deduplicates()
         && before.key().equals(write.key())
-        && at - history.firstAsked() >= Clock.micros(Tool.TIMEOUT)
-        && faults.stream()
+        && at - history.firstAsked() >= timeout
+        && SlowSpell.among(faults).stream()
             .anyMatch(
-                fault ->
-                    fault.slowsTools()
-                        && fault.overlaps(at, at)
-                        && fault.overlaps(write.arrived(), write.arrived()));
+                spell ->
+                    spell.covers(at, write.arrived())
+                        && spell.microsWithin(history.firstAsked(), write.arrived()) >= timeout);
   }
 }

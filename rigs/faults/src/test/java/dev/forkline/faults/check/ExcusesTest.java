@@ -74,9 +74,8 @@ class ExcusesTest {
     assertThat(record.verdict().violations(Rule.REAL_FAILURE)).isZero();
   }
 
-  @Test
-  void copiesOfANoticeThatAreNotedAfterACancel() {
-    ObjectNode notice = record.notices().findFirst().orElseThrow();
+  /** Returns when the cancel was answered. The second copy arrives a second later. */
+  private long noteTwoCopiesAfterACancel(ObjectNode notice) {
     Stream.of("arrived", "replied").forEach(time -> shift(notice, time, 4 * SECOND));
     long answered = notice.path("arrived").asLong() - 1;
     record.copy(Stream.of(notice), resend -> shift(resend, "arrived", SECOND));
@@ -88,15 +87,30 @@ class ExcusesTest {
                 .put("answered", answered)
                 .withObjectProperty("body")
                 .put("status", "cancelled"));
+    return answered;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "3, 0"})
+  void copiesAfterACancelNeedASpellOfOneTimeOut(long before, long violations) {
+    long answered = noteTwoCopiesAfterACancel(record.notices().findFirst().orElseThrow());
+    record.add(slowTools(answered - before * SECOND, answered + SECOND / 2));
+    record.add(slowTools(answered + SECOND / 4, answered + 2 * SECOND));
+
+    assertThat(record.verdict().violations(Rule.CANCEL_STOPS_WRITES)).isEqualTo(violations);
+  }
+
+  @Test
+  void copiesOfANoticeThatAreNotedAfterACancel() {
+    ObjectNode notice = record.notices().findFirst().orElseThrow();
+    long answered = noteTwoCopiesAfterACancel(notice);
 
     onlyTheSecondExcuses(Rule.CANCEL_STOPS_WRITES, slowToolsFrom(answered + 1), slowToolsFrom(0));
     notice.put("key", "another");
     assertThat(record.verdict().violations(Rule.CANCEL_STOPS_WRITES)).isPositive();
   }
 
-  @ParameterizedTest
-  @CsvSource({"none, 16, 0", "none, 10, 1", "another, 16, 1"})
-  void anUnmarkedReadThatTookAnOptionalStepForFailed(String value, long late, long violations) {
+  private void readAgainUnmarked(String value, long late) {
     record.copy(
         record
             .calls("related")
@@ -111,6 +125,12 @@ class ExcusesTest {
           call.put("body", args.put("of", value).toString());
           shift(call, "arrived", late * SECOND);
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, 16, 0", "none, 10, 1", "another, 16, 1"})
+  void anUnmarkedReadThatTookAnOptionalStepForFailed(String value, long late, long violations) {
+    readAgainUnmarked(value, late);
     record.add(ofCoordinator("KILL_COORDINATOR"));
     assertThat(record.verdict().violations(Rule.GUESS_IS_MARKED)).isOne();
 
@@ -118,8 +138,40 @@ class ExcusesTest {
     assertThat(record.verdict().violations(Rule.GUESS_IS_MARKED)).isEqualTo(violations);
   }
 
+  @Test
+  void suchAReadNeedsALostLeader() {
+    readAgainUnmarked("none", 16);
+
+    onlyTheSecondExcuses(Rule.GUESS_IS_MARKED, slowToolsFrom(0), ofCoordinator("KILL_COORDINATOR"));
+  }
+
+  @Test
+  void probesThatOverlapCountOnce() {
+    readAgainUnmarked("none", 16);
+    record.add(ofCoordinator("KILL_COORDINATOR"));
+    for (long began = 22; began < 27; began++) {
+      record.add(slowTools(began * SECOND, (began + 4) * SECOND));
+    }
+
+    assertThat(record.verdict().violations(Rule.GUESS_IS_MARKED)).isOne();
+  }
+
+  @Test
+  void anUnmarkedReadOnTheRealReplyOfAnOptionalStepThatFailedLater() {
+    record.entries("history").forEach(entry -> entry.put("status", "failed").putNull("output"));
+
+    onlyTheSecondExcuses(
+        Rule.GUESS_IS_MARKED, ofWorker("KILL_WORKER", "w0"), ofCoordinator("KILL_COORDINATOR"));
+    record.calls("history").forEach(call -> shift(call, "replied", 2 * SECOND));
+    assertThat(record.verdict().violations(Rule.GUESS_IS_MARKED)).isPositive();
+  }
+
   private static Fault slowToolsFrom(long began) {
-    return new Fault(Fault.SLOW_TOOLS, "tools", began, Long.MAX_VALUE, false, false);
+    return slowTools(began, Long.MAX_VALUE);
+  }
+
+  private static Fault slowTools(long began, long ended) {
+    return new Fault(Fault.SLOW_TOOLS, "tools", began, ended, false, false);
   }
 
   @Test
