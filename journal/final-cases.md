@@ -60,3 +60,5 @@ All 265 ran, and 243 held at the first try. Other work shared six of the 14 core
 | `stress/small-heap-refuses-neighbour` | Some of the neighbour's submissions got 503 or 429. | Held | Not traced beyond the load. |
 
 Every case except those four held at least once in the two runs and their reruns. A run with four cores for each case has not been made.
+
+On idle cores at 92c5f46e, eight were run once more, and held. Among them are `manual/data-of-76b0e516` and the four that had failed twice.

@@ -29,4 +29,4 @@ Runs 8 and 9 lack `e6770d16` and all later changes.
 | 8 | 27 of `NO_STALL`, up to 23 s | [Open](bugs/long-election.md). |
 | 8 | 1 of `NODES_RECOVER` | Open. After a second crash, the rig gives a node 60 s to be ready. This one was well after about 17 s, and on full cores then spent the documented 45 s on taking its shards back, as in [KN10](slow-starts.md). Neither limit was changed. |
 | 9 | 198 of `NO_STALL`, up to 17 s | **Open, and not traced.** Nearly all fell in a cut between `c0` and `c2`, with about 8,000 workflows open on full cores. In the first bout, most shards stood still together, and the two nodes that said so had syncs of 5.8 and 1.2 s. |
-| 9 | 1 of `GUESS_IS_MARKED` | The rule's mistake, and not mended. The call's arguments came from a real reply, 80 ms old, and every node was killed before that step was committed. The step is optional, and then failed for want of the pool's workers, so the serial run has other arguments. The rule allows for a lost failure, but not for a lost success. |
+| 9 | 1 of `GUESS_IS_MARKED` | The rule's mistake, [since mended](bugs/starved-tools.md). The call's arguments came from a real reply, 80 ms old, and every node was killed before that step was committed. The step is optional, and then failed for want of the pool's workers, so the serial run has other arguments. The rule allowed for a lost failure, but not for a lost success. |
