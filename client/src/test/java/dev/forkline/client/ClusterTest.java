@@ -10,6 +10,7 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
+import dev.forkline.testkit.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -93,7 +94,7 @@ class ClusterTest {
   @Test
   @Timeout(60)
   void aBusyClientGoesToAWorkflowsLeaderWhileThatAnswers() throws Exception {
-    try (var cluster = cluster(node("a", 200), node("b", 200))) {
+    try (var cluster = cluster(node("a", 200), node("b", 200, FreePorts.one()))) {
       HttpServer leader = servers.getLast();
       leader.removeContext("/healthz");
       leader.createContext(
@@ -184,8 +185,7 @@ class ClusterTest {
 
   @Test
   void postThatMayHaveArrivedIsNotRepeatedButOneThatCannotHaveIs() throws Exception {
-    URI stopped = node("stopped", 200);
-    servers.getFirst().stop(0);
+    URI stopped = URI.create("http://127.0.0.1:" + FreePorts.one());
     try (var cluster = cluster(stopped, node("a", HANG_UP), node("b", 201))) {
       assertThatThrownBy(() -> cluster.send(Request.to("tokens").post(empty)))
           .isInstanceOf(ForklineException.Unavailable.class)
@@ -248,7 +248,12 @@ class ClusterTest {
   }
 
   private URI node(String name, int status) throws IOException {
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    return node(name, status, 0);
+  }
+
+  private URI node(String name, int status, int port) throws IOException {
+    var server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), port), 0);
     server.createContext(
         "/",
         exchange -> {

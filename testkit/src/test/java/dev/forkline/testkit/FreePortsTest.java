@@ -4,8 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class FreePortsTest {
   static void main() {
@@ -18,6 +23,33 @@ class FreePortsTest {
 
     assertThat(FreePorts.one()).isGreaterThan(first + 2);
     assertThat(askAnotherJvm()).isNotIn(first, first + 1, first + 2);
+  }
+
+  @Test
+  void aPortWithAListenerIsNotFree() throws IOException {
+    try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(FreePorts.isFree(listener.getLocalPort())).isFalse();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void lookingAtAPortLeavesItFreeThoughProcessesStartMeanwhile() throws Exception {
+    int port = FreePorts.one();
+    var starts =
+        new FutureTask<>(
+            () -> {
+              for (int i = 0; i < 100; i++) {
+                new ProcessBuilder("true").start().waitFor();
+              }
+              return true;
+            });
+    Thread.ofPlatform().start(starts);
+
+    while (!starts.isDone()) {
+      assertThat(FreePorts.isFree(port)).isTrue();
+    }
+    assertThat(starts.get()).isTrue();
   }
 
   private static int askAnotherJvm() throws IOException {

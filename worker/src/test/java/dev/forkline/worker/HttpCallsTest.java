@@ -11,6 +11,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.json.Masks;
+import dev.forkline.testkit.FreePorts;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -167,9 +168,9 @@ class HttpCallsTest extends Rig {
 
   @Test
   void aRefusedConnectionAppliesNothing() throws Exception {
-    server.close();
+    Json tool = StandInLeader.tool("write", "http://127.0.0.1:" + FreePorts.one());
 
-    assertThat(leader.write(tool("write"), "{}")).isInstanceOf(Outcome.NotApplied.class);
+    assertThat(leader.write(tool, "{}")).isInstanceOf(Outcome.NotApplied.class);
   }
 
   @ParameterizedTest

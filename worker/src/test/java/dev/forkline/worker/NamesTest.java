@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.tool.ToolRequest;
+import dev.forkline.testkit.FreePorts;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.Origin;
@@ -83,8 +84,7 @@ class NamesTest {
       for (int i = 0; i < 2; i++) {
         fillers.add(new Socket(silent.getInetAddress(), silent.getLocalPort()));
       }
-      first.close();
-      point("tool.test", first.port(), silent.getLocalPort(), second.port());
+      point("tool.test", FreePorts.one(), silent.getLocalPort(), second.port());
 
       assertAnswered(true, false);
       assertThat(second.seen).hasSize(2);

@@ -3,6 +3,7 @@ package dev.forkline.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -49,6 +50,7 @@ final class ScriptedTool implements AutoCloseable {
   volatile long handshakeDelayMillis;
   volatile int ignoredConnections;
   private final ServerSocket server;
+  private final Thread accepting;
 
   ScriptedTool() throws IOException {
     this(new ServerSocket(0, 4_096, InetAddress.getLoopbackAddress()));
@@ -56,7 +58,7 @@ final class ScriptedTool implements AutoCloseable {
 
   ScriptedTool(ServerSocket server) {
     this.server = server;
-    Thread.startVirtualThread(this::accept);
+    accepting = Thread.startVirtualThread(this::accept);
   }
 
   static byte[] gzip(String plain) throws IOException {
@@ -78,6 +80,8 @@ final class ScriptedTool implements AutoCloseable {
   @Override
   public void close() throws IOException {
     server.close();
+    // The port takes connections for as long as a thread is inside accept.
+    Uninterruptibles.joinUninterruptibly(accepting);
     for (Socket socket : connections) {
       socket.close();
     }
@@ -104,8 +108,9 @@ final class ScriptedTool implements AutoCloseable {
       }
       var in = new BufferedInputStream(socket.getInputStream());
       for (Seen request; (request = read(in, socket)) != null; ) {
+        Script current = script; // A test may change it as soon as it sees the request.
         seen.add(request);
-        script.answer(request);
+        current.answer(request);
       }
     } catch (Exception hungUp) {
       // Scripts and workers both close sockets on purpose.
