@@ -8,6 +8,7 @@ import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
@@ -251,6 +252,21 @@ class UnusualRepliesTest extends Rig {
         };
 
     assertThat(leader.read(tool("read"), "{}")).asString().startsWith(outcome);
+  }
+
+  @Test
+  @KnownBug("WI6")
+  void norIsAGzipReplyWithNoLengthThatIsCutAfterAMember() throws Exception {
+    byte[] firstOfTwo = ScriptedTool.gzip("ok\n");
+    server.script =
+        request -> {
+          request.write("HTTP/1.0 200 OK\r\nContent-Type: text/plain\r\n");
+          request.write("Content-Encoding: gzip\r\n\r\n");
+          request.socket().getOutputStream().write(firstOfTwo);
+          request.socket().close();
+        };
+
+    assertThat(leader.read(tool("read"), "{}")).isNotInstanceOf(Outcome.Succeeded.class);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.state.Status;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** One of a tool's two places has a step's hung attempt, and a later step may have the other. */
@@ -52,5 +53,41 @@ class RetryBehindAnEarlyReadTest {
   @Test
   void aReadAtAnotherToolExcusesNothing() {
     assertThat(queuedFor20Seconds("owners").status("w")).isEqualTo(Status.FAILED);
+  }
+
+  /** Every call hangs, and keeps one of the two places. */
+  private static Story after10SecondsOfAnOutage(boolean readsEarly) {
+    var story =
+        new Story(
+            """
+            on_failure: {tool: page}
+            steps: [{id: a, tool: logs, timeout: 1s}, {id: b, tool: logs, args: {of: b}}]
+            """);
+    story.stage.redefine("logs", "max_concurrency", 2);
+    story.stage.redefine("logs", "timeout", "30s");
+    story.stage.sure = true;
+    story.submit("w");
+    if (readsEarly) {
+      story.guess("w", "b", "{'of': 'b'}");
+    }
+    story.stage.planning = false;
+    for (int second = 0; second < 10; second++) {
+      story.permits.full = story.reads.size() == 2;
+      story.report(new FromWorker.ReadOverdue(story.readsOf("a").getLast().call().id()));
+      story.pass(1_000);
+    }
+    story.admit();
+    return story;
+  }
+
+  @Test
+  void aSerialRunPagesOnceItsRetriesAreOver() {
+    assertThat(after10SecondsOfAnOutage(false).writes).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("XR6")
+  void andAnEarlyReadThatHangsDoesNotDelayThat() {
+    assertThat(after10SecondsOfAnOutage(true).writes).hasSize(1);
   }
 }
