@@ -15,7 +15,6 @@ import dev.forkline.replication.Log;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,7 +62,10 @@ final class MetadataLeader {
   private final Leases leases = new Leases(ClusterClock.monotonicMillis());
   private final Deque<Queued> queue = new ArrayDeque<>();
   private final List<Spreading> spreading = new ArrayList<>();
-  private final Map<String, Parked> parked = new HashMap<>();
+
+  /** A node may have several, since a try that it has given up can arrive after the next. */
+  private final List<Parked> parked = new ArrayList<>();
+
   private final RecentUpdates recent = new RecentUpdates();
   private final List<Queued> chores;
   private @Nullable Metadata state;
@@ -128,7 +130,8 @@ final class MetadataLeader {
     if (sync.version() < Metadata.versionOf(state) && !isTooOld(state)) {
       answer(question);
     } else {
-      parked.put(sync.coordinator(), question);
+      parked.removeIf(other -> other.answer().isDone());
+      parked.add(question);
     }
     if (state == null && sync.founding() != null && !appending) {
       append(Codec.encode(new Update.Whole(sync.founding())), () -> {});
@@ -147,7 +150,7 @@ final class MetadataLeader {
     over = true;
     queue.forEach(queued -> queued.answer().completeExceptionally(deposed()));
     spreading.forEach(change -> change.answer().completeExceptionally(deposed()));
-    parked.values().forEach(question -> question.answer().completeExceptionally(deposed()));
+    parked.forEach(question -> question.answer().completeExceptionally(deposed()));
   }
 
   /** Even a refusal waits for a round, since a deposed leader would decide on a stale state. */
@@ -249,10 +252,10 @@ final class MetadataLeader {
     // A copy that seems to be of lost entries may instead be a later leader's. Only a round that
     // began after its question shows that there was none, and so that it may be set back.
     List<Parked> due =
-        parked.values().stream()
+        parked.stream()
             .filter(asked -> !isTooOld(state) && (asked.known() || asked.round() < rounds))
             .toList();
-    due.forEach(question -> parked.remove(question.sync().coordinator()));
+    parked.removeAll(due);
     due.forEach(this::answer);
     answerSpread();
     appendNext();

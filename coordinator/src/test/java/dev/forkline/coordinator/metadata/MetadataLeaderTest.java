@@ -14,7 +14,9 @@ import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Listener;
+import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.peers.Seeds;
+import dev.forkline.coordinator.peers.Trio;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
@@ -29,6 +31,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +101,50 @@ class MetadataLeaderTest {
 
     assertThat(updates).singleElement().isInstanceOf(Update.Edited.class);
     assertThat(Metadata.apply(copy, updates.getFirst()).lineage()).isEqualTo(state.lineage());
+  }
+
+  /** The news of a leader starts a try while the timer's thread is about to send its own. */
+  @Test
+  void aNodeIsAnsweredThoughItsOwnEarlierTryComesLast() throws IOException {
+    try (var trio = new Trio()) {
+      Mesh a = trio.mesh("a");
+      MetadataLeader leader = lead();
+      a.answer(Sync.QUESTION, _ -> sync(leader, state));
+      a.claim(Topology.METADATA, 1);
+      var answer = askForLease(a, () -> a.claim(Topology.METADATA, 2));
+
+      leader.tend();
+      endRound();
+
+      assertThat(answer).isCompleted();
+    }
+  }
+
+  @Test
+  void aNodeIsAnsweredThoughAnEarlierTryArrivesOverAMendedLink() throws IOException {
+    try (var trio = new Trio()) {
+      MetadataLeader leader = lead();
+      var asked = new CompletableFuture<Void>();
+      trio.mesh("b")
+          .answer(
+              Sync.QUESTION,
+              _ -> {
+                asked.complete(null);
+                return sync(leader, state);
+              });
+      trio.mesh("b").claim(Topology.METADATA, 1);
+      trio.deliver();
+      trio.cut("a", "b");
+      var answer = askForLease(trio.mesh("a"), () -> {});
+      trio.pulse(50);
+      trio.await(asked);
+      trio.mendAllAndCatchUp();
+
+      leader.tend();
+      endRound();
+
+      assertThat(trio.await(answer)).isCompleted();
+    }
   }
 
   @Test
@@ -218,6 +265,15 @@ class MetadataLeaderTest {
     var answer = new CompletableFuture<Sync.Answer>();
     leader.sync(new Sync("a", copy.version(), null, copy.lineage()), answer);
     return answer;
+  }
+
+  private CompletableFuture<Sync.Answer> askForLease(Mesh from, Runnable beforeEachTry) {
+    Supplier<Sync> question =
+        () -> {
+          beforeEachTry.run();
+          return new Sync(from.self(), state.version(), null, state.lineage());
+        };
+    return from.askLeader(Topology.METADATA, Sync.QUESTION, question, 0, 60_000);
   }
 
   private static CompletableFuture<Verdict> propose(MetadataLeader leader, Command command) {
