@@ -3,8 +3,10 @@ package dev.forkline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
+import dev.forkline.runbook.Json;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,7 +137,11 @@ class GroupDoubtsTest {
             return null;
           }
           var reply = RIG.coordinator().ask(get);
-          resolve("'step': 's', 'index': " + next.getAndIncrement()).expect(200);
+          // This is an event loop of the API, so a call to that could wait for itself.
+          var word =
+              new Request.Resolve(
+                  get.key(), "s", 1, Json.NULL, false, "test", null, next.getAndIncrement());
+          assertThat(RIG.coordinator().ask(word).join()).isInstanceOf(Reply.Found.class);
           return reply.join();
         };
     try {
