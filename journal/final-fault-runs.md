@@ -26,7 +26,7 @@ Runs 8 and 9 lack `e6770d16` and all later changes.
 | 5 | A pool's worker "is not up", and the format "did not stay" | An upgrade had never been run with a pool. The rig looked for a pool's workers among the cluster's own, and expected the format to wait for them. It now upgrades them after the format has risen. |
 | 6 | 22 of `AT_MOST_ONCE`, 226 of `COMMAND_IS_WHOLE`, 1 of `NOTHING_LEFT` | The workers of `76b0e516` showed [SI1](bugs/SI1.md), [SI2](bugs/SI2.md) and [SI3](bugs/SI3.md). All were among the first 513 of 708 workflows of commands, which by their pace ended as the last old worker stopped. The rig now starts commands only after the upgrade. Old workers' HTTP calls are still judged. |
 | 6 | 34 of `NO_STALL`, up to 8.5 s, within 4 s of each other | **Not proven.** CI had just begun on the same cores and disk, and one coordinator was dead. Twice, for 2.5 and 3 s, no shard on either other node answered a read, though the nodes heard each other and answered 503. That fits a stall of the disk that both use. No sync times were kept. |
-| 8 | 27 of `NO_STALL`, up to 23 s | [Open](bugs/long-election.md). |
+| 8 | 27 of `NO_STALL`, up to 23 s | [Its likely cause is mended](bugs/long-election.md). The run was not repeated. |
 | 8 | 1 of `NODES_RECOVER` | Open. After a second crash, the rig gives a node 60 s to be ready. This one was well after about 17 s, and on full cores then spent the documented 45 s on taking its shards back, as in [KN10](slow-starts.md). Neither limit was changed. |
 | 9 | 198 of `NO_STALL`, up to 17 s | **Open, and not traced.** Nearly all fell in a cut between `c0` and `c2`, with about 8,000 workflows open on full cores. In the first bout, most shards stood still together, and the two nodes that said so had syncs of 5.8 and 1.2 s. |
 | 9 | 1 of `GUESS_IS_MARKED` | The rule's mistake, [since mended](bugs/starved-tools.md). The call's arguments came from a real reply, 80 ms old, and every node was killed before that step was committed. The step is optional, and then failed for want of the pool's workers, so the serial run has other arguments. The rule allowed for a lost failure, but not for a lost success. |

@@ -36,6 +36,9 @@ final class ElectionTimeouts implements DivisionProperties {
   private long seenTerm;
   private int leaderlessTerms;
 
+  /** The highest upper end that a running timer may have been drawn from. */
+  private long highestMillis;
+
   ElectionTimeouts(
       RaftServer.Division division, LongSupplier syncMillis, LongSupplier answerMillis) {
     fixed = division.properties();
@@ -61,6 +64,20 @@ final class ElectionTimeouts implements DivisionProperties {
     forsakenTerm = mayCome ? -1 : term;
   }
 
+  /**
+   * Says once that the upper end has fallen by half, as it does when a stalled disk recovers. A
+   * time-out that was drawn before is then far too long. The growth itself stays, since it may be
+   * another's disk that needs it.
+   */
+  synchronized boolean hasShrunk() {
+    long millis = afterFailedElections();
+    if (millis == 0 || 2 * millis > highestMillis) {
+      return false;
+    }
+    highestMillis = millis;
+    return true;
+  }
+
   private synchronized long afterFailedElections() {
     long term = info.getCurrentTerm();
     leaderlessTerms += term == seenTerm ? 0 : 1;
@@ -69,10 +86,14 @@ final class ElectionTimeouts implements DivisionProperties {
       leaderlessTerms = 0;
     }
     if (leaderlessTerms == 0) {
+      highestMillis = 0;
       return 0;
     }
     double grown = fixed.maxRpcTimeoutMs() * Math.pow(GROWTH, leaderlessTerms - 1);
-    return (long) Math.min(MAX_MILLIS, grown + (double) (OWN_SYNCS * syncMillis.getAsLong()));
+    long millis =
+        (long) Math.min(MAX_MILLIS, grown + (double) (OWN_SYNCS * syncMillis.getAsLong()));
+    highestMillis = Math.max(highestMillis, millis);
+    return millis;
   }
 
   @Override

@@ -107,6 +107,17 @@ final class Elections {
     }
   }
 
+  /** Has a follower with no leader draw a new time-out. Ratis sleeps through the one it has. */
+  void restartTimer() throws IOException {
+    synchronized (division) {
+      if (info.getLifeCycleState() == LifeCycle.State.RUNNING
+          && info.isFollower()
+          && info.getLeaderId() == null) {
+        RatisInternals.becomeFollower(division, info.getCurrentTerm());
+      }
+    }
+  }
+
   /** No vote was asked for in that term, so nothing rests on it meanwhile. */
   private void saveTerm() {
     try {
