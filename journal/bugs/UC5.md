@@ -14,6 +14,6 @@ A page with refused workflows on both sides still waited. On real processes, 12 
 
 - **Fix.** Only a call tells such a page from the storm. So it leaves without a place, once nothing from the head of the queue has succeeded for a third of its time to the deadline. Its 429 holds nobody back. One place in four also goes to the first workflow that has not been refused. All 12 then paged in 22 s, at their first attempt.
 - **Not chosen.** The same for calls with no deadline. They lose nothing in the queue, and an attempt would start their `retry_for`. So they can still wait minutes behind a storm that has yet to be tried.
-- **Still open.** [XR5](XR5.md).
+- **What it left.** [XR5](XR5.md).
 - **Tests.** `RefusedWorkflowTest.andInTheMidstOfOne`, which was marked, and the two after it.
 - **Cost.** A tool that refuses everything gets those calls too. Down at one place, the head of the queue has a quarter of the turns, and not half. No speculation is lost.

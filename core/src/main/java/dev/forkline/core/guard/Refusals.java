@@ -31,6 +31,11 @@ final class Refusals {
   private static final int MAX_WORKFLOWS_KEPT = 4_096;
   private static final int PARTS_OF_A_DEADLINE = 3;
 
+  /** Of its time to a deadline, a call waits out all but one of so many parts at most. */
+  private static final int PARTS_TO_A_LAST_CHANCE = 10;
+
+  private static final long LOOK_MILLIS = 5 * Pacing.BUSY_MILLIS;
+
   /** A few 429s, or a small share, may be about single calls and not about load. */
   private static final int MANY = 10;
 
@@ -49,6 +54,7 @@ final class Refusals {
   private final FadingSum answeredMillis = new FadingSum(MEMORY_MILLIS);
   private double limit;
   private long throttledAt;
+  private long lookedAt;
   private int turn;
 
   /** When a call whose turn had come by priority and age last succeeded. */
@@ -105,15 +111,25 @@ final class Refusals {
     return refusedWorkflows.contains(workflowStartedAt);
   }
 
-  /** Whether it holds calls back, and those at the head of the queue keep failing. */
-  boolean isStuck(long now) {
-    return limit(now) < Quota.UNLIMITED && now - movedAt >= MEMORY_MILLIS;
+  /** Whether to look now for calls that it has held too long, which in a moving queue are rare. */
+  boolean takeLook(long now) {
+    boolean due =
+        limit(now) < Quota.UNLIMITED
+            && (now - movedAt >= MEMORY_MILLIS || now - lookedAt >= LOOK_MILLIS);
+    lookedAt = due ? now : lookedAt;
+    return due;
   }
 
-  /** Only a call can show whether the tool would take this one, whose time is running out. */
+  /**
+   * Only a call can show whether the tool would take this one, whose time is running out. A success
+   * at the head of the queue renews its patience, but may have come from a call that jumped it.
+   */
   boolean hasHeldTooLong(CallPermit pass, long now) {
-    long patience = Math.max(MEMORY_MILLIS, (pass.deadline - pass.askedAt) / PARTS_OF_A_DEADLINE);
-    return now - Math.max(pass.askedAt, movedAt) >= patience;
+    long time = pass.deadline - pass.askedAt;
+    long patience = Math.max(MEMORY_MILLIS, time / PARTS_OF_A_DEADLINE);
+    long lastChanceAt = pass.deadline - Math.max(MEMORY_MILLIS, time / PARTS_TO_A_LAST_CHANCE);
+    return now - Math.max(pass.askedAt, movedAt) >= patience
+        || (now >= Math.max(lastChanceAt, pass.askedAt + MEMORY_MILLIS) && now < pass.deadline);
   }
 
   /** It is lifted as soon as the 429s have stopped. */

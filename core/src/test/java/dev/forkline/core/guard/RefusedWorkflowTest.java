@@ -7,12 +7,13 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
-import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A tool answers 429 to every call of some old workflows, and would take any other's. */
 class RefusedWorkflowTest {
@@ -88,9 +89,29 @@ class RefusedWorkflowTest {
   }
 
   @Test
-  @KnownBug("XR5")
   void thoughEvenThenBeforeItsDeadline() {
     assertThat(leavesWhileTheHeadSucceeds(6)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20000, 17000", "60000, 54000", "200000, 180000"})
+  void withATenthOfItsTimeLeftAndThreeSecondsAtLeast(long timeMillis, long leavesAfter) {
+    startLargeStorm();
+    long askedAt = site.now;
+    CallGate.Permit pressed = ask(askedAt, askedAt + timeMillis);
+    CallGate.Permit patient = ask(askedAt);
+    startStorm();
+
+    while (!pressed.isGranted() && site.now < askedAt + timeMillis) {
+      refuseFor(10);
+      if (refused.getFirst().isGranted()) {
+        refused.getFirst().end(new Outcome.Succeeded(Json.NULL, null), 1, site.now);
+        refused.set(0, ask(0));
+      }
+    }
+
+    assertThat(site.now - askedAt).isBetween(leavesAfter, leavesAfter + 700);
+    assertThat(patient.isGranted()).isFalse();
   }
 
   /** Its deadline is 30 s off, and each round takes 5 s or a little more. */
