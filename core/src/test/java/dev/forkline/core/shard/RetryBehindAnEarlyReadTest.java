@@ -3,9 +3,12 @@ package dev.forkline.core.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
 import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One of a tool's two places has a step's hung attempt, and a later step may have the other. */
 class RetryBehindAnEarlyReadTest {
@@ -78,6 +81,35 @@ class RetryBehindAnEarlyReadTest {
     }
     story.admit();
     return story;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"logs, 1", "scarce, 2"})
+  void thatReadsOwnRetryWaitsForTheStepIfTheyShareALimit(String laterTool, int attempts) {
+    var story =
+        new Story(
+            """
+            steps:
+              - {id: a, tool: logs, timeout: 1s}
+              - {id: b, tool: %s, args: {of: b}}
+              - {id: c, tool: logs, args: {of: c}}
+            """
+                .formatted(laterTool));
+    story.stage.redefine("logs", "max_concurrency", 9);
+    story.stage.sure = true;
+    story.submit("w");
+    story.guess("w", "b", "{'of': 'b'}");
+    story.report(new FromWorker.ReadOverdue(story.readsOf("a").getFirst().call().id()));
+    story.end(story.readsOf("b").getFirst(), new Outcome.Unknown("503", 0));
+    story.pass(1_000);
+
+    story.guess("w", "b", "{'of': 'b'}");
+    story.guess("w", "c", "{'of': 'c'}");
+    assertThat(story.readsOf("b")).hasSize(attempts);
+    assertThat(story.readsOf("c")).hasSize(1);
+
+    story.reply("a", "1");
+    assertThat(story.readsOf("b")).hasSize(2);
   }
 
   @Test

@@ -228,7 +228,7 @@ public final class ReadCall implements Outlook.Call {
     long now = context.now();
     ReadPauses.Hold hold = hold(true);
     retries.waitUntil(hold.until());
-    if (!reads.maySend(version)) {
+    if (!reads.maySend(version) || yieldsToTheTurn()) {
       retries.stopAwaitingPool(now);
       leaveQueue();
       return;
@@ -255,6 +255,11 @@ public final class ReadCall implements Outlook.Call {
       queueOrSend();
       sharing.standBy();
     }
+  }
+
+  /** An early retry could hang again, in the place that an earlier step's retry needs. */
+  private boolean yieldsToTheTurn() {
+    return !inTurn && retries.hasFailed() && reads.isOverdueInTurnAt(tool);
   }
 
   /** Fails it if it must not be sent, or not before its time is over. Returns whether it did. */
@@ -476,6 +481,9 @@ public final class ReadCall implements Outlook.Call {
       }
       attempt.overdue = true;
       retries.abandon(attempt);
+      if (inTurn) {
+        reads.noteOverdueInTurn(step);
+      }
     }
   }
 

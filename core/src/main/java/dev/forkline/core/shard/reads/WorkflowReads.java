@@ -84,6 +84,7 @@ public final class WorkflowReads {
 
   private final EarlierLeaders earlierLeaders;
   private long lostWorkerAt;
+  private int overdueStep = -1;
   private @Nullable PausedVersions paused;
   private ReadsOwner owner;
   private Prefix prefix;
@@ -587,15 +588,29 @@ public final class WorkflowReads {
 
   /** Whether a later step holds a place under this tool's limit, or under its server's. */
   boolean hasAnEarlyReadAt(Tool tool) {
-    String server = ToolAddress.of(tool).server();
-    boolean serverHasALimit = context.node.catalog().serverLimits().containsKey(server);
     return calls.values().stream()
         .filter(ReadCall::holdsAPlaceEarly)
         .map(ReadCall::tool)
-        .anyMatch(
-            other ->
-                other.name().equals(tool.name())
-                    || (serverHasALimit && ToolAddress.of(other).server().equals(server)));
+        .anyMatch(sharesPlacesWith(tool));
+  }
+
+  void noteOverdueInTurn(Step step) {
+    overdueStep = step.index();
+  }
+
+  /** Whether the step whose turn it is has left an attempt behind under this tool's limit. */
+  boolean isOverdueInTurnAt(Tool tool) {
+    return overdueStep >= prefix.length()
+        && context.node.gate().countsExactly(tool)
+        && sharesPlacesWith(tool).test(prefix.tool(prefix.runbook().steps().get(overdueStep)));
+  }
+
+  private Predicate<Tool> sharesPlacesWith(Tool tool) {
+    String server = ToolAddress.of(tool).server();
+    boolean serverHasALimit = context.node.catalog().serverLimits().containsKey(server);
+    return other ->
+        other.name().equals(tool.name())
+            || (serverHasALimit && ToolAddress.of(other).server().equals(server));
   }
 
   boolean hasDeadline() {
