@@ -1,4 +1,4 @@
-# Eight of 1,000,000 seeds failed, and seven still do
+# Eight of 1,000,000 seeds failed, and one still does
 
 Found by `forkline sim --from 500000000 --seeds 1000000` at 37486c42. `forkline sim --replay SEED` shows each.
 
@@ -11,12 +11,24 @@ Found by `forkline sim --from 500000000 --seeds 1000000` at 37486c42. `forkline 
 - **Cost.** None.
 - **Wrong guess.** The gate's hold-back after 429s. That seed has no gate.
 
-## Open
+## Mended: six false alarms
 
-`SimulationTest.promisesHoldInTheRarestSeeds` is marked. None of these loses data or repeats a write, and no fix was tried.
+The product was right in each. `SimulationTest.promisesHoldInTheRarestSeeds` runs them, and all failed before. These changes draw no dice, so no seed tells another story.
 
-| Seeds | Rule | What the trace shows |
-| --- | --- | --- |
-| 500177764, 500429231, 500561945, 500752953, 500809498 | Retries end with `retry_for`. | Each is a read. Whether the product or the rule is wrong is **not traced**. |
-| 500519850 | A `Retry-After` is kept. | An order from four terms before left late, and got a 429. The leader heard that, and still sent its own attempt 0.4 s too soon. |
-| 500027198 | A workflow that throws stops no other. | A workflow that had failed while set aside threw again under a new leader, while its notice was open. **Not traced** further. |
+The rule that retries end with `retry_for` does not count a hedge's failure. It told hedges by their overlap with another attempt, and missed four. Now the simulated gate names each hedge, and an overlap excuses nothing.
+
+| Seed | What the trace shows |
+| --- | --- |
+| 500177764, 500561945 | A hedge of an attempt that had left before its step's turn. |
+| 500752953 | A hedge of an attempt that its leader had adopted. |
+| 500429231 | A hedge that was ordered 1 ms before its leader heard the first attempt fail. |
+| 500809498 | Another workflow's shared reply ended a poll's round. The rule took the next round for a retry, and now compares rounds. |
+| 500027198 | A notice threw while a leader loaded. The simulator loads the next in the same term and millisecond, so its own notice got the same name. When that threw by chance, it counted as the same bug twice. A real node gives up the term. The rule now excuses that namesake, once. |
+
+## Open: a dropped read's `Retry-After` is lost at a failover (500519850)
+
+- **Shows.** One leader dropped a stale attempt, which was still open. Under the next it got a 429 with a pause of 1.5 s, and that leader's own retry left 0.4 s too soon. No data is lost, and no write is repeated.
+- **Cause.** The product is wrong. A worker hands over a dropped read only as a place at its tool, with no step or arguments, so the new leader cannot tell whose pause it hears.
+- **In this seed** the order also waited 9 s for room, and a real worker would not have sent it. But a dropped read that is already at its tool takes the same path.
+- **Not mended.** A fix needs the read's version in `OpenRead` or `ReadDropped`, which changes the protocol. To make the simulated worker heed `Discard` would only hide the seed.
+- **Test.** `SimulationTest.aNewLeaderKeepsTheRetryAfterOfAReadThatTheLastOneDropped`, marked.

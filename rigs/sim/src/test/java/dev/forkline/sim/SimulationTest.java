@@ -33,18 +33,15 @@ class SimulationTest {
 
   @ParameterizedTest
   @ValueSource(
-      longs = {
-        500_027_198,
-        500_177_764,
-        500_429_231,
-        500_519_850,
-        500_561_945,
-        500_752_953,
-        500_809_498
-      })
-  @KnownBug("rare-seeds")
+      longs = {500_027_198, 500_177_764, 500_429_231, 500_561_945, 500_752_953, 500_809_498})
   void promisesHoldInTheRarestSeeds(long seed) {
     assertThat(kept(seed, 1).seeds()).isOne();
+  }
+
+  @Test
+  @KnownBug("rare-seeds")
+  void aNewLeaderKeepsTheRetryAfterOfAReadThatTheLastOneDropped() {
+    assertThat(kept(500_519_850, 1).seeds()).isOne();
   }
 
   private static Campaign kept(long first, long count) {

@@ -1,6 +1,7 @@
 package dev.forkline.sim.cluster;
 
 import dev.forkline.core.growth.Growth;
+import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.guard.OpenGate;
 import dev.forkline.core.shard.Event;
 import dev.forkline.core.shard.ShardTerm;
@@ -52,10 +53,12 @@ final class Coordinator extends Host {
     long keptBytes =
         world.dice().oneOf(2_000L, SharedReads.MAX_KEPT_BYTES, SharedReads.MAX_KEPT_BYTES);
     courier = new VirtualCourier(name, ++cluster.lives, keptBytes, new SharingLinks(cluster, this));
+    Consumer<CallGate.Target> onHedge = target -> cluster.oracle.hedged(target);
     gate =
         cluster.setting.guarded()
-            ? new CountedGate(world, limiter.guard, () -> cluster.oracle.guardAdmittedSpeculation())
-            : new CountedGate(world, new OpenGate(), () -> {});
+            ? new CountedGate(
+                world, limiter.guard, () -> cluster.oracle.guardAdmittedSpeculation(), onHedge)
+            : new CountedGate(world, new OpenGate(), () -> {}, onHedge);
     speculator = new Speculator(catalog);
     Planner chosen =
         cluster.setting.hostilePlanner() ? new HostilePlanner(world.dice()) : speculator;

@@ -14,6 +14,7 @@ import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that leaders end each permit once, and settle each speculative one once. */
@@ -21,10 +22,13 @@ final class CountedGate implements CallGate {
   private final World world;
   private final CallGate gate;
   private final Runnable onSpeculation;
+  private final Consumer<Target> onHedge;
   private final Set<Target> shed = new HashSet<>();
   private int outstanding;
 
-  CountedGate(World world, CallGate gate, Runnable onSpeculation) {
+  /** {@code onHedge} runs as a hedge's order leaves its leader. */
+  CountedGate(World world, CallGate gate, Runnable onSpeculation, Consumer<Target> onHedge) {
+    this.onHedge = onHedge;
     this.onSpeculation = onSpeculation;
     this.world = world;
     this.gate = gate;
@@ -54,7 +58,9 @@ final class CountedGate implements CallGate {
       return null;
     }
     onSpeculation.run();
-    return new Counted(target.tool().name(), permit, true);
+    var counted = new Counted(target.tool().name(), permit, true);
+    counted.hedged = bid.hedge() ? target : null;
+    return counted;
   }
 
   @Override
@@ -113,6 +119,7 @@ final class CountedGate implements CallGate {
     private final Permit permit;
     private boolean unsettled;
     private boolean ended;
+    private @Nullable Target hedged;
 
     Counted(String tool, Permit permit, boolean speculative) {
       this.tool = tool;
@@ -129,6 +136,9 @@ final class CountedGate implements CallGate {
     @Override
     public void dispatched() {
       permit.dispatched();
+      if (hedged != null) {
+        onHedge.accept(hedged);
+      }
     }
 
     @Override

@@ -4,11 +4,14 @@ import static dev.forkline.sim.world.Violation.require;
 
 import dev.forkline.core.shard.Quarantine;
 import dev.forkline.core.shard.WorkflowBug;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,12 @@ final class PlantedBugs {
   private final Cluster cluster;
   private final World world;
   private final Map<Integer, Quarantine> suspects = new HashMap<>();
+
+  /**
+   * The notices that threw while a leader loaded. The next one has its term and its millisecond, as
+   * on no real node, and so can give the same name to a notice of its own.
+   */
+  private final Set<WriteId> unlogged = new HashSet<>();
 
   PlantedBugs(Cluster cluster) {
     this.cluster = cluster;
@@ -69,6 +78,14 @@ final class PlantedBugs {
   /** A leader has given up. Each such term must bring its node nearer to serving. */
   void met(WorkflowBug bug) {
     world.reachedIf(true, Race.MOVE_THROWS);
-    require(bug.isAvoidable(), "a workflow that throws stops no other", bug);
+    boolean namesake = unlogged.remove(bug.write);
+    require(bug.isAvoidable() || namesake, "a workflow that throws stops no other", bug);
+  }
+
+  void metWhileLoading(WorkflowBug bug) {
+    met(bug);
+    if (bug.isAvoidable() && bug.write != null && bug.write.isNotice()) {
+      unlogged.add(bug.write);
+    }
   }
 }

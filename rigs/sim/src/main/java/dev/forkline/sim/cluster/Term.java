@@ -94,7 +94,7 @@ final class Term {
         rereading.loaded();
         return loaded;
       } catch (WorkflowBug bug) {
-        node.bugs.met(bug);
+        node.bugs.metWhileLoading(bug);
       }
     }
   }
@@ -228,7 +228,7 @@ final class Term {
       cluster.oracle.dispatched(release.call(), worker.id);
       world.reachedIf(!tenure.leads(), Race.DEPOSED_LEADER_RELEASES);
     } else if (order instanceof ToWorker.Read(var call, var version, _)) {
-      cluster.oracle.ordered(call, version.after());
+      cluster.oracle.ordered(call, version.after(), version.round());
     } else if (order instanceof ToWorker.Forget(var calls)) {
       cancelled.addAll(calls);
     }

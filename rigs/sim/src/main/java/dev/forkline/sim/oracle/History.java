@@ -36,8 +36,8 @@ final class History {
   /** When each namespace's work last waited for room in a coordinator. */
   final Map<String, Long> lackedRoomAt = new HashMap<>();
 
-  /** The step that each read was ordered to follow. */
-  final Map<CallId, Integer> barriers = new HashMap<>();
+  final Map<CallId, Round> rounds = new HashMap<>();
+  final Set<Hedge> hedges = new HashSet<>();
 
   /** When a leader last found no worker in each pool. */
   final Map<PoolId, Long> emptyAt = new HashMap<>();
@@ -53,6 +53,11 @@ final class History {
 
   /** The workflow that has committed each prepared call. */
   final Map<Exchange, WorkflowKey> adopters = new HashMap<>();
+
+  /** The step that a read was ordered to follow, and the round of its poll. */
+  record Round(int after, int number) {}
+
+  record Hedge(String namespace, int step, Json args, long orderedAt) {}
 
   record Redefinition(Tool tool, long at, long knownBy) {}
 

@@ -3,6 +3,7 @@ package dev.forkline.sim.oracle;
 import static dev.forkline.sim.world.Violation.require;
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToolCall;
@@ -126,9 +127,14 @@ public final class Oracle {
     history.lastThrownAt = world.now();
   }
 
+  /** A leader orders a hedge. */
+  public void hedged(CallGate.Target read) {
+    history.hedges.add(new History.Hedge(read.namespace(), read.step(), read.args(), world.now()));
+  }
+
   /** A leader orders a read, as one that follows the step {@code after}. */
-  public void ordered(ToolCall read, int after) {
-    history.barriers.put(read.id(), after);
+  public void ordered(ToolCall read, int after, int round) {
+    history.rounds.put(read.id(), new History.Round(after, round));
     history.orderedAt.putIfAbsent(read.id(), world.now());
   }
 

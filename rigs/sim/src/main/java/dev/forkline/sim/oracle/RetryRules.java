@@ -52,9 +52,7 @@ record RetryRules(World world, History history) {
       Exchange failed = attempts.get(i);
       Exchange next = attempts.get(i + 1);
       boolean sameLeader = failed.call.id().term() == next.call.id().term();
-      if (!isRetry(failed, next)
-          || isHedge(failed, attempts, course)
-          || (!sameLeader && hasAny(LOSE_FACTS))) {
+      if (!isRetry(failed, next) || isHedge(failed) || (!sameLeader && hasAny(LOSE_FACTS))) {
         spent = 0;
         pause = SHORTEST_PAUSE_MILLIS;
       } else if (!sameLeader) {
@@ -129,24 +127,15 @@ record RetryRules(World world, History history) {
         && failed.endedAt <= next.arrivedAt
         && !failed.call.speculative()
         && failed.call.tool().equals(next.call.tool())
-        && Objects.equals(
-            history.barriers.get(failed.call.id()), history.barriers.get(next.call.id()));
+        && Objects.equals(history.rounds.get(failed.call.id()), history.rounds.get(next.call.id()));
   }
 
-  /** Its failure uses up no retry time. After a step's own time-out, an overlap is a retry. */
-  private static boolean isHedge(Exchange read, List<Exchange> attempts, Course course) {
-    if (read.call.idempotencyKey() != null) {
-      return false;
-    }
-    long patience =
-        ((ScriptStep.Use) course.script.steps().get(read.step).action()).timeoutMillis();
-    return attempts.stream()
-        .anyMatch(
-            first ->
-                first.call.id().term() == read.call.id().term()
-                    && first.call.id().number() < read.call.id().number()
-                    && first.endedAt > read.arrivedAt
-                    && (patience == 0 || read.arrivedAt < first.sentAt + patience));
+  /** Its failure uses up no retry time. */
+  private boolean isHedge(Exchange attempt) {
+    String namespace = attempt.call.workflow().namespace();
+    long orderedAt = requireNonNull(history.orderedAt.get(attempt.call.id()));
+    return history.hedges.contains(
+        new History.Hedge(namespace, attempt.step, attempt.call.args(), orderedAt));
   }
 
   /** A node hears late of other nodes' guesses and hedges, so any earlier one may excuse a read. */
