@@ -68,7 +68,7 @@ class ClockJumpTest {
 
       site.workflows.submit("doze", "doze", Site.json("{}"));
       site.forkline("down").exits(0);
-      site.forkline("up").exits(0);
+      site.up();
       machine.until("a short wait is over", () -> site.workflows.await("doze").has("ended_at"));
       assertStartsAt(site.run("restarted", "wake", "{}"), Instant.now());
       assertThat(site.forkline("list", "--json").exits(0).json().findValuesAsText("started_at"))

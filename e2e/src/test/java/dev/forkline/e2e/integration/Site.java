@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Workflows;
+import dev.forkline.e2e.rig.NodeLogs;
 import dev.forkline.runbook.Json;
 import dev.forkline.testkit.FreePorts;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Three coordinators and two workers from {@code forkline up}. */
 final class Site {
@@ -30,12 +32,18 @@ final class Site {
     this.machine = machine;
     directory = machine.directory.resolve("cluster");
     machine.<AutoCloseable>own(() -> forkline("down"));
-    forkline("up", "--coordinators", 3, "--workers", 2, "--port", FreePorts.inARow(20)).exits(0);
+    up("--coordinators", 3, "--workers", 2, "--port", FreePorts.inARow(20));
     JsonNode file = Json.parse(Files.readString(directory.resolve("cluster.json"))).tree();
     token = file.path("token").asText();
     apis = file.findValuesAsText("api").stream().map(URI::create).toList();
     cluster = machine.own(Cluster.at(apis, token));
     workflows = cluster.workflows("default");
+  }
+
+  void up(Object... options) throws IOException, InterruptedException {
+    Machine.Result up = forkline(Stream.concat(Stream.of("up"), Stream.of(options)).toArray());
+    NodeLogs.afterUp(directory, up.err());
+    up.exits(0);
   }
 
   Machine.Result forkline(Object... words) throws IOException, InterruptedException {

@@ -37,7 +37,9 @@ public final class LocalCluster implements AutoCloseable {
   public void up(Path launcher) {
     var words = new ArrayList<Object>(List.of(launcher, "up", "--dir", directory));
     words.addAll(options);
-    Command.run(words.toArray()).exits(0);
+    Command up = Command.run(words.toArray());
+    NodeLogs.afterUp(directory, up.printed());
+    up.exits(0);
     nodes = file().path("nodes").valueStream().map(entry -> new Node(entry, directory)).toList();
   }
 
