@@ -1,8 +1,11 @@
-# XP7: a cancel does not withdraw a pool's write that waits for its line (open)
+# XP7: a cancel did not withdraw a pool's write that waited for its line
 
 Found by the tester of the second fixes of slow lines.
 
-- **Shows.** At 512 kbit/s, about half of 250 pages left after their cancels had been answered, up to 10.6 s later. After a hold, none did.
-- **Cause.** The coordinator that has a pool's link knows of holds, but not of another leader's cancels. In 76b0e516 those bytes were in the line's buffers instead, so by reading they left too.
-- **Promise.** A write that was released before a cancel may still arrive. But one that waits in a coordinator is said to be withdrawn.
-- **No fix was tried, and it has no test.** It was found within the last hour before the release.
+- **Showed.** At 512 kbit/s, about half of 250 pages left after their cancels had been answered, up to 10.6 s later. After a hold, none did.
+- **Cause.** The coordinator that has a pool's link knows of holds, but not of cancels. A leader's last look ended when it sent the write to that gateway.
+- **Fix.** `GatewayRelay` repeats the last look at each pulse, until the write ends. Once it fails, the gateway gets a `Forget` for that call, and withdraws the write if it still waits. An older gateway passes that on, and a worker finds no such read.
+- **Tests.** `GatewayRelayTest`. With 250 pages on a real link of that speed, 105 and 26 came after the last cancel's answer, up to 6.9 s later. With the fix, 3 and 0 did, within 0.14 s.
+- **Not chosen.** An inquiry as the signal: one about an attempt that its worker has forgotten is answered with "not sent". A withdrawn release: its worker would not remember it until the first one's deadline.
+- **Cost.** Ten looks a second at each open write of a pool. A change of leader now withdraws its waiting writes too, as it does outside pools, and the next leader sends them again.
+- **What is left.** The gateway hears up to a pulse, 0.1 s, after the cancel. It does not hear if the node that sent it the write has died or lost sight of it meanwhile. To close that, it would have to ask the leader before each write, with a new message.

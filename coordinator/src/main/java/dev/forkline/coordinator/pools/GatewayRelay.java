@@ -27,6 +27,7 @@ import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.OrderPacker;
 import dev.forkline.core.worker.Uplink;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,11 +42,16 @@ final class GatewayRelay implements PoolReach {
   private static final Executor SOON =
       CompletableFuture.delayedExecutor(Pulse.MILLIS, MILLISECONDS);
 
+  private record Attempt(WorkerId worker, CallId call) {}
+
   private final Peers peers;
   private final PoolTrust trust;
   private final PoolRoster roster;
   private final WorkerPool.Listener leaders;
   private final Map<CallId, CompletableFuture<?>> waiting = new ConcurrentHashMap<>();
+
+  /** The last look at each open write that a gateway has been sent, and may not have sent on. */
+  private final Map<Attempt, BooleanSupplier> passedOn = new ConcurrentHashMap<>();
 
   GatewayRelay(Peers peers, PoolTrust trust, PoolRoster roster, WorkerPool.Listener leaders) {
     this.peers = peers;
@@ -70,7 +76,8 @@ final class GatewayRelay implements PoolReach {
   public void send(WorkerId worker, ToWorker order, BooleanSupplier mayLeave) {
     switch (order) {
       case ToWorker.Release release -> release(worker, release, mayLeave);
-      case ToWorker.Inquire inquiry -> inquire(worker, inquiry);
+      // One that overtook its write would stop that from ever being sent.
+      case ToWorker.Inquire inquiry -> sendBehind(inquiry.call(), worker, inquiry);
       case ToWorker.Read read when mayBeLarge(read.call()) -> readLarge(worker, read);
       default -> advise(worker, OrderPacker.packAlone(order));
     }
@@ -110,19 +117,34 @@ final class GatewayRelay implements PoolReach {
           worker,
           new FromWorker.WriteEnded(
               release.call().id(), release.write(), new Outcome.NotSent(), 0));
-    } else if (mayBeLarge(release.call())) {
-      return peers.ask(gateway, GatewayMail.LARGE_ORDER, order, Uplink.POOL_SILENCE_MILLIS);
-    } else {
-      peers.send(gateway, GatewayMail.ORDER, order);
+      return completedFuture(new Nothing());
     }
+    passedOn.put(new Attempt(worker, release.call().id()), mayLeave);
+    if (mayBeLarge(release.call())) {
+      return peers.ask(gateway, GatewayMail.LARGE_ORDER, order, Uplink.POOL_SILENCE_MILLIS);
+    }
+    peers.send(gateway, GatewayMail.ORDER, order);
     return completedFuture(new Nothing());
   }
 
-  /** One that overtook its write would stop that from ever being sent. */
-  private void inquire(WorkerId worker, ToWorker.Inquire inquiry) {
+  /** Called at every pulse. A gateway knows of no cancel, so it is told what must not leave. */
+  void check() {
+    passedOn.forEach(
+        (attempt, mayLeave) -> {
+          if (roster.gatewayOf(attempt.worker()) == null) {
+            passedOn.remove(attempt);
+          } else if (!mayLeave.getAsBoolean()) {
+            passedOn.remove(attempt);
+            sendBehind(
+                attempt.call(), attempt.worker(), new ToWorker.Forget(List.of(attempt.call())));
+          }
+        });
+  }
+
+  private void sendBehind(CallId write, WorkerId worker, ToWorker order) {
     waiting
-        .getOrDefault(inquiry.call(), completedFuture(new Nothing()))
-        .whenComplete((_, _) -> advise(worker, OrderPacker.packAlone(inquiry)));
+        .getOrDefault(write, completedFuture(new Nothing()))
+        .whenComplete((_, _) -> advise(worker, OrderPacker.packAlone(order)));
   }
 
   private static boolean mayBeLarge(ToolCall call) {
@@ -153,7 +175,14 @@ final class GatewayRelay implements PoolReach {
     SOON.execute(() -> leaders.reported(worker, report));
   }
 
+  private void stopWatching(Report report) {
+    if (report.message() instanceof Uplink.Report(FromWorker.WriteEnded ended)) {
+      passedOn.remove(new Attempt(report.worker(), ended.call()));
+    }
+  }
+
   private void take(Report report) {
+    stopWatching(report);
     switch (report.message()) {
       case Uplink.Report(var message) -> leaders.reported(report.worker(), message);
       case Uplink.Fingerprint fingerprint -> leaders.digested(report.worker(), fingerprint);
@@ -162,6 +191,7 @@ final class GatewayRelay implements PoolReach {
   }
 
   private CompletableFuture<Nothing> takeLarge(Report report) {
+    stopWatching(report);
     var done = new CompletableFuture<Nothing>();
     leaders.reported(
         report.worker(),

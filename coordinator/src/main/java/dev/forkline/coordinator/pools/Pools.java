@@ -68,6 +68,7 @@ public final class Pools {
     roster.check();
     gateway.check();
     rolls.check();
+    relay.check();
   }
 
   /** Judges a connection that names the hash of a token. The handshake will ask for proof. */

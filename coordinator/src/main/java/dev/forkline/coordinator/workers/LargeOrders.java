@@ -24,9 +24,22 @@ final class LargeOrders {
   /** Lower than for replies: nothing else stops a burst of orders that are sent plainly. */
   private static final int SMALL_ARGS_BYTES = 4 << 10;
 
-  private record Waiting(ToWorker order, BooleanSupplier mayLeave) {
+  private static final class Waiting {
+    final ToWorker order;
+    private final BooleanSupplier lastLook;
+    volatile boolean withdrawn;
+
+    Waiting(ToWorker order, BooleanSupplier lastLook) {
+      this.order = order;
+      this.lastLook = lastLook;
+    }
+
+    boolean mayLeave() {
+      return !withdrawn && lastLook.getAsBoolean();
+    }
+
     byte[] encode(Link link, Downlink packed) {
-      return link.encode(mayLeave.getAsBoolean() ? packed : packed.withdrawn());
+      return link.encode(mayLeave() ? packed : packed.withdrawn());
     }
   }
 
@@ -55,14 +68,25 @@ final class LargeOrders {
         leaders.accept(new FromWorker.WriteOpen(call, write, 0L)); // The tool has not had it.
         yield true;
       }
+      case ToWorker.Forget(var calls) -> calls.size() == 1 && withdraw(calls.getFirst());
       default -> false;
     };
+  }
+
+  /** Returns whether a write was waiting. That is how a leader on another node takes it back. */
+  private boolean withdraw(CallId call) {
+    Waiting found = waiting.get(call);
+    if (found == null || !(found.order instanceof ToWorker.Release)) {
+      return false;
+    }
+    found.withdrawn = true;
+    return true;
   }
 
   /** A withdrawn write may be overtaken, so that its leader learns of that without more delay. */
   private boolean isToLeave(CallId call) {
     Waiting found = waiting.get(call);
-    return found != null && found.mayLeave().getAsBoolean();
+    return found != null && found.mayLeave();
   }
 
   private boolean offer(ToolCall call, ToWorker order, BooleanSupplier mayLeave) {
@@ -108,7 +132,7 @@ final class LargeOrders {
   /** Keeps the leaders from giving up on the reads. */
   void reportDelays() {
     waiting.entrySet().stream()
-        .filter(each -> each.getValue().order() instanceof ToWorker.Read)
+        .filter(each -> each.getValue().order instanceof ToWorker.Read)
         .map(Map.Entry::getKey)
         .collect(Collectors.groupingBy(CallId::shard))
         .forEach((shard, calls) -> leaders.accept(new FromWorker.ReadsDelayed(shard, calls)));

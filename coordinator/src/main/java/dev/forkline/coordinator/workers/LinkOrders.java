@@ -22,10 +22,13 @@ public final class LinkOrders {
 
   /** A write is withdrawn unless {@code mayLeave} says so when the socket has room for it. */
   public void send(ToWorker order, BooleanSupplier mayLeave) {
+    if (large.take(order, mayLeave)) {
+      return;
+    }
     if (order instanceof ToWorker.Forget) {
       // Among hundreds of workers each names about one call, and nobody waits for it.
       link.sendWithNext(link.encode(new Downlink.Order(order)));
-    } else if (!large.take(order, mayLeave)) {
+    } else {
       synchronized (packer) {
         Downlink packed = packer.pack(order);
         link.send(

@@ -47,7 +47,8 @@ public sealed interface ToWorker {
 
   /**
    * These reads are cancelled or committed: drop their results. One that is still open is left to
-   * finish, and reported as dropped, since the leader counts it against the tool's limit.
+   * finish, and reported as dropped, since the leader counts it against the tool's limit. A write
+   * that is named alone is withdrawn, if it still waits at a pool's gateway.
    */
   record Forget(List<CallId> calls) implements ToWorker {}
 

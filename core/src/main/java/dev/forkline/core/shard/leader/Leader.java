@@ -32,6 +32,7 @@ import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.shard.writes.WriteParts;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkerId;
@@ -270,7 +271,8 @@ public final class Leader {
    */
   public BooleanSupplier lastLook(ToWorker.Release release) {
     WriteDriver delivery = writes.get(release.write());
-    return () -> delivery != null && delivery.mayLeave(release.call().id());
+    CallId call = release.call().id(); // The answer may be kept for longer than the arguments.
+    return () -> delivery != null && delivery.mayLeave(call);
   }
 
   /** When {@link Event.TimePassed} is next due. */
