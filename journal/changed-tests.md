@@ -229,3 +229,7 @@ It now gives the lead back to a before it drops any entry. Its checks are the sa
 ## The copies of older receipts
 
 `GrowthFactsTest.theCopiesOfOlderReceiptsFitTheAdvisedDisk` was expected to fail. It forced a growth that a node [now abandons](bugs/FD2.md). Its successor checks that the same 32 receipts are found not to fit.
+
+## A long poll among a group's doubts
+
+`GroupDoubtsTest.aLongPollOutlastsAChangeOfDoubtsThatLeavesTheStatus` [could wait for itself](bugs/test-calls-its-own-event-loop.md). It now resolves at the coordinator, and not over HTTP. The poll and its check are the same.

@@ -68,7 +68,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | The checker with `--deadly` at 3c7b8d2c, seed 7301, on six saturated cores and without its epilogues | V54, V89, V130, V132 | V89 had [a bug](bugs/V89.md), now mended. The rest are **not traced** to the end. 37 answers took 7 to 19 s. |
 | The same at e5275ad1, seed 195292, on six starved cores: 29 of 53 episodes, with both deadly ones and all epilogues, and no growth | V54 (3), V58 (1), V89 (6) and V132 (82), in 3,988,711 cases. 153 rules held, and six had no case. | No data was lost, and no write was wrong. V54 and V58 probably come from workers' stalls, which the record lacks. V89's fit its spared minute, but no hedge was shown. V132 counts ports that are not open yet, which is wrong, but its answers of 7 to 15 s do break the promise. A light rerun of two episodes passed. **The whole run has not passed.** |
 | `forkline faults` at its full rate, with and without an upgrade | Rules about time, and one mistaken rule | [Both failed](final-fault-runs.md). |
-| New tests, looped with about 600 runnable threads | `norDoesABurstOfSmallWrites`, 3 of 11; `GrowthTest`, 1 of 3 | The first made 200 submissions at once, and one got 503. It now makes 20 in turn, for as many writes, and still fails without its fix. In the second a growth [stayed in `copying`](final-cases.md), which is **open**. |
+| New tests, looped with about 600 runnable threads | `norDoesABurstOfSmallWrites`, 3 of 11; `GrowthTest`, 1 of 3 | The first made 200 submissions at once, and one got 503. It now makes 20 in turn, for as many writes, and still fails without its fix. In the second a growth [stayed in `copying`](bugs/growth-stays-in-copying.md), which is **partly open**. |
 | 1,000,000 seeds, at 37486c42 | [Eight](bugs/eight-seeds-in-a-million.md) | One is mended, and six were false alarms. |
 | CI, 6f4b19f5, beside other work | `ShortRunTest`: `NO_STALL`, 6.1 s, in an upgrade | [Mended](bugs/leaderless-after-a-hand-over.md) |
 | CI, 92c5f46e, twice on idle cores | The first passed. The second, which was refused, failed `ClockJumpTest` and `HttpCallsTest`. | See below. |

@@ -15,6 +15,12 @@ final class Shipper {
   /** A seal lasts for the rest of one round and one more, so rounds must be this short first. */
   private static final long CLOSE_MILLIS = Growth.MAX_SEAL_MILLIS / 4;
 
+  /** Among many busy parents one is always slower. Two such rounds still fit a seal. */
+  private static final long CLOSE_ENOUGH_MILLIS = Growth.MAX_SEAL_MILLIS * 2 / 5;
+
+  /** How long a copy that has caught up holds out for the shorter pause. */
+  private static final long CHOOSY_MILLIS = 5_000;
+
   /** Between the rounds of a copy that has caught up. */
   private static final long REST_MILLIS = 100;
 
@@ -34,6 +40,7 @@ final class Shipper {
 
   private int unanswered;
   private long roundBeganAt;
+  private long choosyUntil = Long.MAX_VALUE;
   private boolean sealed;
   private boolean isLastRound;
   private boolean close;
@@ -69,7 +76,7 @@ final class Shipper {
       node.renewTerm(term);
       return;
     }
-    if (close && unanswered > 0 && node.now() - roundBeganAt > CLOSE_MILLIS) {
+    if (close && unanswered > 0 && !isRoundShort()) {
       close = false;
       report(false);
     }
@@ -131,11 +138,20 @@ final class Shipper {
     }
     boolean caughtUp = export.isRoundOver() && export.hasCaughtUp();
     if (export.isRoundOver()) {
-      close = caughtUp && node.now() - roundBeganAt <= CLOSE_MILLIS;
+      close = caughtUp && isRoundShort();
+    }
+    // A seal that fails in the last attempt would end the growth.
+    if (caughtUp && order.failures() + 1 < Growth.MAX_FAILURES) {
+      choosyUntil = Math.min(choosyUntil, node.now() + CHOOSY_MILLIS);
     }
     stopped = caughtUp && isLastRound;
     report(stopped);
     node.after(caughtUp && !sealed ? REST_MILLIS : 0, this::ship);
+  }
+
+  private boolean isRoundShort() {
+    long now = node.now();
+    return now - roundBeganAt <= (now < choosyUntil ? CLOSE_MILLIS : CLOSE_ENOUGH_MILLIS);
   }
 
   private void report(boolean delivered) {
