@@ -34,6 +34,12 @@ public record GroupMember(
     return item.args() == null && item.error() != null && item.error().startsWith(UNASKED);
   }
 
+  static boolean hadFailed(StepRecord item, Restore restore) {
+    return item.item() != null
+        && item.endsWorkflow()
+        && item.timing().confirmedAt() <= restore.at();
+  }
+
   /** As its {@link WriteId} has it. */
   public int item() {
     return index == null ? 0 : index;

@@ -231,11 +231,12 @@ public record Progress(
 
   /**
    * Whether its group has a member that the cluster of a backup may have made, and that no word on
-   * the whole workflow covers.
+   * the whole workflow covers. That cluster may have resumed one that had failed there.
    */
-  public boolean hasUnaskedMember() {
+  public boolean hasUnaskedMember(@Nullable Restore restore) {
     return openMembers().stream().anyMatch(member -> member.askAfter() != null)
-        || items.stream().anyMatch(GroupMember::wasStoppedUnasked);
+        || items.stream().anyMatch(GroupMember::wasStoppedUnasked)
+        || (restore != null && items.stream().anyMatch(it -> GroupMember.hadFailed(it, restore)));
   }
 
   public Progress withTurn(TurnState turn) {

@@ -101,6 +101,47 @@ class UnaskedMemberTest {
   }
 
   @Test
+  void oneThatHadFailedByTheBackup() {
+    group.submit();
+    group.end(2, GroupStory.REFUSED);
+    story.pass(100);
+    story.restore(story.batches.size());
+    story.pass(2000);
+    sendRest("a");
+    group.apply(1);
+
+    assertThatItsResumeAsks();
+  }
+
+  @Test
+  void oneWhoseFailureIsTheLastThatTheBackupHas() {
+    group.submit();
+    int before = story.batches.size();
+    group.end(2, GroupStory.REFUSED);
+    story.pass(100);
+    story.restore(before + 1);
+    assertThat(story.get("w").progress().items().getFirst().timing().confirmedAt())
+        .isLessThan(story.now() - 99);
+    story.pass(2000);
+    sendRest("a");
+    group.apply(1);
+
+    assertThatItsResumeAsks();
+  }
+
+  @Test
+  void aGroupThatFailsOnlyAfterTheRestoreIsResumedUnasked() {
+    story.restore(story.batches.size());
+    story.pass(2000);
+    group.submit();
+    group.apply(1);
+    group.end(2, GroupStory.REFUSED);
+
+    assertThat(resume().progress().doubts()).isEmpty();
+    assertThat(group.sent()).containsExactly(2);
+  }
+
+  @Test
   void aWordToAParkedWorkflowCoversNoOtherMemberEither() {
     story.stage.holding = true;
     group.submit(Mode.SERIAL, false);

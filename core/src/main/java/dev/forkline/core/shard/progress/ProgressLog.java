@@ -79,7 +79,7 @@ public final class ProgressLog {
 
   /** Follows the error of a workflow that fails. */
   public String caveat() {
-    return isCleared() && !progress.hasUnaskedMember()
+    return isCleared() && !progress.hasUnaskedMember(context.node.catalog().restore())
         ? ""
         : " (after a restore; the old cluster may have got further)";
   }

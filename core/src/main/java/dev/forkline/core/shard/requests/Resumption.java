@@ -104,7 +104,9 @@ final class Resumption {
             .withPriority(Priority.of(from.priority()));
 
     // The cluster of a backup may have resumed it too.
-    boolean cleared = context.isCleared(progress.clearedFor()) && !progress.hasUnaskedMember();
+    boolean cleared =
+        context.isCleared(progress.clearedFor())
+            && !progress.hasUnaskedMember(context.node.catalog().restore());
     return new Reply.Elsewhere(
         new Request.Inherit(
             cleared ? submit : submit.asPossibleRepeat(),
