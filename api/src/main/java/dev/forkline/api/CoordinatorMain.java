@@ -1,8 +1,10 @@
 package dev.forkline.api;
 
+import dev.forkline.coordinator.process.Halt;
 import dev.forkline.transport.config.LogFile;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 
 /** The process of one coordinator. */
@@ -13,15 +15,16 @@ public final class CoordinatorMain {
    * Takes the path of a config file. Exits with 2 if that is wrong, and 1 if the node cannot start.
    */
   public static void main(String[] args) throws InterruptedException {
+    Halt.onLostThreads();
     LogFile.keepBounded();
     try {
       if (args.length != 1) {
         throw new IllegalArgumentException("Give the path of a coordinator's config file.");
       }
       run(NodeConfig.read(Path.of(args[0])));
-    } catch (IllegalArgumentException | IOException e) {
+    } catch (IllegalArgumentException | IOException | UncheckedIOException e) {
       System.err.println(e.getMessage());
-      System.exit(e instanceof IOException ? 1 : 2);
+      System.exit(e instanceof IllegalArgumentException ? 2 : 1);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.process;
 
+import com.google.common.base.Throwables;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,13 +17,33 @@ public final class Halt {
       try {
         task.run();
       } catch (Throwable bug) {
-        try {
-          LOG.error(
-              "Halting, because {} failed. Start this node again, and report this.", who, bug);
-        } finally {
-          Runtime.getRuntime().halt(EXIT_SOFTWARE);
-        }
+        halt(who, bug);
       }
     };
+  }
+
+  /**
+   * From now on, the process ends if the calling thread fails, or any other dies for want of memory
+   * or of a new thread. The JVM's own flag covers only the heap.
+   */
+  public static void onLostThreads() {
+    Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> halt("its start", failure));
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          if (failure instanceof OutOfMemoryError) {
+            halt("the thread " + thread.getName(), failure);
+          }
+          System.err.print(
+              "Exception in thread \"%s\" %s"
+                  .formatted(thread.getName(), Throwables.getStackTraceAsString(failure)));
+        });
+  }
+
+  private static void halt(String who, Throwable cause) {
+    try {
+      LOG.error("Halting, because {} failed. Start this node again, and report this.", who, cause);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_SOFTWARE);
+    }
   }
 }

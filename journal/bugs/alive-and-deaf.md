@@ -1,0 +1,24 @@
+# A coordinator stays alive and answers nobody
+
+**Found by** reading, after CI had refused 92c5f46e: `ClockJumpTest`'s first `up` waited 120 s for "an answer from c1". The nodes' logs were not kept. **That failure has not been reproduced, and this bug is only one way to it.**
+
+**Showed.** Under a limit of 45 or 70 threads, a coordinator ran on with its replication port open, and greeted nobody there. Nothing would have started it again.
+
+**Cause.** The main thread, or the one that accepts connections, died of an `OutOfMemoryError`, which the JVM's flag covers only for the heap. The replicas' threads kept the process alive. Any unchecked exception while the groups were being opened did the same.
+
+**Fix.** The process exits with status 70 if its start fails, or any thread dies of that error. A failed end-to-end test now prints its nodes' logs, and a failed `up` their threads.
+
+**Test.** `LostThreadTest`. Under limits of 45, 70 and 90 threads, the real node now exits.
+
+**Cost.** A coordinator that runs out of threads stops, where it might have lost only one that it could do without.
+
+**Wrong guesses** about the failure in CI:
+
+| Guess | What we saw |
+| --- | --- |
+| It was the second `up` | The whole test takes about 60 s, and this one failed after 129. |
+| Another process took a port | For each of its three ports, the node exits, and `up` says so in other words. |
+| libfaketime's locks starve a late node | Beside ten spinning processes, it joined in 36 s with the library and 43 s without. |
+| The `ldd` that RocksDB runs hangs under libfaketime | 2,249 runs ended. |
+| Two threads each initialize a class that the other needs | No cycle among the classes of a start is entered from two ends. Starts with random pauses in every initializer all came up. |
+| Virtual threads hold all carriers while classes load | Six recorded starts showed none that left its carrier for a lock of the class loader. |
