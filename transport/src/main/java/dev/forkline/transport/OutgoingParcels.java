@@ -3,7 +3,6 @@ package dev.forkline.transport;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.room.ByteBudget;
-import dev.forkline.core.room.RoundRobin;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
@@ -39,10 +38,10 @@ final class OutgoingParcels {
   }
 
   private final Consumer<Signal> signals;
-  private final RoundRobin<ByteBudget.Line, Parcel> whole = new RoundRobin<>();
+  private final LineTurns<Parcel> whole = new LineTurns<>();
   private final Map<ByteBudget.Line, Lane> lanes = new HashMap<>();
   private final Map<Long, Transfer> offered = new HashMap<>();
-  private final RoundRobin<ByteBudget.Line, Transfer> accepted = new RoundRobin<>();
+  private final LineTurns<Transfer> accepted = new LineTurns<>();
   private long ids;
 
   OutgoingParcels(Consumer<Signal> signals) {
