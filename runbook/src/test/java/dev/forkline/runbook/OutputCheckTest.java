@@ -7,6 +7,7 @@ import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Reading;
 import dev.forkline.runbook.file.SourceFile;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -247,6 +248,23 @@ class OutputCheckTest {
                     : null);
 
     assertThat(check.flawOf(Json.parse("\"cart\""))).isNull();
+  }
+
+  @Test
+  @KnownBug("GW7")
+  void norIsOneThatGoesWithTheRunbooksOwnSlash() {
+    String image = "${{ steps.w + \"/\" + steps.l.version }}";
+    Runbook runbook =
+        runbook(
+            "steps: [%s, %s, {id: z, tool: t, args: {v: '%s'}}]".formatted(WRITE, LATER, image));
+    var check =
+        OutputCheck.ofAnyWorkflow(
+            runbook,
+            runbook.steps().getFirst(),
+            (_, args) ->
+                args.tree().path("v").asText().matches(".*/[^:]*") ? args + " has no tag" : null);
+
+    assertThat(check.flawOf(Json.parse("\"registry\""))).isNull();
   }
 
   @ParameterizedTest

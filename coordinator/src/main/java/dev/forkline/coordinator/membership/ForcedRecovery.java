@@ -111,6 +111,10 @@ public final class ForcedRecovery {
                               : both(said, reason));
                 }
               });
+    } else if (peers.leader(Topology.METADATA) == null) {
+      outcomes.putIfAbsent(
+          Topology.METADATA,
+          "no replica answers; start the coordinators that have one, or restore a backup");
     }
     return outcomes;
   }

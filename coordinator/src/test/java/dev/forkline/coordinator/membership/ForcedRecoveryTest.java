@@ -54,10 +54,26 @@ class ForcedRecoveryTest {
     }
   }
 
+  @Test
+  void aClusterOfEmptyDisksIsReportedThoughItKnowsNoGroups() throws IOException {
+    try (var trio = new Trio()) {
+      ForcedRecovery recovery = recoveryOn(trio, "a", new NotingHost());
+      recoveryOn(trio, "b", new NotingHost());
+      recoveryOn(trio, "c", new NotingHost());
+
+      assertThat(trio.await(recovery.askAll(new TreeMap<>())).join())
+          .hasEntrySatisfying(Topology.METADATA, it -> assertThat(it).contains("restore a backup"));
+    }
+  }
+
   private ForcedRecovery stoppedOn(Trio trio, String node, String waitingFor) throws IOException {
     var host = new NotingHost();
     host.hold(
         new GroupStatus(0, Role.STOPPED, null, 0, -1, List.of(), false, waitingFor, Map.of()));
+    return recoveryOn(trio, node, host);
+  }
+
+  private ForcedRecovery recoveryOn(Trio trio, String node, NotingHost host) throws IOException {
     var seeds = new Seeds(trio.mesh(node), List.of());
     return new ForcedRecovery(
         trio.mesh(node),
