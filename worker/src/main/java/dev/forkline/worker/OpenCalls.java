@@ -66,6 +66,7 @@ final class OpenCalls {
   private final Consumer<WorkerEvent> events;
   private final Map<CallId, OpenCall> calls = new HashMap<>();
   private final Set<Shipment> largeOutcomesOnTheirWay = new HashSet<>();
+  private final WaitingResults smallResults = new WaitingResults();
 
   OpenCalls(
       Caller caller,
@@ -188,11 +189,19 @@ final class OpenCalls {
     }
   }
 
+  /** The worker's state reports the waits of large results. */
+  void reportDelays() {
+    smallResults.report(clock.getAsLong(), this::report);
+  }
+
   private void reportRead(@Nullable Link link, FromWorker.ReadEnded ended) {
     CallId call = ended.call();
     boolean large = isLarge(ended.outcome());
     OpenCall open = calls.get(call);
-    Runnable waitEnds = large ? () -> tellLater(new WorkerEvent.WaitEnded(call)) : () -> {};
+    Runnable waitEnds =
+        large
+            ? () -> tellLater(new WorkerEvent.WaitEnded(call))
+            : link != null && link.mayBeSlow() ? smallResults.add(link, call) : () -> {};
     int offered = large ? ended.outcome().bytes() : 0;
     Parcel parcel;
     if (open == null || open.leaving != null) {
