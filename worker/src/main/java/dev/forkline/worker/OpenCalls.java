@@ -13,6 +13,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.core.worker.WorkerEvent;
 import dev.forkline.core.worker.WorkerState;
+import dev.forkline.runbook.Json;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
 import dev.forkline.worker.call.Caller;
@@ -201,7 +202,9 @@ final class OpenCalls {
     Runnable waitEnds =
         large
             ? () -> tellLater(new WorkerEvent.WaitEnded(call))
-            : link != null && link.mayBeSlow() ? smallResults.add(link, call) : () -> {};
+            : link != null && link.mayBeSlow()
+                ? smallResults.add(link, call, open == null ? null : open.tool)
+                : () -> {};
     int offered = large ? ended.outcome().bytes() : 0;
     Parcel parcel;
     if (open == null || open.leaving != null) {
@@ -265,6 +268,7 @@ final class OpenCalls {
 
   private final class OpenCall implements Sending.Watcher {
     final CallId id;
+    final Json tool;
     final boolean write;
     final ReplyRoom room;
     final Sending sending;
@@ -280,6 +284,7 @@ final class OpenCalls {
     /** Each coordinator has lines of its own, so that a slow one holds up no other's replies. */
     OpenCall(ToolCall call, boolean write, String coordinator) {
       id = call.id();
+      tool = call.tool();
       this.write = write;
       room =
           new ReplyRoom(

@@ -62,12 +62,27 @@ class WaitingReportsTest {
   }
 
   @Test
-  void thatLeavesMostOfTheLineToManyResults() {
+  void onceInEachOfItsToolsTimeOutsIsEnough() {
+    var results = new WaitingResults();
+    var times = new ArrayList<Long>();
+    var _ =
+        results.add(
+            line, new CallId(3, 1, 1), StandInLeader.tool("read", "http://a.test", "timeout: 5s"));
+
+    for (; clock.get() < 12_000; clock.addAndGet(Uplink.HEARTBEAT_MILLIS)) {
+      results.report(clock.get(), (_, _) -> times.add(clock.get()));
+    }
+
+    assertThat(times).containsExactly(0L, 5_000L, 10_000L);
+  }
+
+  @Test
+  void theListsLeaveMostOfTheLineToManyResults() {
     for (int i = 0; i < 10_000; i++) {
       calls.report(line, new FromWorker.ReadEnded(new CallId(3, 7, 1_000_000 + i), REPLY, 1));
     }
 
-    assertThat(heardWithin(20_000)).hasSizeGreaterThan(3);
+    assertThat(heardWithin(20_000)).hasSize(2);
     assertThat(line.plainBytes).isLessThan(20 * LINE_BYTES_A_SECOND / 2);
   }
 
