@@ -116,15 +116,20 @@ class PoolsTest {
 
   @Test
   void soDoesAReadWhoseToolHasALimit() {
-    assertThat(afterFiveUnsentReads(33_000)).isEqualTo(Status.FAILED);
+    assertThat(afterFiveUnsentReads(33_000, false)).isEqualTo(Status.FAILED);
   }
 
   @Test
   void unlessThatIsGivenBackAtOnce() {
-    assertThat(afterFiveUnsentReads(100)).isEqualTo(Status.RUNNING);
+    assertThat(afterFiveUnsentReads(100, false)).isEqualTo(Status.RUNNING);
   }
 
-  private static Status afterFiveUnsentReads(long crossingMillis) {
+  @Test
+  void orHasWaitedAtItsWorker() {
+    assertThat(afterFiveUnsentReads(33_000, true)).isEqualTo(Status.RUNNING);
+  }
+
+  private static Status afterFiveUnsentReads(long crossingMillis, boolean waited) {
     Story story = story(READ);
     story.stage.redefine("logs", "timeout", "10m");
     story.stage.redefine("logs", "max_rate", 100);
@@ -133,9 +138,12 @@ class PoolsTest {
     for (int i = 0; i < 5; i++) {
       assertThat(story.status("a")).isEqualTo(Status.RUNNING);
       story.pass(crossingMillis);
-      story.report(
-          story.stage.pool(EAST).worker,
-          new FromWorker.ReadEnded(story.reads.getLast().call().id(), new Outcome.NotSent(), 0));
+      var worker = story.stage.pool(EAST).worker;
+      var call = story.reads.getLast().call().id();
+      if (waited) {
+        story.report(worker, new FromWorker.ReadsDelayed(0, List.of(call)));
+      }
+      story.report(worker, new FromWorker.ReadEnded(call, new Outcome.NotSent(), 0));
     }
 
     return story.status("a");

@@ -168,6 +168,9 @@ public final class OpenReadAttempts {
     if (lease != null) {
       lease.renew();
     }
+    if (delayed != null) {
+      delayed.attempt().waitedAtWorker = true;
+    }
   }
 
   private void onExpired(ReadAttempt attempt) {

@@ -33,6 +33,9 @@ final class ReadAttempt {
   /** Whether this leader has sent its order, which a stall of the log can prevent. */
   boolean handedOver;
 
+  /** Whether its worker has had it, and has kept it waiting, as for a command's {@code at_once}. */
+  boolean waitedAtWorker;
+
   long repliedAt;
   long tookMillis;
 

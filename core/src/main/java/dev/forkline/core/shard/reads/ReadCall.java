@@ -562,6 +562,7 @@ public final class ReadCall implements Outlook.Call {
   private boolean cameTooLateAtItsPool(ReadAttempt attempt, long now) {
     return tool.pool() != null
         && attempt.handedOver
+        && !attempt.waitedAtWorker
         && !attempt.lost
         && !workers().isCutOff()
         && now - attempt.sentAt >= sendWithinMillis() / 2;
