@@ -150,6 +150,19 @@ class CommandsTest {
   }
 
   @Test
+  void aReadPastItsStepsTimeOutGivesItsPlaceToItsRetry() throws IOException {
+    site.start(
+        "mkdir first 2>/dev/null && exec sleep 300; echo 7",
+        "effect: read, run: [./it], at_once: 1");
+    team.put("/tools/t", "{pool: site, command: c, effect: read, timeout: 5m}").expect(201);
+    team.put("/runbooks/r", "steps: [{id: a, tool: t, timeout: 2s, retry_for: 5m}]").expect(201);
+
+    team.put("/workflows/w", "{'runbook': 'r', 'mode': 'serial'}").expect(201);
+
+    assertThat(team.settled("w").at("/steps/0/output")).hasToString("7");
+  }
+
+  @Test
   void theLaunchersLocaleDoesNotOutrankACommandsOwn() throws IOException {
     site.launch(
         site.configure(

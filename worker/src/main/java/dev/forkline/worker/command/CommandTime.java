@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.worker.call.CommandOrder;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,11 +15,13 @@ final class CommandTime {
 
   private final CommandOrder order;
   private final LongSupplier clock;
+  private final BooleanSupplier isPlaceWanted;
   private long dueAt;
   private long startDueAt = Long.MAX_VALUE;
   private long waitedMillis;
 
-  CommandTime(CommandOrder order, LongSupplier clock) {
+  CommandTime(CommandOrder order, LongSupplier clock, BooleanSupplier isPlaceWanted) {
+    this.isPlaceWanted = isPlaceWanted;
     this.order = order;
     this.clock = clock;
     begin();
@@ -76,6 +79,18 @@ final class CommandTime {
 
   long leftMillis() {
     long cutAt = Math.min(startDueAt, requireNonNullElse(order.call().cutAt(), Long.MAX_VALUE));
-    return Math.min(dueAt + order.room().waitedMillis(), cutAt) - clock.getAsLong();
+    long endsAt = dueAt + order.room().waitedMillis();
+    long now = clock.getAsLong();
+    return givesWay(endsAt - now) ? 0 : Math.min(endsAt, cutAt) - now;
+  }
+
+  /** A read that its step has given up must not keep that step's retry, or any other, waiting. */
+  private boolean givesWay(long toolsMillisLeft) {
+    Long ofStep = order.call().overdueMillis();
+    return ofStep != null
+        && !order.verdicts().write()
+        && order.verdicts().tool().timeoutMillis() - toolsMillisLeft >= ofStep
+        && order.room().isUnwanted()
+        && isPlaceWanted.getAsBoolean();
   }
 }

@@ -160,7 +160,7 @@ public final class Commands implements AutoCloseable {
     private @Nullable Outcome make(CommandOrder order) {
       Linux.load();
       order.room().endWait();
-      var time = new CommandTime(order, clock);
+      var time = new CommandTime(order, clock, () -> open.get() > command.atOnce());
       try {
         if (!time.mayBegin()) {
           return new Outcome.NotSent();
