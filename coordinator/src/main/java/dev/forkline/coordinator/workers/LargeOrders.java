@@ -11,10 +11,12 @@ import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The orders with large arguments that wait for one worker to have room, and any that wait for its
@@ -48,6 +50,10 @@ final class LargeOrders {
   private final Consumer<FromWorker> leaders;
   private final Map<CallId, Waiting> waiting = new ConcurrentHashMap<>();
   private final AtomicLong waitingBytes = new AtomicLong();
+  private final AtomicInteger smallReads = new AtomicInteger();
+
+  /** They wait only on a pool's link, which has one namespace and so one such line. */
+  private volatile ByteBudget.@Nullable Line lineOfSmallReads;
 
   /** All that packs with {@code packer} holds its lock until its message is queued. */
   LargeOrders(Link link, OrderPacker packer, Consumer<FromWorker> leaders) {
@@ -68,7 +74,8 @@ final class LargeOrders {
         leaders.accept(new FromWorker.WriteOpen(call, write, 0L)); // The tool has not had it.
         yield true;
       }
-      case ToWorker.Forget(var calls) -> calls.size() == 1 && withdraw(calls.getFirst());
+      case ToWorker.Forget(var calls) ->
+          (calls.size() == 1 && withdraw(calls.getFirst())) || queueBehindSmallReads(order);
       default -> false;
     };
   }
@@ -80,6 +87,16 @@ final class LargeOrders {
       return false;
     }
     found.withdrawn = true;
+    return true;
+  }
+
+  /** Once a worker has forgotten a read, it refuses each earlier one that comes in one frame. */
+  private boolean queueBehindSmallReads(ToWorker forget) {
+    ByteBudget.Line line = lineOfSmallReads;
+    if (line == null || smallReads.get() == 0) {
+      return false;
+    }
+    link.send(new Parcel(line, 0, () -> link.encode(new Downlink.Order(forget)), () -> {}));
     return true;
   }
 
@@ -99,16 +116,21 @@ final class LargeOrders {
     waiting.put(call.id(), entry);
     int bytes = call.args().size() + call.tool().size();
     waitingBytes.addAndGet(bytes);
+    boolean isSmallRead = small && order instanceof ToWorker.Read;
     Runnable onGone =
         () -> {
           waiting.remove(call.id());
           waitingBytes.addAndGet(-bytes);
+          if (isSmallRead) {
+            smallReads.decrementAndGet();
+          }
         };
     // Together, so that a write need not wait for a turn of each of their steps.
-    var line =
-        small && order instanceof ToWorker.Read
-            ? new ByteBudget.Line(call.workflow().namespace(), "")
-            : call.line();
+    var line = isSmallRead ? new ByteBudget.Line(call.workflow().namespace(), "") : call.line();
+    if (isSmallRead) {
+      lineOfSmallReads = line;
+      smallReads.incrementAndGet();
+    }
     link.send(
         new Parcel(
             line,
