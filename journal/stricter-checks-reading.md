@@ -66,3 +66,23 @@ The same model read these, but for its own to `Story`, `MoverTest` and `Tutorial
 | `StretchedTimesTest`, a lead that was ended | Stricter, at both edges of the window |
 | The tests of UL1, UL3, UC5, V89 and too-slow-a-line | Only their marks are gone. |
 | `StepOrderTest`, `ReadBudgetTest`, `PiecesTest`, `CommandOutputTest` | The same checks |
+
+## The changes after 92c5f46e
+
+A model that wrote none of them read these. It built and ran nothing.
+
+| Change | Verdict |
+| --- | --- |
+| `RetryRules.isHedge` | Rightly looser for real hedges, and stricter for a retry that only overlaps. **Weaker** in two small ways: it takes the product's word for a hedge, and its match has no workflow and no longer leaves writes out. As before, a hedge's failure wipes all the time spent, where P75 spares only its own. |
+| `RetryRules`, a poll's rounds | Rightly looser: a new round is no retry. |
+| `PlantedBugs.met` | **Weaker** by one throw. The excuse goes to any notice that threw in a load, also a logged one, and outlives the term. It should end with that term. A notice that always throws is still caught. |
+| The rare seeds | Stricter, since six have lost their mark. The marked one takes any violation. No seed pins its story, so a later change to the core can leave it testing nothing. |
+| `followsALostOutcome`, a failure | Stricter: it needs a fault that moves leaders, and counts overlapping probes once. It still asks for no unanswered read. |
+| The same, a success | A new excuse, and right by P14, since a real reply is no guess. **Looser than that promise:** it takes a reply of any age, and a call that left after the failure was committed. It should ask that the call came before that. |
+| `mayBothHaveWaitedUnread` | Stricter, by its 3 s, and rightly looser across probes that overlap. A resend after a 429 is still excused. |
+| `norDoesABurstOfSmallWrites` | As strict. It has 200 writes of the same size, and one item in doubt makes its step `in_doubt`. Neither shape checks that the line was ever full. |
+| `GroupDoubtsTest` | As strict. The class's other tests resolve over HTTP. |
+| Dead ports in `ClusterTest`, `HttpCallsTest` and `NamesTest`; `ScriptedTool`; `FreePorts` | The same checks, on ports that are sure to refuse |
+| `PoolsTest`, `LinkOrdersTest`, `RefusedWorkflowTest`, `ExcusesTest` | The same checks, more cases, and XR5's mark is gone. |
+| `send-a-held-write-that-waited.patch` | The same bug, on a line that has moved |
+| `ClockJumpTest`, `Site`, `LocalCluster` | The same checks. They print more when they fail. |

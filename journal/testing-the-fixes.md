@@ -71,7 +71,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | New tests, looped with about 600 runnable threads | `norDoesABurstOfSmallWrites`, 3 of 11; `GrowthTest`, 1 of 3 | The first made 200 submissions at once, and one got 503. It now makes 20 in turn, for as many writes, and still fails without its fix. In the second a growth [stayed in `copying`](bugs/growth-stays-in-copying.md), which is **partly open**. |
 | 1,000,000 seeds, at 37486c42 | [Eight](bugs/eight-seeds-in-a-million.md) | One is mended, and six were false alarms. |
 | CI, 6f4b19f5, beside other work | `ShortRunTest`: `NO_STALL`, 6.1 s, in an upgrade | [Mended](bugs/leaderless-after-a-hand-over.md) |
-| CI, 92c5f46e, twice on idle cores | The first passed. The second, which was refused, failed `ClockJumpTest` and `HttpCallsTest`. | See below. |
+| CI, 92c5f46e, twice on idle cores | The first passed. The second, which was refused, failed `ClockJumpTest` and `HttpCallsTest`. | The second is [mended](bugs/closed-listeners.md). The first was [not reproduced](bugs/alive-and-deaf.md). |
 | The case of XR1, beside nine others | Its resume lost its page once in two runs. | **Not traced.** Alone it passed. |
 | The checker, by a tester on three cores, seed 77101 | V54, V55, V58, V75, V89, V132 | V75 and V89 were [the checker's faults](bugs/KN45.md). The rest are **not traced**. |
 | Testers' own loads | Writes past a deadline, retries before a `Retry-After`, and one write applied twice | That write was resolved as not applied while the tester's stalled tool had yet to read it. The rest are put down to the same lag, and are **not traced**. |
