@@ -61,15 +61,23 @@ public final class ForcedRecovery {
    * another, so that each group is forced only once.
    */
   public CompletableFuture<Map<Integer, String>> resume() {
-    return resume(new TreeMap<>(), ClusterClock.monotonicMillis() + JOIN_MILLIS);
+    return resume(new TreeMap<>());
   }
 
-  /** An empty node makes its replicas only once it has this word, so one round may be too few. */
+  CompletableFuture<Map<Integer, String>> resume(Map<Integer, String> soFar) {
+    return resume(soFar, ClusterClock.monotonicMillis() + JOIN_MILLIS);
+  }
+
+  /**
+   * One round may be too few. An empty node makes its replicas only once it has this word, and a
+   * restarted one knows the shards only once the metadata group has resumed.
+   */
   private CompletableFuture<Map<Integer, String>> resume(Map<Integer, String> soFar, long until) {
+    boolean knowsAll = topology.get() != null;
     return askAll(soFar)
         .thenCompose(
             all ->
-                (all.values().stream().allMatch(RESUMED::equals)
+                ((knowsAll && all.values().stream().allMatch(RESUMED::equals))
                         || ClusterClock.monotonicMillis() > until)
                     ? completedFuture(all)
                     : completedFuture(all)

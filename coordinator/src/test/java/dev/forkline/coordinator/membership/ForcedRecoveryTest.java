@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ForcedRecoveryTest {
   @TempDir Path directory;
-  private @Nullable Topology topology;
+  private volatile @Nullable Topology topology;
 
   @ParameterizedTest
   @CsvSource({
@@ -63,6 +63,21 @@ class ForcedRecoveryTest {
 
       assertThat(trio.await(recovery.askAll(new TreeMap<>())).join())
           .hasEntrySatisfying(Topology.METADATA, it -> assertThat(it).contains("restore a backup"));
+    }
+  }
+
+  @Test
+  void soIsAShardThatIsKnownOnlyOnceTheMetadataGroupHasResumed() throws IOException {
+    try (var trio = new Trio()) {
+      ForcedRecovery recovery = recoveryOn(trio, "a", new NotingHost());
+      recoveryOn(trio, "b", new NotingHost());
+      recoveryOn(trio, "c", new NotingHost());
+
+      var outcomes = recovery.resume(new TreeMap<>(Map.of(Topology.METADATA, "resumed")));
+      trio.deliver();
+      topology = Topology.found("test", 1, 1, List.of(Trio.contact("d")));
+
+      assertThat(trio.await(outcomes).join()).containsEntry(0, "no replica answers; silent: [d]");
     }
   }
 
