@@ -12,6 +12,9 @@
 
 **Cost.** A coordinator that runs out of threads stops, where it might have lost only one that it could do without.
 
+**The test's clock.** Nearly every other `up` in CI runs without libfaketime, so the library stays a suspect, **with no proof**. It locks a mutex in each timed wait, and there reads a file if its cache is off. Each `stat` also takes a semaphore that all nodes share, and that a process which dies keeps.
+`ClockJumpTest` now preloads `wall-clock.c`, which takes no lock. Its steps and assertions are as before, and a jump still shows at once. Files' times no longer move with it; no node in this test judges by them.
+
 **Wrong guesses** about the failure in CI:
 
 | Guess | What we saw |
@@ -22,3 +25,5 @@
 | The `ldd` that RocksDB runs hangs under libfaketime | 2,249 runs ended. |
 | Two threads each initialize a class that the other needs | No cycle among the classes of a start is entered from two ends. Starts with random pauses in every initializer all came up. |
 | Virtual threads hold all carriers while classes load | Six recorded starts showed none that left its carrier for a lock of the class loader. |
+| A call on a virtual thread is never woken, and keeps its peer's turn | About 2,500 rounds of 25 groups that dial a late listener all ended. |
+| It comes with enough starts | Under libfaketime, about 220 clusters and 180 single nodes all came up, on five cores. CI has 32. |

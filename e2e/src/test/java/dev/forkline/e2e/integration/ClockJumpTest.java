@@ -5,13 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,14 +21,7 @@ class ClockJumpTest {
   @Test
   void timersAndWindowsFollowAJumpAndQueriesFollowItBack(@TempDir Path directory) throws Exception {
     try (var machine = new Machine(directory)) {
-      setClocks(machine, Duration.ZERO);
-      machine.variables.putAll(
-          Map.of(
-              "LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1",
-              "FAKETIME_TIMESTAMP_FILE", directory.resolve("clock").toString(),
-              "FAKETIME_NO_CACHE", "1",
-              "FAKETIME_DONT_FAKE_MONOTONIC", "1",
-              "FAKETIME_FORCE_MONOTONIC_FIX", "0"));
+      var clocks = new WallClocks(machine);
       var site = new Site(machine);
       Stub pager = machine.own(new Stub(_ -> new Stub.Answer(200, "{}")));
       machine.write(
@@ -54,13 +43,13 @@ class ClockJumpTest {
       assertStartsAt(site.run("before", "wake", "{}"), Instant.now());
       site.workflows.submit("nap", "nap", Site.json("{}"));
 
-      setClocks(machine, JUMP);
+      clocks.setOffBy(JUMP);
       machine.until("the wait is over", () -> site.workflows.await("nap").has("ended_at"));
 
       assertStartsAt(site.run("after", "wake", "{}"), Instant.now().plus(JUMP));
       assertThat(pager.calls).as("the key's window has passed").hasSize(2);
 
-      setClocks(machine, Duration.ZERO);
+      clocks.setOffBy(Duration.ZERO);
       Thread.sleep(2000); // No answer shows when every node has heard of it.
 
       assertStartsAt(site.run("back", "wake", "{}"), Instant.now());
@@ -83,10 +72,5 @@ class ClockJumpTest {
     assertThat(Instant.parse(state.path("output").asText()))
         .isEqualTo(Instant.parse(state.path("started_at").asText()))
         .isCloseTo(time, within(CLOSE));
-  }
-
-  private static void setClocks(Machine machine, Duration error) throws IOException {
-    Path next = machine.write("clock.next", "%+d\n".formatted(error.toSeconds()));
-    Files.move(next, next.resolveSibling("clock"), StandardCopyOption.ATOMIC_MOVE);
   }
 }
