@@ -85,4 +85,5 @@ A model that wrote none of them read these. It built and ran nothing.
 | Dead ports in `ClusterTest`, `HttpCallsTest` and `NamesTest`; `ScriptedTool`; `FreePorts` | The same checks, on ports that are sure to refuse |
 | `PoolsTest`, `LinkOrdersTest`, `RefusedWorkflowTest`, `ExcusesTest` | The same checks, more cases, and XR5's mark is gone. |
 | `send-a-held-write-that-waited.patch` | The same bug, on a line that has moved |
-| `ClockJumpTest`, `Site`, `LocalCluster` | The same checks. They print more when they fail. |
+| `Site`, `LocalCluster` | The same checks. They print more when they fail. |
+| `ClockJumpTest`, without libfaketime | As strict: the same steps and checks, which fail if the clocks do not move. Files' times no longer move, but no node starts during the jump. **Nothing shows that the old test was wrong**, so the start that hung is a known issue. |
