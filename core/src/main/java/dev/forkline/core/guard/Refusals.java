@@ -129,7 +129,14 @@ final class Refusals {
     long patience = Math.max(MEMORY_MILLIS, time / PARTS_OF_A_DEADLINE);
     long lastChanceAt = pass.deadline - Math.max(MEMORY_MILLIS, time / PARTS_TO_A_LAST_CHANCE);
     return now - Math.max(pass.askedAt, movedAt) >= patience
-        || (now >= Math.max(lastChanceAt, pass.askedAt + MEMORY_MILLIS) && now < pass.deadline);
+        || (now >= Math.max(lastChanceAt, pass.askedAt + MEMORY_MILLIS)
+            && now < pass.deadline
+            && isMostlyRefusing(now));
+  }
+
+  /** A tool that is merely full takes two calls in three, and its queue is the better chance. */
+  private boolean isMostlyRefusing(long now) {
+    return throttled.get(now) > answered.get(now);
   }
 
   /** It is lifted as soon as the 429s have stopped. */

@@ -114,6 +114,31 @@ class RefusedWorkflowTest {
     assertThat(patient.isGranted()).isFalse();
   }
 
+  @Test
+  void butNotFromAQueueThatTheToolIsServing() {
+    for (int item = 0; item < 300; item++) {
+      refused.add(ask(0));
+    }
+    refuseFor(10);
+    serveFor(2_000, Integer.MAX_VALUE);
+    CallGate.Permit pressed = ask(site.now, site.now + 30_000);
+
+    serveFor(29_000, 3);
+
+    assertThat(pressed.isGranted()).isFalse();
+  }
+
+  private void serveFor(long millis, int refusingOneIn) {
+    int calls = 0;
+    for (long end = site.now + millis; site.now < end; site.run(100)) {
+      for (CallGate.Permit open : refused.stream().filter(CallGate.Permit::isGranted).toList()) {
+        boolean refuses = ++calls % refusingOneIn == 0;
+        open.end(refuses ? site.refusal : new Outcome.Succeeded(Json.NULL, null), 1, site.now);
+        refused.set(refused.indexOf(open), ask(0));
+      }
+    }
+  }
+
   /** Its deadline is 30 s off, and each round takes 5 s or a little more. */
   private boolean leavesWhileTheHeadSucceeds(int rounds) {
     startLargeStorm();

@@ -13,6 +13,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Status;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,8 @@ class PoolsTest {
   private static final PoolId EAST = new PoolId("default", "east");
   private static final PoolId WEST = new PoolId("default", "west");
   private static final String READ = "steps: [{id: one, tool: logs}]";
+  private static final String LARGE_READ =
+      "steps: [{id: one, tool: logs, args: {text: %s}}]".formatted("x".repeat(40_000));
   private static final String WRITE = "steps: [{id: one, tool: page}]";
 
   @ParameterizedTest
@@ -116,21 +119,33 @@ class PoolsTest {
 
   @Test
   void soDoesAReadWhoseToolHasALimit() {
-    assertThat(afterFiveUnsentReads(33_000, false)).isEqualTo(Status.FAILED);
+    assertThat(afterFiveUnsentReads(READ, 33_000, false)).isEqualTo(Status.FAILED);
   }
 
   @Test
   void unlessThatIsGivenBackAtOnce() {
-    assertThat(afterFiveUnsentReads(100, false)).isEqualTo(Status.RUNNING);
+    assertThat(afterFiveUnsentReads(READ, 100, false)).isEqualTo(Status.RUNNING);
   }
 
   @Test
   void orHasWaitedAtItsWorker() {
-    assertThat(afterFiveUnsentReads(33_000, true)).isEqualTo(Status.RUNNING);
+    assertThat(afterFiveUnsentReads(READ, 33_000, true)).isEqualTo(Status.RUNNING);
   }
 
-  private static Status afterFiveUnsentReads(long crossingMillis, boolean waited) {
-    Story story = story(READ);
+  @Test
+  void aLargeOneFailsThoughItsGatewaySaysThatItIsCrossing() {
+    assertThat(afterFiveUnsentReads(LARGE_READ, 33_000, true)).isEqualTo(Status.FAILED);
+  }
+
+  /** A fix must give the worker's report another form than the gateway's, here too. */
+  @Test
+  @KnownBug("GW5")
+  void butNotIfItHasOnlyWaitedAtItsWorker() {
+    assertThat(afterFiveUnsentReads(LARGE_READ, 33_000, true)).isEqualTo(Status.RUNNING);
+  }
+
+  private static Status afterFiveUnsentReads(String runbook, long crossingMillis, boolean waited) {
+    Story story = story(runbook);
     story.stage.redefine("logs", "timeout", "10m");
     story.stage.redefine("logs", "max_rate", 100);
     story.submit("a");

@@ -1,5 +1,6 @@
 package dev.forkline.core.shard.reads;
 
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,10 @@ final class CallRoom {
   CallRoom(StepRoom step, Json args) {
     this.step = step;
     argsBytes = args.size();
+  }
+
+  boolean hasSmallArgs() {
+    return argsBytes <= ByteBudget.SMALL_BYTES;
   }
 
   StepRoom step() {

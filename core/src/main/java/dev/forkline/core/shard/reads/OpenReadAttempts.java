@@ -169,7 +169,7 @@ public final class OpenReadAttempts {
       lease.renew();
     }
     if (delayed != null) {
-      delayed.attempt().waitedAtWorker = true;
+      delayed.attempt().delayed = true;
     }
   }
 

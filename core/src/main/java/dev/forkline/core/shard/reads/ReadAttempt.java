@@ -33,8 +33,8 @@ final class ReadAttempt {
   /** Whether this leader has sent its order, which a stall of the log can prevent. */
   boolean handedOver;
 
-  /** Whether its worker has had it, and has kept it waiting, as for a command's {@code at_once}. */
-  boolean waitedAtWorker;
+  /** Whether it was reported to wait: at its worker, or at its gateway for the line. */
+  boolean delayed;
 
   long repliedAt;
   long tookMillis;

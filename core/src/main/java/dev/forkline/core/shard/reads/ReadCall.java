@@ -558,11 +558,14 @@ public final class ReadCall implements Outlook.Call {
     }
   }
 
-  /** A worker that drains gives an order back at once. */
+  /**
+   * A worker that drains gives an order back at once. A small order that was delayed has only
+   * queued, but a large one may have been crossing the line all that time.
+   */
   private boolean cameTooLateAtItsPool(ReadAttempt attempt, long now) {
     return tool.pool() != null
         && attempt.handedOver
-        && !attempt.waitedAtWorker
+        && !(attempt.delayed && room.hasSmallArgs())
         && !attempt.lost
         && !workers().isCutOff()
         && now - attempt.sentAt >= sendWithinMillis() / 2;
