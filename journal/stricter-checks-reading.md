@@ -87,3 +87,5 @@ A model that wrote none of them read these. It built and ran nothing.
 | `send-a-held-write-that-waited.patch` | The same bug, on a line that has moved |
 | `Site`, `LocalCluster` | The same checks. They print more when they fail. |
 | `ClockJumpTest`, without libfaketime | As strict: the same steps and checks, which fail if the clocks do not move. Files' times no longer move, but no node starts during the jump. **Nothing shows that the old test was wrong**, so the start that hung is a known issue. |
+
+Since that reading, `isHedge` excuses no write, and a lost success is no excuse once an answer has shown the failure. The other objections stand.

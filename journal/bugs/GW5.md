@@ -4,6 +4,6 @@ Found by a tester of the workers, a model. It came from the fix of [too slow a l
 
 - **Showed.** At a tool with any declared limit, 29 of 90 reads of 1 s behind `at_once: 1` failed unsent after a minute, on loopback.
 - **Cause.** A limited read's order expires, also in the worker's queue. The leader charged the fifth expiry in a row to the line.
-- **Fix.** A worker already names the reads that wait there, in `ReadsDelayed`. Such an order has crossed the line, so its expiry is not charged.
+- **Fix.** A worker already names the reads that wait there, in `ReadsDelayed`. Its expiry is not charged, if it is a command's and its arguments are within 32 KiB. The first fix had neither condition, and caused [GY1](GY1.md).
 - **Test.** `PoolsTest.orHasWaitedAtItsWorker` failed before. In the tester's case, all 90 reads now complete under either limit.
 - **Cost.** Such a read waits for as long as its worker is full, as one with no declared limit does.

@@ -116,11 +116,11 @@ class RefusedWorkflowTest {
 
   @Test
   void butNotFromAQueueThatTheToolIsServing() {
-    for (int item = 0; item < 300; item++) {
+    for (int item = 0; item < 60; item++) {
       refused.add(ask(0));
     }
-    refuseFor(10);
-    serveFor(2_000, Integer.MAX_VALUE);
+    refuseFor(1_000);
+    serveFor(1_000, Integer.MAX_VALUE);
     CallGate.Permit pressed = ask(site.now, site.now + 30_000);
 
     serveFor(29_000, 3);

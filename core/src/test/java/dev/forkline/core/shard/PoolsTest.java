@@ -119,33 +119,38 @@ class PoolsTest {
 
   @Test
   void soDoesAReadWhoseToolHasALimit() {
-    assertThat(afterFiveUnsentReads(READ, 33_000, false)).isEqualTo(Status.FAILED);
+    assertThat(afterFiveUnsentReads(story(READ), 33_000, false)).isEqualTo(Status.FAILED);
   }
 
   @Test
   void unlessThatIsGivenBackAtOnce() {
-    assertThat(afterFiveUnsentReads(READ, 100, false)).isEqualTo(Status.RUNNING);
+    assertThat(afterFiveUnsentReads(story(READ), 100, false)).isEqualTo(Status.RUNNING);
   }
 
   @Test
   void orHasWaitedAtItsWorker() {
-    assertThat(afterFiveUnsentReads(READ, 33_000, true)).isEqualTo(Status.RUNNING);
+    assertThat(afterFiveUnsentReads(ofACommand(READ), 33_000, true)).isEqualTo(Status.RUNNING);
   }
 
   @Test
   void aLargeOneFailsThoughItsGatewaySaysThatItIsCrossing() {
-    assertThat(afterFiveUnsentReads(LARGE_READ, 33_000, true)).isEqualTo(Status.FAILED);
+    assertThat(afterFiveUnsentReads(story(LARGE_READ), 33_000, true)).isEqualTo(Status.FAILED);
+    assertThat(afterFiveUnsentReads(ofACommand(LARGE_READ), 33_000, true)).isEqualTo(Status.FAILED);
   }
 
-  /** A fix must give the worker's report another form than the gateway's, here too. */
   @Test
-  @KnownBug("GW5")
-  void butNotIfItHasOnlyWaitedAtItsWorker() {
-    assertThat(afterFiveUnsentReads(LARGE_READ, 33_000, true)).isEqualTo(Status.RUNNING);
+  @KnownBug("GY2")
+  void aSmallOneDoesNotFailForItsWaitBehindOthers() {
+    assertThat(afterFiveUnsentReads(story(READ), 33_000, true)).isEqualTo(Status.RUNNING);
   }
 
-  private static Status afterFiveUnsentReads(String runbook, long crossingMillis, boolean waited) {
+  private static Story ofACommand(String runbook) {
     Story story = story(runbook);
+    story.stage.makeACommand("logs");
+    return story;
+  }
+
+  private static Status afterFiveUnsentReads(Story story, long crossingMillis, boolean waited) {
     story.stage.redefine("logs", "timeout", "10m");
     story.stage.redefine("logs", "max_rate", 100);
     story.submit("a");

@@ -558,14 +558,16 @@ public final class ReadCall implements Outlook.Call {
     }
   }
 
-  /**
-   * A worker that drains gives an order back at once. A small order that was delayed has only
-   * queued, but a large one may have been crossing the line all that time.
-   */
+  /** A gateway reports delays too, and a large order may have been crossing the line meanwhile. */
+  private boolean mayHaveAwaitedItsCommand(ReadAttempt attempt) {
+    return attempt.delayed && tool.command() != null && room.hasSmallArgs();
+  }
+
+  /** A worker that drains gives an order back at once. */
   private boolean cameTooLateAtItsPool(ReadAttempt attempt, long now) {
     return tool.pool() != null
         && attempt.handedOver
-        && !(attempt.delayed && room.hasSmallArgs())
+        && !mayHaveAwaitedItsCommand(attempt)
         && !attempt.lost
         && !workers().isCutOff()
         && now - attempt.sentAt >= sendWithinMillis() / 2;

@@ -157,6 +157,14 @@ record ReadRules(History history, SerialRun run, List<Fault> faults) {
         || !optional.has(ToolStep.Trait.CARRIES_ON)) {
       return false;
     }
+    if (history.states().stream()
+        .anyMatch(
+            it ->
+                it.answered() < call.arrived()
+                    && it.steps().size() > source.index()
+                    && source.is("failed"))) {
+      return false;
+    }
     long lostBy = call.arrived() + Clock.micros(Tool.TIMEOUT);
     return faults.stream().anyMatch(it -> it.movesLeaders() && it.overlaps(call.arrived(), lostBy))
         && outputsBefore(source, call.arrived())

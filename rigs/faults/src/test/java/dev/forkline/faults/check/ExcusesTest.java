@@ -166,6 +166,15 @@ class ExcusesTest {
     assertThat(record.verdict().violations(Rule.GUESS_IS_MARKED)).isPositive();
   }
 
+  @Test
+  void butNotOnceThatFailureHasBeenShown() {
+    record.entries("history").forEach(entry -> entry.put("status", "failed").putNull("output"));
+    record.calls("related").forEach(call -> shift(call, "arrived", 9_000 * SECOND));
+    record.add(ofCoordinator("KILL_COORDINATOR"));
+
+    assertThat(record.verdict().violations(Rule.GUESS_IS_MARKED)).isPositive();
+  }
+
   private static Fault slowToolsFrom(long began) {
     return slowTools(began, Long.MAX_VALUE);
   }

@@ -134,8 +134,9 @@ record RetryRules(World world, History history) {
   private boolean isHedge(Exchange attempt) {
     String namespace = attempt.call.workflow().namespace();
     long orderedAt = requireNonNull(history.orderedAt.get(attempt.call.id()));
-    return history.hedges.contains(
-        new History.Hedge(namespace, attempt.step, attempt.call.args(), orderedAt));
+    return attempt.call.idempotencyKey() == null
+        && history.hedges.contains(
+            new History.Hedge(namespace, attempt.step, attempt.call.args(), orderedAt));
   }
 
   /** A node hears late of other nodes' guesses and hedges, so any earlier one may excuse a read. */
