@@ -31,8 +31,13 @@ Every tester was a model that wrote none of the code.
 | Slow lines and jobs' redirects | 20 min | XP1 to XP5. XP1, XP2 and XP4 came from our fixes, of which one is undone. |
 | The fixes of those finds | 30 min | XW4, XW5 and XR6, all from our fixes |
 | The second fixes of slow lines | 25 min | XP6, from our fixes, and XP7 |
+| The core, with the checker and a fuzzer of runbooks, at 92c5f46e | An hour | None |
+| Clients and connectors, at 92c5f46e | 55 min | GW1 to GW7. GW5 and GW6 came from our fixes, and GW3, GW4 and GW7 are what fixes left. |
+| The operator's tools, at 92c5f46e | An hour | GO1, GO2 |
+| Restores, growth, elections and storms of 429s | 30 min | GX1, and GX2 from our fixes |
+| Pools and commands | 30 min | GY1, from our fixes, GY2 and GY3 |
 
-No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW or ND id, of UL4, UL5, FD2's remainder, V89, VC1, VC2, VO3, VO4, XP6, XW4 or XW5, the notice's room, or the permits for wide objects.
+No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW or ND id, of UL4, UL5, FD2's remainder, XW4, or the permits for wide objects.
 
 ## Failed runs
 

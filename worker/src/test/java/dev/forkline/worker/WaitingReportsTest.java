@@ -98,6 +98,17 @@ class WaitingReportsTest {
     assertThat(line.plainBytes).isLessThan(LINE_BYTES_A_SECOND);
   }
 
+  /** A worker repeats a job's result each time that its leader renews the job. */
+  @Test
+  @KnownBug("GY3")
+  void aResultThatStillWaitsIsNotQueuedAgain() {
+    var result = new FromWorker.ReadEnded(new CallId(3, 1, 1), REPLY, 1);
+    calls.report(line, result);
+    calls.report(line, result);
+
+    assertThat(line.parcels).hasSize(1);
+  }
+
   private static FromWorker.WriteEnded ended(int number) {
     return new FromWorker.WriteEnded(new CallId(3, 1, number), StandInLeader.WRITE, REPLY, 1);
   }
