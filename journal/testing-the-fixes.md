@@ -77,6 +77,10 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | 1,000,000 seeds, at 37486c42 | [Eight](bugs/eight-seeds-in-a-million.md) | One is mended, and six were false alarms. |
 | CI, 6f4b19f5, beside other work | `ShortRunTest`: `NO_STALL`, 6.1 s, in an upgrade | [Mended](bugs/leaderless-after-a-hand-over.md) |
 | CI, 92c5f46e, twice on idle cores | The first passed. The second, which was refused, failed `ClockJumpTest` and `HttpCallsTest`. | The second is [mended](bugs/closed-listeners.md). The first was [not reproduced](bugs/alive-and-deaf.md). |
+| CI, 7f863093, beside other work | Nothing | |
+| CI, bba3f4b1, beside seven cases and a tester, at a load of 250 | `ShortRunTest`: one submission of 894 took 5.5 s, in an upgrade from 76b0e516 | **Open**, as [KN12](bugs/KN12.md#a-pause-beside-a-starved-node). |
+| Loops on starved cores | `GroupDoubtsTest` hung in 3 of 8. `GrowthTest` met its limit of 180 s twice beside 30 spinning processes on one core, with both growths done. | The first is [mended](bugs/test-calls-its-own-event-loop.md). |
+| The checker with `--deadly` at 92c5f46e, seed 7101, on six shared cores: 27 episodes and all epilogues | V132 (36), V58 (1), V89 (3). 153 rules held. | 30 of V132's are a node that took over 15 s to open its port, and six are 503s after 8 s. The rest are **not traced**. The same tester's fuzzer ran about 23,000 workflows under faults, and found nothing. |
 | The case of XR1, beside nine others | Its resume lost its page once in two runs. | **Not traced.** Alone it passed. |
 | The checker, by a tester on three cores, seed 77101 | V54, V55, V58, V75, V89, V132 | V75 and V89 were [the checker's faults](bugs/KN45.md). The rest are **not traced**. |
 | Testers' own loads | Writes past a deadline, retries before a `Retry-After`, and one write applied twice | That write was resolved as not applied while the tester's stalled tool had yet to read it. The rest are put down to the same lag, and are **not traced**. |
@@ -111,3 +115,6 @@ Those about writes are [followed up](leads-of-writes.md).
 - Read: placement gives replicas to a node whose disk is full. An upgrade with only pools' workers may never end.
 - Read: a keeper stops only its script's process group before its JVM is up. A slow stdio server's greeting of over 32 KiB is dropped between attempts. Brotli's window may strain a small heap.
 - Seen: just after a kill, `recover` says that a replica has been replaced, and names no dead holder. A new cluster prepares almost nothing.
+- Seen: an XHTML sign-in form with the root `<body>`, sent as `text/xml`, completes a write, which is [VO3](bugs/VO3.md)'s exception. A restored group's doubts hide `shared_key`. `up --coordinators 4` starts a removed coordinator again, and exits with 0.
+- Seen once: a growth was abandoned after three failed seals, with syncs of 230 to 320 ms on starved cores. After a failover on a slow line, a third of the finished reads were made again.
+- Read: `cancel --all --restored` skips a group's remaining doubts after `send_rest`. A worker has no handler for a lost thread. An MCP handshake that outlasts a short `deduplicates` may be retried for ever.

@@ -19,3 +19,9 @@ It cost time, and no right answer. **Four causes are mended, and a floor remains
 - **A later stall** of this kind was [a first lead](first-lead.md).
 - **Not the cause here.** Threads that wait for a virtual thread's monitor: the longest wait that JFR recorded in a fault run on four cores was 0.3 s.
 - **Cost.** A cut-off leader steps down up to a second later. A candidate that dies just after its pre-vote delays the next by 1.5 s.
+
+## A pause beside a starved node
+
+In `ShortRunTest`'s upgrade at bba3f4b1, c2 was paused for 3.7 s. c0 had been upgraded 5 s before, and called itself sick, since it waited 203 ms for each core. c1 and c2 still ran 76b0e516.
+Both others missed c2 after 1.5 s. Its shards answered again between 2.9 and 4.4 s after the pause began, but for one that took 5.5 s. No answer was wrong.
+Elections are not logged, so we cannot tell a split vote from a win by c0 and then a hand-over. It is not mended, and the test is unchanged, so it can still fail on cores that other work fills.
