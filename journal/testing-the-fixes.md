@@ -36,8 +36,9 @@ Every tester was a model that wrote none of the code.
 | The operator's tools, at 92c5f46e | An hour | GO1, GO2 |
 | Restores, growth, elections and storms of 429s | 30 min | GX1, and GX2 from our fixes |
 | Pools and commands | 30 min | GY1, from our fixes, GY2 and GY3 |
+| The fixes of those finds | 25 min | GZ1 and GZ2, older bugs that our fixes had brought back in part |
 
-No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW or ND id, of UL4, UL5, FD2's remainder, XW4, or the permits for wide objects.
+No tester has run the fixes of RE1, RS3, HE6, HE1's heap bounds, KN37, LE2, KN18, CO1, CO3, V132, OT2, OT4, OT5, PC4, PC5 and PC7, nor those of any NW or ND id, of UL4, UL5, FD2's remainder, XW4 or GZ1, or the permits for wide objects.
 
 ## Failed runs
 
@@ -118,3 +119,4 @@ Those about writes are [followed up](leads-of-writes.md).
 - Seen: an XHTML sign-in form with the root `<body>`, sent as `text/xml`, completes a write, which is [VO3](bugs/VO3.md)'s exception. A restored group's doubts hide `shared_key`. `up --coordinators 4` starts a removed coordinator again, and exits with 0.
 - Seen once: a growth was abandoned after three failed seals, with syncs of 230 to 320 ms on starved cores. After a failover on a slow line, a third of the finished reads were made again.
 - Read: `cancel --all --restored` skips a group's remaining doubts after `send_rest`. A worker has no handler for a lost thread. An MCP handshake that outlasts a short `deduplicates` may be retried for ever.
+- Seen twice on starved cores: since [GX1](bugs/GX1.md)'s fix, `recover` can report a shard whose election takes over its 8 s, and exit with 1.

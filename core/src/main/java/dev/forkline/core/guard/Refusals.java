@@ -52,6 +52,10 @@ final class Refusals {
   private final FadingSum throttled = new FadingSum(MEMORY_MILLIS);
   private final FadingSum answered = new FadingSum(MEMORY_MILLIS);
   private final FadingSum answeredMillis = new FadingSum(MEMORY_MILLIS);
+
+  /** Without calls past the limit, whose 429s are not counted either. */
+  private final FadingSum answeredWithin = new FadingSum(MEMORY_MILLIS);
+
   private double limit;
   private long throttledAt;
   private long lookedAt;
@@ -66,6 +70,7 @@ final class Refusals {
   void answered(CallPermit pass, long tookMillis, long now) {
     movedAt = pass.way == Way.IN_ORDER ? now : movedAt;
     answered.add(1, now);
+    answeredWithin.add(pass.way == Way.PAST_THE_LIMIT ? 0 : 1, now);
     answeredMillis.add((double) tookMillis, now);
     limit += limit(now) < Quota.UNLIMITED ? GAIN : 0;
   }
@@ -136,7 +141,7 @@ final class Refusals {
 
   /** A tool that is merely full takes two calls in three, and its queue is the better chance. */
   private boolean isMostlyRefusing(long now) {
-    return throttled.get(now) > answered.get(now);
+    return throttled.get(now) > answeredWithin.get(now);
   }
 
   /** It is lifted as soon as the 429s have stopped. */

@@ -128,6 +128,33 @@ class RefusedWorkflowTest {
     assertThat(pressed.isGranted()).isFalse();
   }
 
+  @Test
+  void lastChancesThatSucceedTakeNoneFromThoseBehindThem() {
+    startLargeStorm();
+    long askedAt = site.now;
+    var waiting = new ArrayList<CallGate.Permit>();
+    for (int page = 0; page < 100; page++) {
+      waiting.add(ask(askedAt, askedAt + 20_000));
+    }
+    CallGate.Permit last = ask(askedAt, askedAt + 21_000);
+    startStorm();
+
+    while (site.now < askedAt + 19_000) {
+      refuseFor(10);
+      if (refused.getFirst().isGranted()) {
+        refused.getFirst().end(new Outcome.Succeeded(Json.NULL, null), 1, site.now);
+        refused.set(0, ask(0));
+      }
+      for (CallGate.Permit page : waiting.stream().filter(CallGate.Permit::isGranted).toList()) {
+        page.end(new Outcome.Succeeded(Json.NULL, null), 1, site.now);
+        waiting.remove(page);
+      }
+    }
+
+    assertThat(waiting).isEmpty();
+    assertThat(last.isGranted()).isTrue();
+  }
+
   private void serveFor(long millis, int refusingOneIn) {
     int calls = 0;
     for (long end = site.now + millis; site.now < end; site.run(100)) {
