@@ -62,3 +62,8 @@ All 265 ran, and 243 held at the first try. Other work shared six of the 14 core
 Every case except those four held at least once in the two runs and their reruns. A run with four cores for each case has not been made.
 
 On idle cores at 92c5f46e, eight were run once more, and held. Among them are `manual/data-of-76b0e516` and the four that had failed twice.
+
+## Third run, on bba3f4b1
+
+Seven ran at once on 12 cores, beside CI for half of that time. The first 201, in the order of their names, had run when the cores were needed, and 196 held at the first try.
+Four of the others are those that cannot hold. The fifth is `core/computed-step-stalls`, which is [open](bugs/long-runbook-holds-its-shard.md).

@@ -15,6 +15,7 @@ Every run of 9 January that looked into [KN46](bugs/KN46.md) or [the first lead]
 | 7 | `312a465f`, before a rebase | `--seconds 400 --rate 20 --workers 3 --pool --only KILL_WORKER,STOP_WORKER` and the upgrade, quick | 6 | Passed. The upgrade outlasted the load, so no command ran. |
 | 8 | `5ec48e14` | All | 9, and 12 from 360 s | **Failed**, with 28 violations of two rules about time. All other rules held, for 66,000 workflows and 34 faults. |
 | 9 | `5ec48e14` | Upgrade | 12 | **Failed**, with 199 violations of two rules. All others held, for 66,000 workflows and 35 faults, 17 of them upgrades. |
+| 10 | `bba3f4b1` | All | 20 | **Failed**, with 5 violations from one power cut that could not be made, since the machine lacked `xfs_io`. Every other rule held, `NO_STALL` too, for 66,000 workflows and 61 faults. |
 
 Runs 8 and 9 lack `e6770d16` and all later changes.
 
