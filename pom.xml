@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.forkline</groupId>
   <artifactId>forkline</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Forkline</name>
   <description>Runs incident runbooks faster by guessing slow steps' outputs.</description>

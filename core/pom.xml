@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.forkline</groupId>
     <artifactId>forkline</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>forkline-core</artifactId>
   <description>The pure shard, write and speculation logic.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.forkline</groupId>
     <artifactId>forkline</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>forkline-e2e</artifactId>
   <description>Tests of the built product, and of its architecture.</description>

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Forkline
-  version: 0.3.0
+  version: 0.4.0
   summary: Runs incident runbooks faster by guessing slow steps' outputs.
   description: |
     Every coordinator serves every route, for any workflow. Errors are RFC 9457 problem documents.

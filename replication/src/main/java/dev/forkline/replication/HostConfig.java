@@ -31,7 +31,7 @@ public record HostConfig(
     Tuning tuning) {
 
   /** The newest format that this build reads, which it tells each node that it greets. */
-  public static final int NEWEST_FORMAT = 5;
+  public static final int NEWEST_FORMAT = 6;
 
   /** PEM files for mutual TLS. */
   public record Tls(Path certificate, Path key, Path authority) {}

@@ -25,6 +25,9 @@ public final class NewerChanges {
     if (Codec.formatOf(Codec.encode(command)) > format) {
       return Optional.of("This change");
     }
+    if (format >= Formats.FIFTH) {
+      return Optional.empty();
+    }
     return definitionsIn(command.change())
         .map(format < Formats.FOURTH ? NewerSyntax::in : NewerSyntax::sinceFourthFormat)
         .flatMap(Optional::stream)

@@ -17,11 +17,14 @@ public final class Formats {
   /** Release 0.3. */
   public static final int FIFTH = 5;
 
+  /** Release 0.4. */
+  public static final int SIXTH = 6;
+
   /** Data of an older format still opens, but its nodes cannot run beside this build. */
   public static final int OLDEST_LINKED = THIRD;
 
   /** The newest that this build reads. */
-  public static final int NEWEST = FIFTH;
+  public static final int NEWEST = SIXTH;
 
   private Formats() {}
 

@@ -69,7 +69,7 @@ class MixedReleasesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"467f7b0b, 3", "76b0e516, 4"})
+  @CsvSource({"467f7b0b, 3", "76b0e516, 4", "4cd04b30, 5"})
   void theFormatRisesAfterTheLastWorkerAndThenOlderNodesStayOut(String commit, int older)
       throws IOException {
     Path release = release(commit);
@@ -89,7 +89,7 @@ class MixedReleasesTest {
       workflow.ends("completed");
       assertAComputedKeyIsSent(api);
       putToolOnce(api, "share_for: 'fresh'").is(older < Formats.FOURTH ? 503 : 201);
-      putToolOnce(api, "uncached: true").is(503);
+      putToolOnce(api, "uncached: true").is(older < Formats.FIFTH ? 503 : 200);
       assertThat(format(api)).isEqualTo(older);
 
       worker.kill();

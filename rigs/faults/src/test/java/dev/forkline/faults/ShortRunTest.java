@@ -42,6 +42,15 @@ class ShortRunTest {
         "--upgrade-from=../../target/servers/forkline-76b0e516/bin/forkline");
   }
 
+  @Test
+  void anUpgradeFromTheFifthFormatsReleaseUnderLoadBreaksNoPromise(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    passes(
+        directory,
+        "--seconds=180",
+        "--upgrade-from=../../target/servers/forkline-4cd04b30/bin/forkline");
+  }
+
   static void passes(Path directory, String... options) throws Exception {
     Path output = directory.resolve("output");
     var command =

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 public final class RollingUpgrade {
   private static final Duration LIMIT = Duration.ofMinutes(2);
 
-  private static final int NEWEST_FORMAT = 5;
+  private static final int NEWEST_FORMAT = 6;
 
   /**
    * They move leaderships, logs and snapshots between the releases, and restart nodes as they are.
