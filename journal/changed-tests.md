@@ -171,7 +171,7 @@ With only the new rules on 467f7b0b, the four seeds below pass, and the three th
 | `RetryRules`, crowding again (seed 42179566) | A guard counts a hedge as a guess, and the rule did not. | Either counts from when a guard admits it. Stricter too: nothing is excused in a seed with no guard. |
 | `RetryRules`, what a retry is (seed 43046684) | It took the serial run's first attempt for a retry of a hostile planner's read under another barrier. | A retry has the same barrier. |
 | `RetryRules`, hedges (seeds 44061793, 44125138, 44125359, 44275600, 44284759) | The rule always meant to leave hedges out, but knew one only if it left while its first attempt was open. Seeds with no guard showed that, once they had lost their excuse. | A call that reached its worker while an earlier one was open is no retry, and its own failure starts no retry time. |
-| `RetryRules`, a read with a step's `timeout` (seed 45129816) | The retry was ordered at that time-out, and waited for room at its worker until the first attempt had ended. The rule charged all of that attempt. | Where workers can be short of room, it charges the step's wait. |
+| `RetryRules`, a read with a step's `timeout` (seed 45129816) | The retry was ordered at that time-out, and waited for room at its worker until the first attempt had ended. The rule charged all of that attempt. | Where workers can be short of room, it charges the attempt until its retry was ordered. A first version charged only the step's `timeout`, which was looser than the promise. |
 | `ReadRules`, a failure under skewed clocks (seeds 45154367, 45270496) | It counted `retry_for` from the turn as a later leader had dated it, with that leader's allowance for skew. In true time the steps had tried for 20.9 of 20 s, and 1.2 of 1 s. | Under skew it counts from the step's first real call after the last commit, if that was earlier. |
 | `PaceRules`, a refusal that a bug took with it (seed 42287957) | A planted exception struck the leader as it heard a 429, and the workflow was set aside with that unlogged. | Excused only if the pause is in no log and a leader has thrown since that call. Stricter too: a logged pause is judged under every leader and definition. |
 | `WriteStepRules`, a resumed step's failed item (seeds 16744, 42022311, 42268038) | It looked to the parent only if a cancel or a deadline had cut its step short, and not if it had ended while set aside. | The item must be among those that the parent's log holds, and the parent's attempt must explain it as before. |
@@ -225,6 +225,7 @@ The simulator's `Exchange.isRequestOf` compares `pool` as it does `url`, since [
 
 `MembershipTest.aLeaderElectedInMidChangeCannotSplitTheGroup` failed once in CI with c leading, before its story had begun. No vote for c passes once its rules are set, so c was elected while d started.
 It now gives the lead back to a before it drops any entry. Its checks are the same.
+<<<<<<< HEAD
 
 ## The copies of older receipts
 
@@ -233,3 +234,79 @@ It now gives the lead back to a before it drops any entry. Its checks are the sa
 ## A long poll among a group's doubts
 
 `GroupDoubtsTest.aLongPollOutlastsAChangeOfDoubtsThatLeavesTheStatus` [could wait for itself](bugs/test-calls-its-own-event-loop.md). It now resolves at the coordinator, and not over HTTP. The poll and its check are the same.
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+
+## A cancel's body
+
+`InterveningStories` held that a cancel takes any body. It now has one field, `undo`, and a misspelt one must not pass for a plain cancel. The story expects 400 for another field.
+
+## A deadline's error
+
+It now names the step or the lock that was waited for. `UndoingTest` and the fault runs' `History.missedDeadline` match the whole of the new text. The latter still takes the old one, which release 0.2 writes during an upgrade.
+
+## A list's row after a growth
+
+`EveryFactMovesTest` compared these rows byte for byte. One now holds the address of its labels, which is its own store's. The test compares all the rest, and the labels at that address.
+
+## A read that arrives after its holder's end
+
+Fault run 40002 broke the new rule for locks once. A holder was cancelled while its first read was on its way. That arrived 0.2 s after the end, and 21 ms after the next holder's.
+The rule had taken the order of arrival for the order of holding. It no longer does so for a workflow that committed no step, and was not seen live after the other's first call. The order of submissions still binds that one.
+
+## A hedge of a joined call
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `PaceRules`, seed 54212 | In a poll or under a deadline, a refused attempt also counts as a hedge if another workflow had the same shared call open. That is looser, for shared tools only. | The manual says that such a step does not wait out a hedge's `Retry-After`. The oracle looked for the first attempt only in the same workflow. |
+
+## Checks and `on_end`
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `EndRules`, seeds 52836 and 57281 | An `on_end` that found no worker may be only forgotten and reported in its end's batch. Its status is unchecked there. | While the log stalls, it begins and gives up within one batch. |
+| `SettleRules`, seed 53450 | A check may ask for any key that its write was released with. A find is judged as before. | A paused worker asked after the write had turned out unsent, and had got a new key. |
+| `SideLoad` | Its apply is tried again after a 404. | A node of the last release has no such route. |
+| `OnCallTest`, the doubtful message | It counts only that step's posts. | The doubt's own notice raced with the count. |
+| `TestCommandTest` | It counts the examples' test files. | It had their number written in. |
+
+## A story that could miss its start
+
+`MembershipTest`'s leader that is elected in mid-change failed once in CI. By its last status, c had missed a probe of 150 ms, so it was removed before d joined. That story now has an election time-out of 1 s. No assertion changed, and its planted bug is still caught.
+
+`FullDiskTest`'s log for an absent replica [counted on quick snapshots](ci.md). It now slows them, and small entries follow the large ones. Its bounds are the same.
+
+## Three rules made strict again
+
+| Test | Change |
+| --- | --- |
+| `PaceRules.hedgesAJoin` | It also needs the planner to have asked for a hedge of that very version, and the gate to have admitted it. So a first attempt that only overlaps another's call is bound again. |
+| The fault runs' `LockRules` | A cancelled workflow counts as live until its first cancel was asked for. So a waiter that reads and is then cancelled is caught, though nobody polled it. |
+| `PoolRules` | A call's wait begins no sooner than its lock's win, and the end of each step, batch or item that must come before it, failed ones too. |
+| `GlimpseRuleTest`, a guessed skip | The early call now has `no-cache` too, as a scout has. |
+
+## A check under a key that no attempt had
+
+Seed 10521 broke `SettleRules`. A doubted notice turned out unsent, took its tool's new definition and so a new key, and found that tool's pool empty. Once doubted it may not fail, so it was checked, as the contract says.
+The rule knew only the keys of released attempts. It now also knows the write's logged key, and still no other.
+
+## Two wrong rules in 70,000 new seeds
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `PoolRules`, five seeds such as 70011872 | A read's items wait side by side in serial mode too, as before the rule was made stricter. | That mode takes one step at a time, and not one item. CI's 52,000 seeds had not shown our mistake. |
+| `AtOnceRules`, seed 70013844 | An inherited item is judged by the earlier run's attempts. | One that was applied with a reply that is not JSON was taken for a failed one, since the resume had not sent it. |
+
+## A restore's doubt has no intent
+
+Seeds 50208233 and 50255010 broke the oracle. It numbered attempts by their intents, but took a person's word by the write's own count, which has a restore's doubt too.
+So the next real attempt passed for one that had been called not applied, and its item, whose reply was no JSON, for a failed one. A word now covers only the intents that were logged by then, which is stricter.
+
+## Overloads that fed themselves
+
+| Test | Was | Is |
+| --- | --- | --- |
+| `ItineraryTest` | A stranded worker dials all 24 within 8 s. | It has 14 then, and all within 33 s. |
+| `WorkerSubsetTest` | All 32 workers are down to three links. | Exactly so for 30. The first two had dialled every coordinator, and [keep their links longer](link-storms.md); `ItineraryTest` shows such links end. |
+| `DiagnosisTest` | A wait of 70 ms for a core is starvation with no delay of real work. | It needs that delay, or a longer wait. Both are asserted. |
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)

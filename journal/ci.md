@@ -55,3 +55,33 @@ An entry that exits without a report fails, and so does a run of no tests.
 | `RandomFaultsTest`, `SmallHeapTest` and the planted `count-a-wiped-followers-word` | Only in a rehearsal at low priority under a load of 300. The first elected nobody in a minute, the second's node exited, and the third was missed. The second came again, and was [a bug](bugs/uncounted-trees.md). The others were not traced. |
 
 [Changed tests](changed-tests.md) has the checks that were replaced.
+
+## Five failed runs after the third release's features
+
+| Commit | Seconds | What failed |
+| --- | --- | --- |
+| 7b82ed67 | 649 | Six checks. One was a bug of the product: `on_end` began twice. |
+| c73bd0e6 | 610 | Three full-disk stories, since more log was kept; a race in `MembershipTest` |
+| c40c1660 | 629 | `LogRetentionTest`; [a write that was released without end](bugs/write-spins-on-a-gone-worker.md) |
+| The one before fe4127b1 | 579 | Only the format of one test |
+| fe4127b1 | 577 | Only `FullDiskTest#aLogThatIsKeptForAnAbsentReplicaLeavesTheReserveFree`, which the other four had passed |
+
+In the last, a follower did not purge its log. A snapshot that takes 0.4 s repeats it: none is taken while one is being published, and the log since the last but one is always kept.
+So the test counted on quick snapshots. It now slows them, and lets small entries follow the large ones, with the same bounds on both logs.
+The first form of that failed CI on bd701533, and nothing else did. Its entries were too small to bring snapshots, and so many that the leader rightly dropped its log as well.
+
+## `bin/test` on two cores
+
+From a fresh clone, with the libraries already downloaded, it took 12 min 54 s for 4,354 tests. Both cores were full throughout, so only less CPU helps. The other cores were full too, at loads of 70 to 180, and the same lint cost 215, 262 and 326 CPU-seconds at different times. So these single runs show only large differences.
+
+The largest parts were lint, the nodes of the stories at about 300 CPU-seconds, the simulator and `core`. In the last two, a third of the time went to the optimizing compiler.
+
+| Change, by itself | CPU-seconds before | After |
+| --- | --- | --- |
+| Less inlining for the simulator | 225 | 148 |
+| The same for `core` | 143 | 114 |
+| Lint as one `javac`, with the format's check | 262 | 164 |
+
+A whole run with only the first two took 13 min 39 s, under a higher load than the first. `bin/lint` reads its flags from the pom, so they are still in one place, but it can no longer skip unchanged modules. `bin/test -pl MODULE -am` can. It failed as it should on a planted fault of format, one of nullness, and a warning in a test.
+
+**The goal of ten minutes is missed.** With all three changes, `d9eefeba` took 12 min 29 s for 4,416 tests, on two cores set aside on a machine whose other cores were busy. A run beside the whole of CI took 13 min 27 s. The tests' CPU, without their detached nodes, fell only from 20.9 to 19.2 minutes. We have no run on an idle machine. The stories' nodes, which start about 30 JVMs, are the next gain.

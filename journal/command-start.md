@@ -25,6 +25,22 @@ We expected most from the ahead-of-time cache. It leaves out picocli, whose clas
 `forkline node` still starts a short JVM before the node's own. The node's flags depend on its role, and the role is in a
 YAML or JSON file that only Java can read properly. That JVM now has the archive too: 581 ms before and 409 after, for `node --help`.
 
+## A second look
+
+We timed each interface on three coordinators and four overloaded cores. These are medians, in milliseconds.
+
+| | Small | Large |
+| --- | --- | --- |
+| Submit | 14 | 31 for 200 KB |
+| Get | 6 | 6 for 200 KB, 33 for 2 MB, 17 for 2,000 steps |
+| Events of an ended workflow | 5 | 5, 77 and 18 for the same |
+| List | 33 for 50 | 32 for 400 |
+| A command | 730 to 960 | 1,010 for 2 MB |
+
+So the command's start is the worst gap by far, and **it is only a little smaller**: 688 ms of CPU became 623, and 618 ms of waiting 583, over 11 alternating runs.
+It now sets up no TLS for plain HTTP, and picocli no longer opens every jar in search of Groovy. The JDK's HTTP client still does so, in search of a logger, but on another thread.
+An ahead-of-time cache again gained next to nothing (574 against 584), and the interpreter alone lost (822). The rest is the first run of picocli, Jackson and that client.
+
 ## A long workflow
 
 A chain of 2,000 reads took 2 ms a step against an instant tool, and we suspected work that grows with the length. There is none to

@@ -52,6 +52,23 @@ The collector took 146 µs a step there, so its pauses are the suspect. That was
 
 What is left is flat: no class of the leader takes over 12 µs. Next would be the three evaluations of a step's real arguments, the store's read for each answer (10), the seals (4), and a workflow's many small objects.
 
+## A third pass, which found nothing
+
+By then the leaders took about 170 µs a step, and the planner 75 of those. Each row is one run at 400 a second, in which one or two of the three coordinators had the change.
+
+| Guess | Tried | Leaders' threads, µs a step: with; without |
+| --- | --- | --- |
+| A workflow works out the meaning of the same tree several times. | Remembering it by identity (`c81f83e4`, reverted). The lab's output was the same to the digit. | 171, 171; 171. Its own frames fell from 3.7 to about 3. |
+| Classes and native memory lie on small pages. | Moving 164 MB of those to huge pages, from outside | 162, 159, 154; 159, 163, 152 |
+| Too little is inlined. | The JDK's own limits, which doubled the compiler's time | 191; 191 |
+| Compact headers crowd classes into a few cache sets. | Full headers | 196; 191 |
+| Much still runs unoptimised. | A profile by tier | Under 2 µs did. |
+
+Nor is it mostly cold code, as [we had thought](one-shard.md): at 120 a second the leaders took only 219. What is left is the work itself, on each workflow's own cold objects.
+To halve it, a workflow's state would have to be a few arrays, and a busy node would have to plan and learn less. The first rewrites the code around the commit rule, and the second changes the waits. Neither was tried.
+
+We first ran such trials on three cold clusters side by side. All twelve runs are void: that machine waited for its host for 1,300 to 2,400 CPU-seconds in each round, and guessing was shed.
+
 ## The waits
 
 `forkline lab --share 0.02 --coordinators 3`, seed 1: times shorter than serial at p50 / p99, and the calls.

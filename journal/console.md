@@ -31,3 +31,15 @@ Three coordinators and 24 shards on one machine held 1,000,000 completed workflo
 | One workflow | 16 / 55 | 10 / 40 |
 
 After the restart, the list's rows were in the page a median of 291 ms after navigation began, and one workflow's timeline after 261 ms (7 loads each, nothing cached). We did not time an empty cluster for comparison.
+
+## Starting, finding and reading runbooks
+
+| Question | Choice |
+| --- | --- |
+| Who works out `explain` | The coordinator. It moved from the command line to `core.explain`, since a copy in JavaScript would drift. |
+| Who writes a runbook's YAML | The coordinator, with the library that reads it. `VersionsTest` applies that text again, and gets the same digest. |
+| A default in the form | An empty field is not sent. The form keeps values as JSON text, so a 64-bit id stays exact. |
+| Whether a workflow was resumed | The page asks for its `resume_id`. In the state it would change an ended workflow, and cost a question to a second shard. |
+| A search for a bare word | Up to 16 listings, one for each name that recent rows have. The index begins with the name, which keeps a list of each label in order. |
+
+Screenshots showed two things that passing tests had not. On a phone, an id still wrapped over five lines, because a desk's column width outranked the phone's rule. And four doubts were four equal boxes, with no count.

@@ -149,10 +149,10 @@ A further script hung a read tool past its `timeout` of 2 s, under 400 workflows
     as completed. It takes a reply that arrives while the shards are being copied: 6 and 3 of 60 such keys, in two runs.
     It is fixed since `d1a0c5f`: at `9bf83ab`, none of 60 was written again.
 11. A workflow that runs again after a restore sends the old cluster's `Idempotency-Key` with new arguments. A tool that deduplicates gives its
-    old reply, which is committed beside them. The documents had not said so. That was settled in the documents: [tools](../docs/tools.md) now does.
+    old reply, which is committed beside them. The documents had not said so. That was settled in the documents: [tools](../docs/reference/tools.md) now does.
 12. A held workflow took its shared key, so another runbook's write waited for the release, shown only as `running`. Since `9f87a2e` it does not ask for the key.
 13. An alert that was still firing started a second workflow once its route named another runbook. The documents had promised that a repeat starts nothing.
-    The behaviour stays, and [the API's page](../docs/api.md#alertmanager) now names the exception.
+    The behaviour stays, and [the API's page](../docs/guides/alerts.md) now names the exception.
 
 ## Mistakes of the rig
 
@@ -230,3 +230,22 @@ We then made 37 runs on a busy machine, 31 of them that upgrade. None broke one 
 | One upgrade, on cores that a second run shared | A write arrived 1.6 s after its hold was answered, where 1 s is allowed. A restarted worker had linked 2 s before, and the rig no longer counted its fault. That it was this worker's write is a guess. The rule is unchanged. |
 
 A whole CI run of that commit, at a load average near 300, failed in `ContractTest` (F416), `OnCallTest` and `ShippedAlertmanagerTest`. Its VM was paused three times meanwhile, which probably explains the last two ([F415](bugs/F415.md)).
+
+## The runs for release 0.3
+
+All had three workers and only the quick compiler. The first two shared ten quiet cores, and the others had four busy ones. The run's own tools were starved 4 to 26 times in each, which excuses stalls and doubts around those moments.
+
+| Build | Seed and options | Workflows | Faults | Result |
+| --- | --- | --- | --- | --- |
+| 46e03392 | 40001 | 3,600 | 13 | Passed |
+| 46e03392 | 5201, `--growing` | 2,400 | 7 | Passed |
+| 46e03392 | 40003, from 467f7b0b | 3,600 | 11 | Passed |
+| 2dac744d | 91001, `--partitions --clocks --disks` | 6,998 | 29 | Passed |
+| ead43d26 | 91002, `--partitions`, from 467f7b0b | 4,400 | 17 | Passed |
+| ead43d26 | 91003, `--growing` | 3,200 | 15 | Passed |
+| ead43d26 | 91004, `--pool --partitions` | 3,197 | 13 | **Failed**, by the rig. It cut a pool's worker on ports that such a worker never dials. Every other rule held. |
+| ead43d26 | 91005, second crashes and killed workers | 2,400 | 14 | Passed |
+| With the rig mended | 91004 again | 3,200 | 14 | Passed |
+
+The earlier doubts of seed 40001, time-outs of seed 5201, and time-outs and stall of upgrades did not come again, so their causes are not proved.
+Seven second crashes in the last three runs took 4.2 to 12.7 s, and only two met the goal of 5 s.

@@ -48,6 +48,17 @@ give what is left over to the warm workers only, and start workers from an ahead
 A lost worker that was busy takes more open writes with it. At peak about 2,400 writes are open, which is 4 on each of 600 workers, and would be 100 on each of 24. A lost worker that stood by takes none,
 so the doubts for each lost worker are the same on average. That is arithmetic, and not measured.
 
+## One order for all
+
+With an order for each coordinator, three of them kept all six workers busy at 400 workflows a second, and would have kept nine. Now that workers wake for ticks, the size of a worker's batch matters more than that of a link's.
+So all coordinators have one order, and a worker takes twice the open calls. Where each coordinator would fill several workers by itself, that thins the links' batches; we did not measure that case.
+
+An eighth of the calls still went to the three cold workers, in one run. We closed three ways in which a busy worker lost its share, without finding out which mattered most:
+
+- One late heartbeat, as after a full collection, counted as strain. Now it takes two in a row.
+- Its number of calls followed the last half second. Now what it does not use fades by a tenth at each heartbeat.
+- A fourth worker was woken as soon as one of the three was full, and as the least loaded it then got half of the calls.
+
 ## What is left
 
 A worker that stands by still beats to every coordinator, for about 0.5% of a core with three of them. That is 3 cores for 600 workers.

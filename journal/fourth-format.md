@@ -34,17 +34,19 @@ A runbook's or a tool's new fields need no place, since their source is what is 
 | --- | --- | --- |
 | `together`, `at_once` | `Phase.Doubting.ofGroup`, `Progress.members`. Settled members are `Progress.items`, with `StepRecord.item`. | `Request.Resolve.index`, `NextStep.doubts` |
 | What only an error's words told | `Phase.Ended.unrecorded`, `Write.Stage.Due.unsent`, `mayRepeat` in `Doubt` and `Write.Stage.InDoubt` | |
-| `settle` | `Write.Stage.Checking`, `Write.Order.check`, `StepRecord.settledBy` | An ordinary read |
+| `settle` | `Write.Stage.Checking`, `Write.Order.check`, `settledBy` in `StepRecord`, `Applied` and `Receipt` | An ordinary read; `Retrying.checkingWith` |
 | Undo | `Progress.undoing`, with its cause and its entries; `Progress.Stop.undo`. An undo's `WriteId` has the step `undo:<id>`. | `Request.Cancel.undo` |
 | The lock | `Fact.LockChanged` in the key's shard, with the holder and the line; `Phase.Locking`; `Progress.lock`; `Phase.Ended.skippedFor` | `LockMessage`, by `ShardMail` |
-| Signals | `Fact.Signalled`, `Phase.Listening`, `Role.SIGNAL`; `onResolved` in an alert's route | `Request.Signal` |
-| `on_end` | `Progress.owesEnd` | |
-| Blocks | `Program.includes`, the sources as they were when it was applied | |
-| Labels, versions | `Submission.labels`, `Submission.version`; a list for each label in the store | The same in a submission, and `labels` in a list's query |
+| Signals | `Progress.signals`, `Phase.Listening`, `Role.SIGNAL`; `onResolved` in an alert's route | `Request.Signal`, `Reply.Signalled`, `Inherit.signals` |
+| `on_end` | `OwedNotice.ending` | |
+| Blocks | `included` in a runbook's source; `Progress.passed`; `Write.Order.included` | `KeyMessage.Claim.included` |
+| Labels, versions | `Submission.labels`, `Submission.version`, `Summary.caption`, `AlertRoute.labels`, `Namespace.deleted`; a list for each label in the store | `Submit.particulars`, `Query.labels`, `Cause.FORBIDDEN`, `NodeStatus.api` |
 | Pools, commands | `Allowance.Calls.pools`. A pool is a `Token` named `NAMESPACE/POOL`. | `Downlink.Echo`, `GatewayMail` |
 | `prepare: all`, `share_for: fresh` | Nothing | Nothing |
 | Scouts, hints | The kind of each `Phase.Discarded` | `ToolCall.noCache` |
 | Growth | `Topology.growth`. `Fact.RemitChanged`, and the five facts after it. | `Consignment`, `Headway`, three proposals, `Adopt.descent`, and `shards` in all that is addressed by the count |
+| Subsets of workers | Nothing | `Downlink.Coordinators.berths`, `Downlink.Directions`, `Uplink.Ties`, `WorkerSubset.Summons` |
+| Near workers, shared heartbeats | Nothing | `Downlink.Ping`, `Uplink.Pong`; between replicas, `Heartbeats` and `Agreed` |
 | Proof of a current disk | Nothing in the data directory | The latest start that a peer knows of a replica |
 | History files | `Summary.contents`; a snapshot with an `INVENTORY` has label 2; a compressed step starts with a zero | The same |
 | The positional codec | Told apart from older rows and entries by their first bytes | The same |

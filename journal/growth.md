@@ -76,7 +76,7 @@ the simulator checks the first in earnest, and `RecoveryTest` the second.
 | A key that was granted before the copy began, and did not change, was not copied. | The simulator's comparison at each switch, on its first run |
 | A node with the old count took a child keeper's term for its parent's. It then held the parent's leader for deposed, and a limited tool got no call again. Mail about limits now names its count. | The simulator, in 2 of 40,000 seeds. Our first rule, to forget the keepers' terms when the count changes, had missed a second map. |
 | A leader that hears late of its last commit, and whose store has its successor's entries, answered "not found" for a workflow that had left. A real node ends a leader before such an entry, so the simulator now does too, for a steward's entries. But a listing and a deletion read the store on another thread after their proof, and now look at the remit again. | The simulator, and then reading |
-| A pool's gateway sent each report to the leader of the shard in its call's id. Reports of an earlier term now go to that shard's heirs too. | Reading; `HoldersOfCallTest`. No pool has been run through a real growth. |
+| A pool's gateway sent each report to the leader of the shard in its call's id. Reports of an earlier term now go to that shard's heirs too. | Reading; `HoldersOfCallTest`. Seed 37018 below has a pool. |
 
 Six patches in `rigs/planted` plant hazards in the real code, and the simulator catches each.
 
@@ -93,8 +93,8 @@ A probe asked for an unknown id every 20 ms: in the first run through one node, 
 With history files, 3 shards grew to 12 at 250 a second while a coordinator was paused for 6 s in the seal. The seal was lifted after 2.5 s, and the next attempt ended 22 s after the order. All 22,514 workflows were right.
 That run's probe asked the paused node too, so it says nothing of the stall.
 
-Every doubt in all three was of a reply that the tool lost on purpose. The copy has no pace of its own. In the second run the probe's worst of each second rose from about 0.13 s to 0.2 to 0.9 s, some guessing was shed,
-and p50 went from 9.0 to 10.9 s. That run repeated 25,000 requests, and we did not separate those of the cold start. A pace would have to stay above the rate of arrivals, or the copy would never catch up.
+Every doubt in all three was of a reply that the tool lost on purpose. The copy then had no pace of its own. In the second run the probe's worst of each second rose from about 0.13 s to 0.2 to 0.9 s, some guessing was shed,
+and p50 went from 9.0 to 10.9 s. That run repeated 25,000 requests, and we did not separate those of the cold start. It now rests for 0.5 s after each consignment of old history while its node's leaders wait 25 ms, unless it has gone less than twice as fast as workflows end. What that gains was not measured.
 
 | `forkline faults`, beside other faults | Growths | Result |
 | --- | --- | --- |
@@ -105,6 +105,23 @@ and p50 went from 9.0 to 10.9 s. That run repeated 25,000 requests, and we did n
 | Seed 37005, with history files, on overloaded cores where a node took 35 s to start | 2, with a pause and a kill | **Failed**: three submissions took 5.1 to 5.9 s. No other rule. |
 | Seed 37006, with history files, on 10 quiet cores | 4, with a kill and two pauses | Passed |
 
-Neither failure is explained. In the first, one shard stood still from the moment of the order, 4 s before the seal, and was led by a node that had been ready for 3.5 s after a wipe. Twice more in that run a shard stood still for 2.6 s,
-about 3 s after a restarted node was ready, beginning while nothing grew. So we suspect a cold JVM's first lead, which loads about 1,000 classes. A run that logged them showed only 0.5 to 0.9 s for that.
-The second fits that guess: the stall followed a switch from one shard to two, and a node whose work then waited fell sick. A rehearsal of a leader at each start, as workers have, is the next thing to try.
+## The stalls
+
+Seed 37005's faults, run again, showed a stall of 4.6 s with no growth under way. Several shards stood still together until a restarted node's first workflows moved. So we take the cause to be a cold JVM's first lead.
+`LeaderRehearsal` now leads a shard in memory before the node is fit. With an early form of it, about 1,000 classes still loaded at the first lead, Raft's and the shell's among them.
+No later run broke the 5 s, but two had waits of about 4 s before any growth, on starved cores. So it is not shown to be gone. An archive of classes for nodes is the next thing to try.
+
+`--growing` strikes replicas at a random stage of a growth. These ran on six shared cores or ten quiet ones, at 10 to 30 workflows a second.
+
+| Seed, and what it adds | Growths | Result |
+| --- | --- | --- |
+| 37005; 37001 with TLS; 37001 | 5; 4; 4 | Passed |
+| 37011, partitions | 2 | **Failed** in its restores only: we had deleted the folder of a JVM log. |
+| 37012, TLS and disks: crawling, full, hung, wiped, and a power cut in the seal | 5, and one that a full disk called off | Passed |
+| 37013, five replicas and partitions | 5 | **Failed**: two nodes vanished later, just as another script killed stale process ids. |
+| The same, twice more. The first spent its time on restarts for the firewall, which the rig now does beforehand. | 1; 5 | Passed |
+| 37014, seven coordinators | Some | Passed |
+| 37015, the whole deck for 450 s | 4 | Passed |
+| 37016, six coordinators, upgraded from 467f7b0b | At least 1 | Passed |
+| 37017, seven coordinators and partitions | 3 | Passed |
+| 37018, a pool, and history that expires | 5 | Passed |

@@ -42,3 +42,16 @@ Probing above an old brim would win that back, and is not built.
 | No guess for 100 ms after a refusal, once there is a brim | The same figures on three seeds |
 | The same, after any refusal | 492 refusals at the onset, against 461 |
 | A brim is known only to 4%, so successes just above it may not refute it | One trace showed such a refutation. The change made no difference on four seeds, and a tool that had grown was no longer noticed in `FoundLimitTest`. |
+
+## Two refusals in a row
+
+With the brim in place, most refusals that `parallel` does not have came in the first second: 25 of confirmed calls and 136 of guesses on one of seeds 11 and 14, and 39 and 105 on the other. Each refused guess made room for the next.
+So two 429s with no answer between them now stop a node's guesses at that tool for a moment.
+
+| Seed 11 | Refusals in the first 8 s |
+| --- | --- |
+| Two in a row stop guesses for 0.5 s | 49 + 95 |
+| **For 2 s** | 36 + 28 |
+| Any one does, for 1 s | 35 + 25 |
+
+The last would starve a tool that refuses at random. The rest are what the ledger needs to find the brim. A run in which `parallel` meets under 30 refusals still passes three times that.

@@ -73,8 +73,27 @@ All were on one machine, with three coordinators.
 | `TwoCustomersTest`: two network namespaces, 1,000 workflows each, one cut for 11 s in mid-write | No repeat, no doubt for a workflow that began after the cut, and no trace of the other's name. The other's p99 was 237 ms before the cut and 227 ms during it; on shared cores, 317 and 279 ms. |
 | `PoolCost`: 2,000 pools of two idle workers, with no TLS, in three windows of 8 s | The coordinators used 0.62 to 0.70 cores in all, against 0.38 to 0.55 with one pool. On shared cores, 0.50 to 0.58 against 0.35 to 0.44. |
 | `PoolCost`: p50 of a step to an instant tool, by the cluster's own worker and by a pool's, 40 workflows each in turn | Reads 4.5 and 4.4 ms, writes 13.6 and 11.6 ms. On shared cores 5.9 and 6.2 ms, and 13.9 and 13.9 ms. What a pool adds is lost in the noise. |
-| `forkline faults --pool`, 60 s, at a load average near 190 | **Failed**: 2 of 83 jobs were abandoned with no worker lost. The cause was not found, and no control ran without a pool. |
+| `forkline faults --pool`, 60 s, at a load average near 190 | **Failed**: 2 of 83 jobs were abandoned with no worker lost. The cause was [a late worker's clock](bugs/late-job-clock.md), and not the pool. |
 | The same for 80 s, with kills, pauses and a growth | **Failed**: the restored cluster, which has no pool's worker, never answered for one workflow with an output of 68 KB. The other rules held in both runs. |
 | That run again at `3b2ca77e`, which mends the store's loss of large workflow outputs | Passed, with 12 faults. |
 
-The gain of commands was not compared with that of the same tools over HTTP. `rigs/checker` has no pool.
+## Commands against HTTP
+
+`database-locks` ran to its approval on PostgreSQL 15, Redis and the reference file server, each 0.5 s away behind a relay. One namespace had the shipped commands. Another had the same three behind a small HTTP server, also through a pool.
+Eight databases were drawn unevenly, and each was really blocked, by its usual service 4 times in 5. Each incident ran in all four ways. A run is a new cluster and 50 incidents, of which the first 15 are not counted. No answer was wrong.
+
+| Seed | Commands, p50 in ms: parallel → speculative | Over HTTP |
+| --- | --- | --- |
+| 1 | 1,860 → 790 (2.35 times) | 1,883 → 859 (2.19) |
+| 2 | 1,781 → 721 (2.47) | 1,783 → 752 (2.37) |
+| 3 | 1,765 → 737 (2.39) | 1,741 → 717 (2.43) |
+
+All had four cores of a busy machine, at 46e03392.
+
+## The guide, and the alert
+
+The guide's two shell blocks ran word for word, in a private network that had its host names, nginx with TLS before three coordinators, and a real Prometheus. The customer's block took 7.3 s.
+Our first try failed, since that network's host name did not resolve. The worker then says to give an `id`.
+
+That Prometheus had the shipped rules, and looked every 5 s. With the worker killed and no call waiting, `ForklinePoolHasNoWorker` stayed silent. It fired 67 s after a submission. It was gone 9.6 s after a worker was started, and the workflow completed.
+`forkline pool list` and `status` named the worker, and `NoTerminalTest` sees one come and go on the console's card.

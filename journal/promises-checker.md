@@ -78,3 +78,24 @@ A tester made four runs at 661c5247, on a busy machine whose clock jumped twice.
 | 5002 | The same with less load: 27 episodes and every epilogue | V46 and V125 failed before a jump of the clock, since the rig reads its epoch once. V73 and V132 failed in a stall of the machine, as did one case of V89. Its other four had 12 to 18 s of retries around an outage, against 15. |
 | 5003 | Clean restarts | No violation |
 | 5004 | An upgrade from the first release | No violation |
+
+## The third release
+
+A tester added R162 to R178 from the contract and the manual: groups, pools, commands, `apply`, versions and resolved alerts. CI sees 14 of their 15 rules fail on a forged record. V183's forgery has not been run.
+
+| Seed | Commit | Run, with `--deadly` and a growth | Result |
+| --- | --- | --- | --- |
+| 4102 | fc4d833a | Four coordinators, all 55 episodes that fit them, and every epilogue | V29 and V174 failed twice each, by the rules' faults. The record passes the mended rules. |
+| 4201, 4202 | ead43d26 | Five replicas each, side by side on ten cores, to share the episodes out | That starved them. Both ended early on V78, after 11 episodes in all, and V58 failed once. |
+
+In those two, coordinators called themselves starved in turn, so the cluster was never `balanced`. V58's excess was a tenth of a call, in a bunch that followed 1.2 s with none.
+That fits the documented delay at a worker, which is not proved. No rule about a loss, a wrong commit or a repeated write failed.
+
+| Mend | Why |
+| --- | --- |
+| V29 leaves out `undelivered_notices` and `resolved_later`. | The promises let those change after the end. |
+| V174 accepts the undoing of a failure that a plain cancel has stopped. | The contract says so. At most one undo may take effect after the cancel. |
+| The last rest lasts until a burst has begun. | V60, which is unchanged, had no demand to judge after `--rest 1`. |
+| An upgrade must reach format 4. | Stricter. |
+
+Another model read the first two, and had V174 date a cancel whose own answer was lost.

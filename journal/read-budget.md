@@ -41,5 +41,4 @@ At first, charging a pause moved the end of a budget that had not started. An ea
 A call was also charged as a length, and not as a span. A read that waited for another workflow's call during its own backoff paid for that time twice, and gave up early.
 Simulator seed 11894 showed it at `b42add4a`, after 24,000 others had not. Now no moment is charged twice, so the budget cannot run ahead of the clock.
 
-The simulator now counts a failed read's time from its first attempt, and not from its turn. It still cannot see when a retry got its permit, so in seeds that are short of room
-it judges a step with its own `timeout` more leniently than it could.
+The simulator now counts a failed read's time from its first attempt, and not from its turn. In seeds that are short of room, it leaves out only the time after a retry was ordered.

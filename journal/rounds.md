@@ -39,6 +39,31 @@ Fewer shards alone gained nothing, because a node's leaders shared 100 rounds a 
 So a shard may linger for a tenth of the time that its workflows' steps take, by a mean in which quick ones weigh most. With 24 shards on three nodes that changes nothing.
 With 6, Raft's threads took 188 µs a step at 400 a second, of which 101 without applying, and 1,633 at 25.
 
+## A longer linger (`559f4689`)
+
+At 400 a second with 6 shards, one warm cluster changed its longest linger every 17 s. The figures are µs a step. The machine grew quicker meanwhile, which the rig's own cost shows.
+The last row is how much longer a workflow took than it would have with every guess right, at the first quartile. The median is too noisy for windows this short.
+
+| Linger, ms, in the order run | 160 | 80 | 120 | 80 | 160 | 120 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Raft and applying | 69 | 86 | 70 | 80 | 67 | 63 |
+| API and answers | 57 | 62 | 55 | 58 | 55 | 53 |
+| The rig | 214 | 226 | 191 | 191 | 193 | 180 |
+| Wait over the ceiling, ms | 223 | 128 | 169 | 119 | 184 | 170 |
+
+So 120 ms saves 10 to 20 µs, and adds about 45 ms, or 0.6%, to the wait. We had expected 25, and as much again from 160, which gave nothing more.
+We took 120, since the goal allows the wait 2%. It is a poor bargain in cores, at under a tenth of one, and by arithmetic it does nothing at peak, where a shard has its 600 facts sooner.
+A shard with under 200 facts a second lingers as before. `overhead` then had a gap of 88 ms at p99, in one run.
+
+The readers of answers set a timer after each commit, in case one of them is stuck. Without it (`9c390404`) they took 14 to 17 µs a step, against 14 to 18 on a node beside them. That was reverted.
+
+## An idle cluster (`eda1aaad`)
+
+A heartbeat cost 0.8 ms at each end, since its long way through Ratis is always cold. Once a follower has all that its leader could tell it, one message between the two nodes now stands for the heartbeats of all such groups. It only resets timers, at the old pace, and a full exchange follows every 4 s.
+
+With 6 shards on a busy machine, Raft's threads went from 0.078 to 0.047 cores, most of it now the metadata group's leases. The whole cluster went from 0.24 to 0.17 without its compilers, and from 0.34 to 0.23 with them, against a goal of 0.1.
+Those are single runs, 45 and 60 s after a start. The rest is a dozen jobs of 3 to 25 ms a second. We did not slow the pulses, the beats between coordinators or the timing of the disk, because each sets how soon a fault is noticed.
+
 ## Not built
 
 | Option | Why not |
@@ -46,4 +71,5 @@ With 6, Raft's threads took 188 µs a step at 400 a second, of which 101 without
 | `O_DIRECT`, or segments that are used again | The page cache costs about 15 µs a step at 6 shards. The first rewrites a synced block in each round, and not every file system has it. The second keeps deleted namespaces' bytes. |
 | A log of our own under Ratis | By the profile it would save about 15 µs more, and two threads a replica. It would replace the part of Ratis that has given no trouble. |
 | Entries for the second follower only with each heartbeat | A sixth of the rounds, for a third copy that is always behind |
-| Fewer heartbeats when idle | They are a third of an idle cluster's CPU, but the election time-out rests on them. |
+| Three shards by default | By estimate 20 µs a step less than six. But three cold leaders would have to carry the peak, and one coordinator's loss would double another's load. |
+| A longer linger at light loads | About 450 µs a step at 25 a second, in one run on a starved host, for 1% of the wait |

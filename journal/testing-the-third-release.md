@@ -52,11 +52,53 @@ Guessing was 1.33 times shorter than `parallel` at p50, and **longer at p99** (0
 | Stalls of 5.1 to 5.9 s in 2 of 6 fault runs with growth, and of 7 s in one upgrade run | All on overloaded cores, and not traced. The default stays at 24 shards. |
 | A fault run with a pool abandoned 2 of 83 jobs. Another run had seven `REAL_FAILURE` time-outs. | The same |
 | One call during a `Retry-After`; a `Retry-After` that outlasts its tool's move to another pool | Each seen once by the tester |
-| `resolve` takes a misfit inside a text, list or object that is built with a later value | It fails aloud later. |
+| `resolve` takes a misfit inside a text, list or object that is built with a later value | [Mended](bugs/resolve-nested-misfit.md), but for a piece of a regular expression or of JSON. |
 | History files: restore, expiry, a full budget and damage | Only their author has tried them, and the budget only on the store alone. |
 | `prepare: all`, `share_for: fresh`, BoringSSL, stdio MCP, ticks, direct routing, late API connections, `never_guess` in the new planner | The tester has not tried them. |
-| `RetryRules.patienceMillis` | Looser than the promise in seeds that are short of room |
+| `RetryRules.patienceMillis` | Looser than the promise in seeds that are short of room. [Replaced](changed-tests.md). |
 | The simulator's ending of a deposed leader before a growth | No second reader |
-| `PoolRules` times a later item of a serial `for_each` from its step's turn | A second reader found that looser than the promise. Two other gaps that it found, there and in `WriteStepRules`, are closed. |
 | Many new tests of the planner, the codec, the ticks, growth and preparing | Never seen to fail |
 | A second crash serves within 5 s | One run took 4.5 s. On overloaded cores it took 9 to 28 s to be ready. |
+
+## After undo, locks, checks, signals, labels, blocks and scouts
+
+Two models that wrote none of the code found eight faults on real processes. Each was mended, and passed its finder's rerun. Neither found a loss of data.
+
+| Find | Came with |
+| --- | --- |
+| A command that had run was failed as unstarted, so a shared key took effect three times. | Commands |
+| nginx's cache gave a read its scout's reply, which paged wrongly. No GET is scouted now. | Scouts |
+| The same through a guess that a write is skipped | 467f7b0b has it too. |
+| A sharer failed on an output that a check had found. | `settle` |
+| A `null` reached a shared key, which swallowed a page. | `include` |
+| Retries stayed with a near worker that had no way to the tool. | Near workers |
+| A split among seven coordinators sent needless `on_doubt` pages. | Subsets of workers |
+| Some headers were sent twice. | The worker's own requests |
+
+Of the first tester's 93 runs, 39 failed: 17 by its own harness or rules, 10 on those finds, 6 on small points, of which four are among the known issues, and 2 on a commit that could not start.
+Two broke the checker's V60 because `--rest 1` left no demand, one had doubts after its only worker was cut off, and one lost a notice under a leader of 467f7b0b.
+
+| Open | State |
+| --- | --- |
+| Fault seed 40001 had two doubts after only a coordinator's loss. | Overloaded cores. A worker's handshake timed out then, but the cause is not proved. |
+| Fault seed 5201 with growth had 19 reads time out, and one upgrade run had two. Another upgrade run stalled for 5.1 s. A run of the checker broke V54 and V58. | Overloaded cores, and not traced |
+| The checker has ten new promises and a growth. | Not run whole, nor with `--deadly` |
+| The reviewers' cases | 103 of 184 ran, 58 of them before these features. Five found that [the examples could not be applied](bugs/examples-need-a-pool.md). `storage/restore-twice` broke, and is known to need `token keep`. Four of `operations` failed at a load of 250. On a calmer machine three of those held, as did the five; `restore-drops-history` did not end in the 100 s that it was given. |
+| `PaceRules.hedgesAJoin` and `LockRules` | [Made strict again](changed-tests.md), like `PoolRules`. The tester has read all three. |
+| Subsets that begin at the end of an upgrade; leaders by load; the console | No tester has tried them. |
+| `HttpExchange.finish` may return a connection that is not reading to its pool. | From reading. It would cost one time-out. |
+| Most new tests of the speed work, labels and shared heartbeats | Never seen to fail |
+
+## The leads that were left
+
+| Lead | Outcome |
+| --- | --- |
+| A POST that is redirected to a cached GET | [A wrong answer](bugs/scout-through-nginx.md), mended |
+| Set-aside workflows with undo, locks or signals | [A lost notice, a missing index and an unasked write after a restore](bugs/parking.md), mended |
+| Alerts with locks | Three new tests in `WebhookTest` held as the code was. |
+| `lock: {key: input.site}` | `validate` warns, also of such a label or shared key. |
+| A read's 404 waits for its hung scout | Kept. A tool may reject a copy of an open query with any 4xx, and then to fail would be wrong. |
+| The features in `test` and `explain` | One runbook had a lock, labels, an include, a repeat, `at_once`, a command, undos, a signal and `on_end`. Three true tests passed, and three false ones failed. `explain` showed each but labels and `on_end`, which cost no time. |
+| Blocks with shared keys and failures | `WrittenOutTest` now has both, and held. |
+| "A runbook that uses none of the features costs no more CPU" | Not measured by itself, since the speed work landed between them. |
+| Labels in the simulator | It has none, since no step reads them. The fault runs and the checker do. |

@@ -51,6 +51,41 @@ Three runs of `overhead` with `--patience 20` failed their check, one of them wi
 `CpuTimer` spun for 10 ms twice a second: 15 µs a step at 400 a second, and 242 at 25. [A shorter probe sees too little](health.md), and the kernel's count of waiting has the same bias towards sleepers.
 So it now spins only while its own wake-up is late, a recent wait was long, the node's work is delayed, or the node has been sick. That leaves 17 µs at 25 a second. We did not repeat the runs on starved nodes.
 
+## The second pass
+
+| Change | Evidence | Verdict |
+| --- | --- | --- |
+| The thread that serves the leaders sleeps to the next tick itself. Another takes over if it is stuck. | The timer's thread had taken 6 to 8 µs a step. | Kept |
+| A commit is served at once. | By arithmetic, 4 or 5 ms less for each write and answer. Not measured alone. | Kept |
+| One thread reads a commit's answers, and link threads with no busy link do not tick. | Not measured alone. They matter on nodes with many cores. | Kept |
+| A busy namespace's answers wait to be read together, on the branch `tried/gathered-answers` | With one setting on each node, the API took 106 µs a step with no wait, 90 with up to 24 ms and 72 with up to 48. In alternating windows of a later build, 48 ms saved only about 15. | No. The waits have no time to spare. |
+| All shards cut their batches at one moment | No change in four windows, beside the leaders' own time | No |
+
+### Ticks of 16 ms
+
+At 576860d6, `incident` at 400 a second waited 0.6% less than the release, so there was time to spend. A 64th of the harmonic mean had kept its tick at 8 ms.
+A chain waits for the sum of its calls, so there a tick is a hundredth of their plain mean, at most a 32nd of the harmonic one, and at most 16 ms. It must gather two calls, and gathers at most 18 for each second that a call takes.
+We chose these numbers with `incident` and `overhead` in view. By arithmetic the latter's tick is no longer than before; it did not run again.
+
+| Seed 8201, one run each | p50, s | p99, s | CPU a step, µs: all; workers |
+| --- | --- | --- | --- |
+| 467f7b0b, on 16 quiet cores | 8.327 | 16.94 | 1,619; 331 |
+| 576860d6, beside it | 8.278 | 16.83 | 612; 154 |
+| With 16 ms, on 10 cores of another, busy machine | 8.294 | 16.77 | 561; 131 |
+
+In alternating windows, leaders, workers and links together took 435, 364 and 409 µs with 8 ms, and 358, 307 and **408** with 16. Against the threads that do not tick, that is 8% less, or about 30 µs.
+At 25 a second, which has no ticks, 576860d6 took 3,950 µs against the release's 6,446, and its workers 716 against 1,460.
+
+They were taken after a second comparison, with 7ae9e969 and the same with these ticks side by side, on 8 or 10 cores each. All had `--warmup 80 --measure 25`, and none a mismatch.
+
+| Workload; seed | CPU a step, µs: 8 ms; 16 ms | p50, s | p99, s |
+| --- | --- | --- | --- |
+| `incident` at 400; 7511, on a host that was short of CPU | 704; 668 | 8.454; 8.405 | 17.45; 17.33 |
+| The same; 7513 | 582; 556 | 8.311; 8.327 | 16.94; **17.22** |
+| `triage-tls` at 150; 7512 | 1,102; 1,011 | 8.651; 8.528 | 17.56; 17.30 |
+
+The median gap grew by 9 ms on `incident`, and by 18 on `triage-tls`.
+
 ## Not done
 
 | Idea | Why not |

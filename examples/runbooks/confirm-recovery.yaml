@@ -7,6 +7,8 @@ inputs:
   channel: {type: string, default: "#incidents"}
   threshold: {type: number, default: 1}
   soak: {type: string, default: 5m}
+labels:
+  service: ${{ input.service }}
 deadline: 2h
 steps:
   # These queries give no time, since they are to see the present.

@@ -5,6 +5,8 @@ description: Pages a service's owner and tells the incident channel at the same 
 inputs:
   service: {type: string}
   channels: {type: list, default: []}
+labels:
+  service: ${{ input.service }}
 steps:
   - together:
       - id: wake

@@ -6,6 +6,9 @@ inputs:
   service: string
   channel: {type: string, default: "#incidents"}
   threshold: {type: number, default: 5, description: Errors a second that are worth a page.}
+labels:
+  service: ${{ input.service }}
+# It is not prepared: a rate from a minute before could be below the threshold, and lose the page.
 steps:
   - id: errors
     tool: prometheus

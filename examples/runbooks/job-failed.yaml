@@ -11,6 +11,8 @@ inputs:
   job: {type: string, default: null}
   channel: {type: string, default: "#batch"}
 deadline: 1h30m
+# While its alert is pending, the Job has already failed.
+prepare: true
 
 x-job: &job
   namespace: ${{ input.namespace }}

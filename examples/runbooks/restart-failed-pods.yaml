@@ -23,6 +23,7 @@ steps:
     tool: delete-pod
     if: *few
     for_each: steps.failed
+    at_once: 5
     args: {namespace: "${{ input.namespace }}", name: "${{ item.name }}", uid: "${{ item.uid }}"}
   - id: report
     tool: slack-webhook

@@ -7,6 +7,8 @@ inputs:
   name: string
   add: {type: integer, default: 2, enum: [1, 2, 4, 8]}
   channel: {type: string, default: "#incidents"}
+labels:
+  service: ${{ input.name }}
 deadline: 1h
 steps:
   - id: before

@@ -9,6 +9,8 @@ inputs:
   # Alertmanager's labels of the same names fill these in.
   alertname: string
   service: string
+labels:
+  service: ${{ input.service }}
 deadline: 10m
 # Its queries may be made while the alert is still pending. They are five-minute rates, so half a
 # minute changes little.

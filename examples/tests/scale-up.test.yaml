@@ -10,6 +10,7 @@ tests:
       grow: {status: 200, body: {spec: {replicas: 5}}}
       ready: [{output: {ready: 3}}, {output: {ready: 4}}, {output: {ready: 5}}]
     expect:
+      labels: {service: cart}
       output: {scaled: true, approved_by: on-call}
       steps:
         ready: {output: {ready: 5}}

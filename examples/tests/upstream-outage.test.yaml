@@ -23,6 +23,19 @@ tests:
         - tool: silence
           args: {until: "2030-03-01T10:00:00Z", comment: batch-1 starves cart-2 on node-7}
 
+  - name: a silence whose reply is lost is found, and not made again
+    input: {alertname: HighErrorRate, service: checkout}
+    replies:
+      <<: *trail
+      quiet: {silent: true}
+    checks:
+      - {status: 200, body: [{id: other, createdBy: somebody}]}
+      - {status: 200, body: [{id: s-9, createdBy: "forkline ${{ idempotency_key }}"}]}
+    expect:
+      steps:
+        quiet: {output: {id: s-9}}
+      writes: [{tool: silence}]
+
   - name: a calm node leaves the alert alone
     input: {alertname: HighErrorRate, service: checkout}
     replies:

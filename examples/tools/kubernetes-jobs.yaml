@@ -4,6 +4,8 @@ kind: tool
 name: job
 description: Reads a Job. Takes namespace and name. Gives {succeeded, failed, reason}, or null if it is gone.
 effect: read
+# Alerts about one Job may use one call, if it was sent after each of them arrived.
+share_for: fresh
 url: https://kubernetes.example:6443
 method: GET
 path: /apis/batch/v1/namespaces/${{ args.namespace }}/jobs/${{ args.name }}

@@ -23,7 +23,8 @@ effect: write
 url: https://kubernetes.example:6443
 method: PATCH
 path: /apis/apps/v1/namespaces/${{ args.namespace }}/deployments/${{ args.name }}/scale
-query: {fieldManager: forkline}
+# Kubernetes keeps this name for as long as the count is this write's.
+query: {fieldManager: "forkline-${{ idempotency_key }}"}
 tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
 headers: {Content-Type: application/json-patch+json}
 # A resourceVersion would be too strict a test: it changes with every pod's status.
@@ -36,3 +37,18 @@ output: {replicas: "${{ body.spec.?replicas.orValue(0) }}"}
 # attempt or somebody else changed the Deployment.
 not_applied: [429]
 retry_for: 2m
+settle:
+  tool: deployment-managers
+  args: {namespace: "${{ args.namespace }}", name: "${{ args.name }}"}
+  applied: "'forkline-' + idempotency_key in found"
+  output: {replicas: "${{ args.replicas }}"}
+---
+kind: tool
+name: deployment-managers
+description: The names of those who last set a Deployment's fields. Takes namespace and name.
+effect: live-read
+url: https://kubernetes.example:6443
+method: GET
+path: /apis/apps/v1/namespaces/${{ args.namespace }}/deployments/${{ args.name }}
+tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
+output: body.metadata.managedFields.map(entry, entry.?manager.orValue(''))

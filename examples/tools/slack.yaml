@@ -15,6 +15,7 @@ body:
   mrkdwn: false
   unfurl_links: false
   unfurl_media: false
+  metadata: {event_type: forkline_write, event_payload: {key: "${{ idempotency_key }}"}}
 # Slack fails with a 200. After internal_error or fatal_error the message may have been posted, so
 # those, like any error that is not listed, are unknown.
 outcome: >
@@ -35,3 +36,27 @@ not_applied: [429]
 max_rate: 1
 max_rate_per: channel
 affects: []
+settle:
+  tool: slack-history
+  args: {channel: "${{ args.channel }}", key: "${{ idempotency_key }}"}
+  applied: size(found) > 0
+  output: {channel: "${{ args.channel }}", ts: "${{ found[0] }}"}
+  for: 10s
+---
+kind: tool
+name: slack-history
+description: >
+  Finds the message with the idempotency key in key, among a channel's last 100. Gives a list of its ts.
+  Slack takes only an id here as channel, such as C0123456789, and no name.
+effect: live-read
+url: https://slack.com
+method: GET
+path: /api/conversations.history
+query: {channel: "${{ args.channel }}", include_all_metadata: true, limit: 100}
+headers:
+  Authorization: Bearer ${{ secrets.SLACK_TOKEN }}
+outcome: "status == 200 && !body.ok ? 'failed' : null"
+output: body.messages.filter(m, m.?metadata.?event_payload.?key.orValue('') == args.key).map(m, m.ts)
+# Slack allows an app of your own about 50 a minute.
+max_rate: 0.8
+max_burst: 5

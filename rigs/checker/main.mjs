@@ -193,6 +193,8 @@ for (const name of [...Array.from({ length: options.rounds }, names).flat(), ...
 
 await sleep(12_000);
 await rest("no fault, at the end");
+// One tool is wanted only in bursts, and it takes one to show that its limit has come back.
+for (const { began } = episodes.at(-1); newer.lastBurst < began && now() - began < 60_000; ) await sleep(200);
 timers.forEach(clearInterval);
 const drained = Promise.all([has("newer") && newer.drain(), stage.drain()]);
 clients.draining = true;

@@ -4,14 +4,21 @@
  * A message that has been sent stays deliverable for ever, so loss, delay, doubling and reordering
  * are all covered. Each attempt has a worker of its own, which may die, or pause with the write in
  * hand. A person who resolves tells the truth and does not force. With DEDUPLICATES, the tool's
- * window is taken to outlast the attempts released within it.
+ * window is taken to outlast the attempts released within it. With SETTLES, the tool has a check,
+ * which may miss a write that was applied, but never finds one that was not.
  */
+#if defined(SETTLES) || defined(BUG_RESEND_WHAT_IS_NOT_FOUND) || defined(BUG_FIND_ANOTHER_WRITE) || defined(BUG_CANCEL_ENDS_THE_CHECK)
+#define UNTOLD (mem.stage == IN_DOUBT -> IN_DOUBT : CHECKING)
+#define TRIES 2
+#else
+#define UNTOLD IN_DOUBT
+#endif
 #ifndef TRIES
 #define TRIES 3
 #endif
 #define BIT(n) (1 << (n))
 
-mtype:stage = { DUE, RELEASED, IN_DOUBT, APPLIED, FAILED, WITHDRAWN };
+mtype:stage = { DUE, RELEASED, IN_DOUBT, APPLIED, FAILED, WITHDRAWN, CHECKING };
 #define SUCCEEDED 0
 #define NOT_APPLIED 1
 #define REJECTED 2
@@ -45,13 +52,13 @@ inline copy(to, from) {
 
 inline sendAgain() {
   if
-  :: UNSURE -> mem.stage = IN_DOUBT /* no window, or it is over */
+  :: UNSURE -> mem.stage = UNTOLD /* no window, or it is over */
   :: !UNSURE && mem.halted -> mem.stage = WITHDRAWN
   :: !mem.halted && (!UNSURE || MAY_RESEND) -> mem.stage = DUE
   fi
 }
 
-inline giveUp() { mem.stage = (mem.doubted || UNSURE -> IN_DOUBT : FAILED) }
+inline giveUp() { mem.stage = (mem.doubted || UNSURE -> UNTOLD : FAILED) }
 
 inline hear(a, outcome) {
   first = (mem.senders & BIT(a)) != 0;
@@ -69,7 +76,7 @@ inline hear(a, outcome) {
      :: outcome == UNKNOWN && first ->
         mem.maybe = 1; mem.doubted = 1;
         if :: current -> sendAgain() :: else fi
-     :: (outcome == NOT_APPLIED || outcome == NOT_SENT) && first && (current || mem.stage == IN_DOUBT) ->
+     :: (outcome == NOT_APPLIED || outcome == NOT_SENT) && first && (current || mem.stage == IN_DOUBT || mem.stage == CHECKING) ->
         if :: sendAgain() :: outcome == NOT_APPLIED && !mem.halted -> giveUp() fi
      :: outcome == REJECTED && current -> giveUp()
      :: else
@@ -137,6 +144,20 @@ end:
   :: atomic { mem.stage == RELEASED -> troubled = 1; mem.doubted = 1; sendAgain() } /* silence */
   :: atomic { !mem.halted -> mem.halted = 1; if :: mem.stage == DUE -> sendAgain() :: else fi }
   :: atomic { mem.stage == IN_DOUBT && effects > 0 -> mem.stage = APPLIED }
+  :: atomic { mem.stage == CHECKING ->
+       if
+       :: effects > 0 -> mem.stage = APPLIED
+       :: mem.stage = IN_DOUBT /* its time is over */
+#ifdef BUG_FIND_ANOTHER_WRITE
+       :: mem.stage = APPLIED
+#endif
+#ifdef BUG_RESEND_WHAT_IS_NOT_FOUND
+       :: effects == 0 && !mem.senders -> mem.maybe = 0; sendAgain()
+#endif
+#ifdef BUG_CANCEL_ENDS_THE_CHECK
+       :: mem.halted && effects == 0 -> mem.stage = WITHDRAWN
+#endif
+       fi }
 #ifdef BUG_RESOLVE_LIVE_SENDER
 #define STOPPED true
 #else
@@ -163,6 +184,6 @@ end:
     assert(effects <= 1);
     assert(disk.stage != APPLIED || effects == 1);
     assert((disk.stage != FAILED && disk.stage != WITHDRAWN) || effects == 0);
-    assert(disk.stage != IN_DOUBT || troubled) /* failover alone causes no doubt */
+    assert((disk.stage != IN_DOUBT && disk.stage != CHECKING) || troubled) /* failover alone causes no doubt */
   }
 }

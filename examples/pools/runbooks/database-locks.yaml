@@ -3,6 +3,8 @@ name: database-locks
 description: Finds whose session blocks a database, and ends it once a person agrees.
 inputs:
   database: string
+# A person takes longer to agree than a prepared read is old.
+prepare: true
 steps:
   - id: blocker
     tool: blocking-session

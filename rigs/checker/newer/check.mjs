@@ -3,8 +3,9 @@
 
 import { canon, ended, finalOf, groupBy, same, sameEnd, seconds } from "../util.mjs";
 import { judgeControls } from "./controls.mjs";
+import { judgeGlimpses } from "./glimpses.mjs";
 import { judgeLimits } from "./limits.mjs";
-import { argumentsOf, isWrite, millis, RUNBOOKS, TOOLS, valueAt } from "./workload.mjs";
+import { argumentsOf, isWrite, millis, PREPARED, RUNBOOKS, TOOLS, valueAt } from "./workload.mjs";
 
 /** What the documents allow for a reply to travel, and for two coordinators' clocks to differ. */
 const [DELIVERY, CLOCKS] = [1000, 400];
@@ -51,7 +52,7 @@ export function checkNewer(record, rule, history) {
   };
   for (const name of triesOf.keys()) beforeSubmission(world, name);
   for (const [name, final] of finals)
-    for (const judge of [answers, longPolls, serialRun, endings]) judge(world, name, final);
+    for (const judge of [answers, longPolls, serialRun, endings, judgeGlimpses]) judge(world, name, final);
   effects(world);
   judgeLimits(world);
   judgeControls(world);
@@ -93,14 +94,17 @@ function beforeSubmission({ rule, triesOf, callsOf, finals }, name) {
       finals.has(name) || tries.some(({ status }) => status === 410),
       () => canon(call),
     );
-  if (!tries.some(({ verb }) => verb === "prepare")) return;
+  const preparation = tries.find(({ verb }) => verb === "prepare");
+  if (!preparation) return;
   for (const entry of tries.filter(
     ({ verb, answered, status }) => verb === "get" && answered < submitted && [200, 404].includes(status),
   ))
     rule("a preparation shows nothing", entry.status === 404, () => brief(entry));
   for (const call of calls.filter(({ arrived }) => arrived < submitted))
-    rule("a preparation makes only its first reads", call.guess && ["a", "b", "p", "f"].includes(call.step), () =>
-      canon(call),
+    rule(
+      "a preparation makes only its first reads",
+      call.guess && PREPARED[preparation.body.runbook]?.includes(call.step),
+      () => canon(call),
     );
 }
 
@@ -487,6 +491,8 @@ function committedRead({ rule, history, record }, run, step, entry, call, mine, 
       ? Object.values(step.from).map((path) => run.replies[`${path}`.split(".")[1]] ?? 0)
       : [];
   const wanted = Math.max(final.prepared_at && run.prepared ? run.prepared.asked : begun, barrier, ...inputs);
+  if (tool.share_for === "fresh")
+    return rule("a fresh shared call follows the submission", call.arrived >= begun - 5, where);
   // A reply that lies unread before a paused worker is a call that is still open.
   if (tool.share_for && !history.harmed(call.worker, call.arrived, wanted, ["pause"])) {
     rule(

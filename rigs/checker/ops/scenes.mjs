@@ -4,7 +4,15 @@ import { createWriteStream, mkdirSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import { join } from "node:path";
 import { pipeline } from "node:stream/promises";
+<<<<<<< HEAD
 import { SCENES as POOLS } from "../pools/scenes.mjs";
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+import { FIRINGS } from "../firings/scene.mjs";
+import { POOLS } from "../pools/scene.mjs";
+import { REVISIONS } from "../revisions/scene.mjs";
+import { ROLLOUTS } from "../rollouts/scene.mjs";
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import { now, random, sleep } from "../util.mjs";
 import { SCENES as DRILLS } from "./drills.mjs";
 import { Play } from "./play.mjs";
@@ -126,6 +134,11 @@ export const SCENES = {
       }
     },
   },
+
+  rollouts: ROLLOUTS,
+  pools: POOLS,
+  revisions: REVISIONS,
+  firings: FIRINGS,
 
   /** A step that reads the workflow's start or id fails half way, and is resumed some seconds later. */
   resumed: {

@@ -1,14 +1,20 @@
 openapi: 3.1.0
 info:
   title: Forkline
+<<<<<<< HEAD
   version: 0.4.0
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  version: 0.2.0
+=======
+  version: 0.3.0
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   summary: Runs incident runbooks faster by guessing slow steps' outputs.
   description: |
     Every coordinator serves every route, for any workflow. Errors are RFC 9457 problem documents.
     503 and 429 carry `Retry-After` and mean "ask again, here or at another node".
 
     `x-role` is the least role that a route needs: read, run, approve or admin, each including those
-    before it. With `cluster`, the token must be one for the whole cluster. `any` takes every valid
+    before it. `signal` may only send signals, which `run` includes. With `cluster`, the token must be one for the whole cluster. `any` takes every valid
     token, and `none` needs no token.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 security:
@@ -23,6 +29,10 @@ paths:
       summary: Start a workflow
       tags: [workflows]
       x-role: run
+      description: |
+        An older `version` runs with that version's requests. It gets 400 if the version is not kept, or one of its
+        tools is gone, has changed between read and write, or would drop an argument. So does a label or a lock's key
+        that holds half a surrogate pair.
       parameters:
         - {$ref: "#/components/parameters/traceparent"}
       requestBody:
@@ -63,7 +73,9 @@ paths:
     put:
       operationId: prepareWorkflow
       summary: Start the first reads of a workflow that may be submitted within a minute
-      description: The runbook must have `prepare` set. Nothing is written or shown, and the id stays free.
+      description: |
+        The runbook must have `prepare` set. Nothing is written or shown, and the id stays free.
+        It starts nothing if the id is taken, or if the same was prepared within the last 30 s.
       tags: [workflows]
       x-role: run
       requestBody:
@@ -120,10 +132,15 @@ paths:
       summary: Cancel a workflow
       tags: [workflows]
       x-role: run
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Cancel"}}}
       responses:
         "200":
-          description: No further write will be released.
+          description: No further write will be released, but for the undos that were asked for.
           content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "409":
+          description: With `undo`, a plain cancel came first, or the workflow has ended without undoing.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "410": {$ref: "#/components/responses/Gone"}
         default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces/{namespace}/workflows/{id}/resolve:
@@ -148,6 +165,27 @@ paths:
           description: That attempt is not in doubt, or its sender might still send it.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "410": {$ref: "#/components/responses/Gone"}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/workflows/{id}/signals/{step}:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/id"}
+      - {name: step, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: signalStep
+      summary: Give a signal step its output
+      description: It may come before the step's turn. For a workflow that has been resumed, it goes to the latest resume.
+      tags: [workflows]
+      x-role: signal
+      requestBody:
+        content: {application/json: {schema: {description: Any value of up to 4 MiB. An empty body is null.}}}
+      responses:
+        "200":
+          description: The step has this very signal, durably.
+          content: {application/json: {schema: {type: object, additionalProperties: false}}}
+        "409":
+          description: The step has had a different signal, or no longer waits for one.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces/{namespace}/workflows/{id}/approve:
     parameters:
@@ -198,6 +236,8 @@ paths:
       summary: Start a failed workflow again at its failed step, under a new id
       tags: [workflows]
       x-role: run
+      description: |
+        The new id is `{id}:r1`, where an id of over 160 characters is first shortened with a hash.
       responses:
         "200":
           description: It was resumed before. This is the new workflow.
@@ -206,7 +246,7 @@ paths:
           description: The new workflow.
           content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
         "409":
-          description: The workflow has not failed.
+          description: "The workflow has not failed, failed over 23 hours ago, had writes to undo, or is too large."
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "410": {$ref: "#/components/responses/Gone"}
         "429": {$ref: "#/components/responses/Busy"}
@@ -221,7 +261,9 @@ paths:
       x-role: read
       parameters:
         - {$ref: "#/components/parameters/status"}
+        - {$ref: "#/components/parameters/waiting_for"}
         - {$ref: "#/components/parameters/runbook"}
+        - {$ref: "#/components/parameters/label"}
         - {$ref: "#/components/parameters/since"}
         - {$ref: "#/components/parameters/until"}
         - {$ref: "#/components/parameters/limit"}
@@ -230,6 +272,21 @@ paths:
         "200":
           description: One page.
           content: {application/json: {schema: {$ref: "#/components/schemas/WorkflowPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/locks:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    get:
+      operationId: getLock
+      summary: See who holds a lock, and who waits for it
+      tags: [workflows]
+      x-role: read
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: string, maxLength: 1024}}
+      responses:
+        "200":
+          description: Its line. A workflow that has just ended may still be in it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Lock"}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces/{namespace}/bulk/cancel:
     parameters:
@@ -242,6 +299,7 @@ paths:
       description: |
         Without `workflows`, nothing changes and the answer lists the live workflows that fit the filter.
         Send that list back as `workflows` to cancel exactly those.
+        The preview leaves out a workflow in doubt that is already being cancelled.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/BulkCancel"}}}
       responses:
@@ -260,6 +318,8 @@ paths:
       description: |
         Without `workflows`, nothing changes and the answer lists the doubts that fit the filter.
         Send that list back as `workflows`, with an `outcome`, to settle exactly those attempts.
+        It leaves out, or refuses, a workflow with several doubts or with one in an `at_once`. One that shares another's
+        write is resolved only if the sender is in the list too, and `send_rest` then covers both.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/BulkResolve"}}}
       responses:
@@ -275,7 +335,9 @@ paths:
       x-role: cluster read
       parameters:
         - {$ref: "#/components/parameters/status"}
+        - {$ref: "#/components/parameters/waiting_for"}
         - {$ref: "#/components/parameters/runbook"}
+        - {$ref: "#/components/parameters/label"}
         - {$ref: "#/components/parameters/since"}
         - {$ref: "#/components/parameters/until"}
         - {$ref: "#/components/parameters/limit"}
@@ -351,6 +413,9 @@ paths:
       summary: Delete a namespace with its definitions and tokens; its name is never used again
       tags: [definitions]
       x-role: cluster admin
+      description: |
+        It needs a leader for every shard. Of a deletion and a submission that race, at most one succeeds. Submissions
+        get 429 meanwhile, for up to 20 s if the coordinator that was asked stops half way.
       responses:
         "204": {description: "Deleted, now or earlier."}
         "409":
@@ -375,6 +440,9 @@ paths:
       summary: Limit the hosts that the namespace's tools may call
       tags: [definitions]
       x-role: cluster admin
+      description: |
+        A job or a paged read that is under way at a barred host stops within about a second, and sends not even a
+        cancel. A pool's workers go by their own `allow` instead.
       requestBody:
         content:
           application/json:
@@ -407,6 +475,9 @@ paths:
       summary: Replace the namespace's quota
       tags: [definitions]
       x-role: cluster admin
+      description: |
+        A second's worth of `max_rate` may come at once. A shard without a leader keeps its last count, and a restarted
+        coordinator refuses a namespace that has a `max_live` until it has heard every shard's.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}
       responses:
@@ -602,6 +673,7 @@ paths:
       x-role: read
       parameters:
         - {$ref: "#/components/parameters/version"}
+        - {$ref: "#/components/parameters/text"}
       responses:
         "200":
           description: The definition.
@@ -617,6 +689,20 @@ paths:
         "409":
           description: Something still uses it, or its writes are held.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/runbooks/{name}/explanation:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/name"}
+    get:
+      operationId: explainRunbook
+      summary: See what each step waits for and takes, and what would make the runbook faster
+      tags: [definitions]
+      x-role: read
+      responses:
+        "200":
+          description: The same as `forkline explain --json` prints.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces/{namespace}/alert-routes:
     parameters:
@@ -636,6 +722,10 @@ paths:
       summary: Replace the alert routes
       tags: [alerts]
       x-role: admin
+      description: |
+        A route gets 400 if it names an unknown input, leaves out a required one, or could never fill one. An input's
+        default applies only where the alert lacks the label or annotation. A label that is absent or does not fit is
+        left out.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/AlertRoutes"}}}
       responses:
@@ -659,6 +749,9 @@ paths:
       x-role: run
       description: |
         Overload is 503 and never 429, which Alertmanager would not retry. So is what may be a late copy of a firing that is over.
+        In a workflow's id, the start time is in epoch milliseconds, and `.2` and so on is added if the id is taken. If
+        the route changes just as the workflow starts, the id may name the earlier runbook. A delivery with an earlier
+        start time gets 503 while the present firing is owed its workflow.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Alerts"}}}
       responses:
@@ -1226,6 +1319,9 @@ paths:
       summary: Ask whether the process is up
       tags: [node]
       x-role: none
+      description: |
+        A request costs least at its workflow's leader. In Java's arithmetic, a workflow's shard is `(((namespace + "/"
+        + id).hashCode() * 0x9E3779B97F4A7C15L) >>> 33) % shards`.
       security: []
       parameters:
         - {name: leads, in: query, description: Adds the shards that this coordinator leads., schema: {type: boolean}}
@@ -1322,6 +1418,13 @@ components:
       schema: {type: string}
     status: {name: status, in: query, schema: {$ref: "#/components/schemas/Status"}}
     runbook: {name: runbook, in: query, schema: {$ref: "#/components/schemas/Name"}}
+    waiting_for: {name: waiting_for, in: query, schema: {enum: [approval, hold]}}
+    label:
+      name: label
+      in: query
+      description: NAME=VALUE. Repeat it for those that have them all.
+      schema: {type: array, maxItems: 16, items: {type: string, examples: [service=cart]}}
+    text: {name: text, in: query, description: Add `text` and `oldest_version`., schema: {type: boolean, default: false}}
     since: {name: since, in: query, description: Started at or after., schema: {$ref: "#/components/schemas/Time"}}
     until: {name: until, in: query, description: Started before., schema: {$ref: "#/components/schemas/Time"}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
@@ -1357,7 +1460,12 @@ components:
       description: Orders calls at a full tool, and refusals under overload, among one namespace's workflows. A state leaves out `normal`.
       enum: [high, normal, low]
       default: normal
-    Role: {enum: [read, run, approve, admin, worker]}
+    Role: {enum: [read, run, approve, admin, worker, signal]}
+    Labels:
+      type: object
+      maxProperties: 16
+      propertyNames: {$ref: "#/components/schemas/Name"}
+      additionalProperties: {type: string, maxLength: 256}
     Empty: {type: object, additionalProperties: false}
     Health:
       type: object
@@ -1396,6 +1504,8 @@ components:
       properties:
         runbook: {$ref: "#/components/schemas/Name"}
         input: {default: {}}
+        labels: {$ref: "#/components/schemas/Labels", description: Added to the runbook's. None may have a name of those.}
+        version: {type: integer, minimum: 1, description: "Of the runbook. Only an admin may name another than the latest."}
         mode: {$ref: "#/components/schemas/Mode"}
         priority: {$ref: "#/components/schemas/Priority"}
         dry_run: {type: boolean, description: "Make the reads, and stop at the first write."}
@@ -1417,7 +1527,12 @@ components:
           $ref: "#/components/schemas/Time"
         started_by: {type: string, description: The token's name.}
         resumed_from: {$ref: "#/components/schemas/WorkflowId"}
+        resume_id: {$ref: "#/components/schemas/WorkflowId", description: "Of a failed workflow, the id that its resume has or would get."}
+        runbook_version: {type: integer, description: "Absent, like labels, if it began before the upgrade to 0.3 had ended."}
+        labels: {$ref: "#/components/schemas/Labels"}
         trace_id: {type: string}
+        lock: {type: string, description: The key of its runbook's lock.}
+        skipped_for: {$ref: "#/components/schemas/WorkflowId", description: "The holder of that lock, on whose account it completed with no steps."}
         steps_from: {type: integer, description: How many steps `from` has left out. Absent if none.}
         steps:
           description: The committed steps. Only a `status` event leaves them out.
@@ -1478,6 +1593,7 @@ components:
             step: {type: string}
             attempts: {type: integer, description: "How many have failed. With 0, nothing is tried, and reason says why."}
             reason: {type: string, description: Why the last one did.}
+            checking_with: {type: string, description: "The write is not sent again: this read tool, which its `settle` names, is looking for it."}
         resolved_later:
           description: The words on doubts that a step had carried on past, whose entries never change.
           type: array
@@ -1498,22 +1614,41 @@ components:
               tool: {$ref: "#/components/schemas/Name"}
               status: {enum: [sending, in_doubt, failed]}
               error: {type: string}
+        undoing:
+          description: Set while it takes back its writes.
+          type: object
+          properties:
+            error: {type: string, description: The failure that began it. Absent if a cancel did.}
+        undone:
+          description: The undos that are settled, in the order in which they were made. Each has its step's id.
+          type: array
+          items: {$ref: "#/components/schemas/Step"}
         cancelled:
           description: Set from the cancel on, while a released write may keep the workflow from ending.
           type: object
           required: [by, at]
           properties:
+            undo: {const: true, description: "It asked for the writes to be undone, and no plain cancel has followed."}
             by: {type: string}
             at: {$ref: "#/components/schemas/Time"}
         ended_at: {$ref: "#/components/schemas/Time"}
         output: {description: Of a completed workflow.}
         error: {type: string}
         would_write: {description: "The write at which a dry run stopped, with the status `cancelled`."}
+    Lock:
+      type: object
+      required: [key, waiting, next]
+      properties:
+        key: {type: string}
+        holder: {$ref: "#/components/schemas/WorkflowId"}
+        waiting: {type: integer}
+        next: {type: array, items: {$ref: "#/components/schemas/WorkflowId"}, description: The first 100 of those that wait.}
     Waiting:
       type: object
-      required: [for, step]
+      required: [for]
       properties:
-        for: {enum: [approval, timer, hold]}
+        key: {type: string, description: "Of the lock. Any other wait has a `step`."}
+        for: {enum: [approval, signal, timer, hold, lock]}
         step: {type: string}
         message: {type: string}
         tool: {$ref: "#/components/schemas/Name"}
@@ -1525,7 +1660,7 @@ components:
       required: [step, attempt, sender_stopped, reason]
       properties:
         step: {type: string}
-        index: {type: integer, description: "Of an item of a step with `at_once`, its place in the list."}
+        index: {type: integer, description: "Of an item of a step with `at_once`, or of any item's undo, its place in the list."}
         attempt: {type: integer}
         sender_stopped: {type: boolean}
         args: {description: The arguments that this workflow sent. Lists leave them out. With shared_from they are in that workflow.}
@@ -1548,12 +1683,14 @@ components:
       required: [id, status]
       properties:
         id: {type: string}
+        index: {type: integer, description: "Of the undo of an item, its place in the list."}
         status: {enum: [completed, skipped, failed, in_doubt]}
         args: {}
         output: {description: "An approval's is {approved, by, at, comment}."}
         error: {type: string}
         shared: {const: true, description: "The reply to this read, or to one of its items, was given to another workflow's call."}
         shared_from: {$ref: "#/components/schemas/WorkflowId"}
+        settled_by: {type: string, description: "The read tool that found this write, or one of its items, after its outcome was unknown."}
         carried_on: {const: true, description: The runbook says to go on after this failure or doubt.}
         resolved:
           type: object
@@ -1575,6 +1712,11 @@ components:
                   at: {$ref: "#/components/schemas/Time"}
                   outcome: {enum: [applied, not_applied]}
                   forced: {type: boolean}
+    Cancel:
+      type: object
+      additionalProperties: false
+      properties:
+        undo: {type: boolean, default: false, description: "Also undo the applied writes that have an `undo`, last first."}
     Resolve:
       type: object
       required: [step, attempt, outcome]
@@ -1663,6 +1805,9 @@ components:
         started_at: {$ref: "#/components/schemas/Time"}
         ended_at: {$ref: "#/components/schemas/Time"}
         committed_steps: {type: integer}
+        runbook_version: {type: integer, description: "Absent, like labels, if it began before the upgrade to 0.3 had ended."}
+        labels: {$ref: "#/components/schemas/Labels"}
+        dry_run: {const: true}
         waiting: {$ref: "#/components/schemas/Waiting"}
         in_doubt: {$ref: "#/components/schemas/Doubt"}
     BulkCancel:
@@ -1673,6 +1818,7 @@ components:
         runbook: {$ref: "#/components/schemas/Name"}
         since: {$ref: "#/components/schemas/Time"}
         until: {$ref: "#/components/schemas/Time"}
+        labels: {$ref: "#/components/schemas/Labels", description: Only those that have them all.}
         restored: {type: boolean, description: Only doubts about what the cluster of a backup did.}
         workflows: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/BulkItem"}}
     BulkResolve:
@@ -1683,6 +1829,7 @@ components:
         step: {type: string}
         since: {$ref: "#/components/schemas/Time"}
         until: {$ref: "#/components/schemas/Time"}
+        labels: {$ref: "#/components/schemas/Labels", description: Only those that have them all.}
         restored: {type: boolean, description: Only doubts about what the cluster of a backup did.}
         workflows: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/BulkItem"}}
         outcome: {enum: [applied, not_applied]}
@@ -1750,6 +1897,9 @@ components:
         effect: {enum: [read, live-read, write], description: Of a tool.}
         tools: {type: array, items: {$ref: "#/components/schemas/Name"}, description: Those that a runbook calls.}
         document: {type: object, description: Left out of lists.}
+        included: {type: object, description: "By name, the runbooks that it includes, as they were when it was applied. Left out of lists."}
+        text: {type: string, description: A runbook as YAML. Its comments are not kept.}
+        oldest_version: {type: integer, description: The first that is still kept.}
     Apply:
       type: object
       required: [documents]
@@ -1798,6 +1948,7 @@ components:
             additionalProperties: false
             properties:
               match: {type: object, additionalProperties: {type: string}, description: Labels and their exact values.}
+              on_resolved: {type: string, description: "A signal step of the runbook, which gets the resolved alert."}
               runbook: {$ref: "#/components/schemas/Name"}
               input:
                 description: |
@@ -1808,6 +1959,7 @@ components:
                 additionalProperties: {type: string}
               mode: {$ref: "#/components/schemas/Mode"}
               priority: {$ref: "#/components/schemas/Priority"}
+              labels: {$ref: "#/components/schemas/Labels", description: "The workflow's labels, each with the text of the alert that fills it, such as `labels.service`."}
               prepare:
                 description: Prepares each workflow while its alert is still pending.
                 type: object
@@ -1897,6 +2049,7 @@ components:
       type: object
       required: [coordinators, runbooks, tools]
       properties:
+        silent: {type: array, items: {type: string}, description: "The coordinators that did not answer, whose counts are missing."}
         coordinators: {type: array, items: {type: string}, description: Those that answered.}
         runbooks:
           type: array
@@ -1967,6 +2120,57 @@ components:
               max_rate: {type: number, description: As declared.}
               found_concurrency: {type: number, description: As found from 429s and latency.}
               throttled: {type: array, items: {type: string}, description: Why guessing is held back now.}
+    Explanation:
+      type: object
+      required: [steps, unit, serial, parallel, speculative, brakes, sharing]
+      properties:
+        steps:
+          type: array
+          items:
+            type: object
+            required: [id, kind, reads]
+            properties:
+              id: {type: string}
+              kind: {type: string}
+              tool: {$ref: "#/components/schemas/Name"}
+              reads: {type: array, items: {type: string}}
+              after: {type: string, description: "The step that must be confirmed first, whatever is guessed."}
+              median_ms: {type: integer}
+              accuracy: {type: number}
+        unit: {enum: [ms, calls], description: Of each critical path's time.}
+        serial: {$ref: "#/components/schemas/CriticalPath"}
+        parallel: {$ref: "#/components/schemas/CriticalPath"}
+        speculative: {$ref: "#/components/schemas/CriticalPath", description: If every guess is right.}
+        unmeasured: {type: array, items: {type: string}, description: "The steps that count as one call, though they may make many."}
+        brakes: {type: array, items: {type: string}, description: What keeps it from going faster.}
+        safety: {type: array, items: {type: string}, description: "What its lock keeps apart, and what a failure would undo."}
+        advice:
+          description: Changes that would make it faster, best first.
+          type: array
+          items:
+            type: object
+            required: [kind, steps, text]
+            properties:
+              kind: {type: string}
+              steps: {type: array, items: {type: string}}
+              text: {type: string}
+              saves_ms: {type: integer}
+              saves_calls: {type: integer}
+        sharing:
+          description: The reads that so many workflows with one input would make.
+          type: object
+          properties:
+            workflows: {type: integer}
+            unshared: {type: integer}
+            now: {type: integer}
+            possible: {type: integer}
+            advice: {type: array, items: {type: string}}
+    CriticalPath:
+      type: object
+      required: [time, path]
+      properties:
+        time: {type: integer}
+        path: {type: array, items: {type: string}}
     TokenRequest:
       type: object
       required: [name, role]
@@ -2087,6 +2291,7 @@ components:
         disk_free_bytes: {type: integer}
         disk_total_bytes: {type: integer}
         store_bytes: {type: integer}
+        api: {type: string, description: The host and port of its API and console.}
         data_bytes: {type: integer, description: "All of its data directory, with the logs and snapshots."}
     Group:
       description: A shard, or the metadata group.

@@ -30,6 +30,16 @@ export function get(url, signal) {
   return answer(url, { signal });
 }
 
+/**
+ * A workflow's state without its steps, if there is such a workflow.
+ * @param {string} namespace @param {string} id @param {AbortSignal} signal @returns {Promise<Workflow | undefined>}
+ */
+export function findWorkflow(namespace, id, signal) {
+  return get(`${path(namespace, "workflows", id)}?from=${2 ** 31 - 1}`, signal).catch((error) => {
+    if (!(error instanceof Problem && error.status === 404)) throw error;
+  });
+}
+
 /** @param {string} method @param {string} url @param {object | string} [body] a string is JSON text */
 export function send(method, url, body) {
   return answer(url, { method, body: typeof body === "object" ? JSON.stringify(body) : body });

@@ -78,6 +78,10 @@ function warning({ coordinators, metadata, shards, workers, pools }) {
       leaderless > 0 ? "bad" : "warn",
       "The cluster needs attention",
       lines.map((line) => h("p", {}, line)),
+      leaderless === 0 &&
+        metadata?.leader &&
+        workers.length > 0 &&
+        h("p", {}, h("strong", {}, "Workflows still run."), " Every shard has a leader, and a worker is connected."),
     )
   );
 }
@@ -101,7 +105,14 @@ function totals({ coordinators, shards, workers }) {
 /** @param {Cluster} cluster */
 function coordinators({ coordinators }) {
   const rows = table(coordinators, ({ id }) => id, [
-    ["Node", (node) => [node.id, note([node.address, node.zone].filter(Boolean).join(", "))], "name"],
+    [
+      "Node",
+      (node) => [
+        node.id,
+        note([node.api ? `console at ${node.api}` : `links at ${node.address}`, node.zone].filter(Boolean).join(", ")),
+      ],
+      "name",
+    ],
     ["State", (node) => [badge(...STATES[node.state]), node.leaving && badge("plain", "Leaving")]],
     ["Leads", (node) => count(node.leads), "number"],
     ["Replicas", (node) => count(node.replicas), "number"],

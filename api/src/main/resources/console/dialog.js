@@ -15,10 +15,20 @@ export function ask({ title, body, verb, danger, act }) {
   const submit = h("button", danger ? "danger" : "primary", verb);
   const back = button("Go back", () => dialog.close());
 
+  /** What has been sent cannot be taken back, and its answer must be seen. @param {boolean} sending */
+  function setSending(sending) {
+    submit.disabled = sending;
+    back.disabled = sending;
+  }
+
+  /** A browser lets no page refuse a second Escape. */
+  const onclose = () => (back.disabled && dialog.isConnected ? dialog.showModal() : dialog.remove());
+
   /** @param {Event} event */
   async function onsubmit(event) {
     event.preventDefault();
-    submit.disabled = true;
+    setSending(true);
+    update(failure);
     try {
       await act();
       dialog.close();
@@ -26,14 +36,15 @@ export function ask({ title, body, verb, danger, act }) {
       const unknown = error instanceof Problem && error.passing;
       update(failure, error instanceof Error && error.message, unknown && " It may have taken effect all the same.");
     } finally {
-      submit.disabled = false;
+      setSending(false);
       refreshNow();
     }
   }
 
+  /** @type {HTMLDialogElement} */
   const dialog = h(
     "dialog",
-    { "aria-labelledby": "question", onclose: () => dialog.remove() },
+    { "aria-labelledby": "question", onclose },
     h("form", { onsubmit }, h("h2", { id: "question" }, title), body, failure, h("div", "actions", back, submit)),
   );
   document.body.append(dialog);

@@ -2,9 +2,10 @@
 
 import { get } from "./api.js";
 import { h } from "./dom.js";
+import { searchLink } from "./find-page.js";
 import { holdBanner } from "./hold-banner.js";
 import { keepCurrent } from "./live.js";
-import { sectionLink, workflowLink } from "./place.js";
+import { sectionLink } from "./place.js";
 import { signOut } from "./session.js";
 import { button } from "./widgets.js";
 
@@ -56,18 +57,18 @@ function namespacePicker({ namespace, section, signal: left }) {
 
 /** @param {string} namespace */
 function finder(namespace) {
-  const id = h("input", {
+  const text = h("input", {
     type: "search",
     required: true,
-    pattern: "\\s*[A-Za-z0-9][A-Za-z0-9._:\\-]*\\s*",
-    placeholder: "Go to workflow id",
-    "aria-label": "Go to workflow id",
+    autocapitalize: "none",
+    placeholder: "Service, label or id",
+    "aria-label": "Service, label or id",
     "aria-keyshortcuts": "/",
   });
   /** @param {Event} event */
   const onsubmit = (event) => {
     event.preventDefault();
-    location.assign(workflowLink(namespace, id.value.trim()));
+    location.assign(searchLink(namespace, text.value));
   };
-  return h("form", { role: "search", onsubmit }, id, h("kbd", {}, "/"));
+  return h("form", { role: "search", onsubmit }, text, h("kbd", {}, "/"));
 }

@@ -3,23 +3,31 @@
 import { get, path } from "./api.js";
 import { h, update } from "./dom.js";
 import { clip, count } from "./format.js";
+import { chosenLabels, labelChips } from "./labels.js";
 import { filterForm, listQuery } from "./list-filters.js";
 import { keepCurrent } from "./live.js";
-import { sectionLink, workflowLink } from "./place.js";
+import { rememberList, sectionLink, workflowLink } from "./place.js";
 import { snagFinder } from "./snags.js";
 import { needsPerson, statusBadge, took } from "./status.js";
-import { badge, card, empty, heading, link, note, table, when } from "./widgets.js";
+import { badge, card, empty, heading, link, note, startButton, table, when } from "./widgets.js";
 
 /** @param {Visit} visit */
 export function listPage(visit) {
   const results = h("div", "stack");
+  rememberList(visit);
   const withSnags = snagFinder(visit);
   const notice = keepCurrent(visit.signal, async (signal) => {
     /** @type {WorkflowPage} */
     const page = await get(`${path(visit.namespace, "workflows")}?${listQuery(visit.query)}`, signal);
     update(results, groups(visit, { ...page, workflows: withSnags(page.workflows) }));
   });
-  return [heading("Workflows"), filterForm(visit), notice, results];
+  return [
+    heading("Workflows", startButton(visit, "Start a workflow…", sectionLink(visit.namespace, "start"))),
+    filterForm(visit),
+    chosenLabels(visit),
+    notice,
+    results,
+  ];
 }
 
 /** @param {Visit} visit @param {WorkflowPage} page */
@@ -27,16 +35,19 @@ function groups({ namespace, query }, { workflows, next }) {
   if (workflows.length === 0 && !next) {
     return query.size > 0
       ? empty("No workflow fits these filters", link(sectionLink(namespace, "workflows"), "Show all workflows"))
-      : empty("No workflows yet", "Start one with ", h("code", {}, "forkline run RUNBOOK"), ". It will appear here.");
+      : empty("No workflows yet", "Start one here, or with ", h("code", {}, "forkline run RUNBOOK"), ".");
   }
   const urgent = workflows.filter(needsPerson);
   const rest = workflows.filter((workflow) => !needsPerson(workflow));
   /** @param {string} cursor */
-  const page = (cursor) => sectionLink(namespace, "workflows", { ...Object.fromEntries(query), cursor });
+  const page = (cursor) =>
+    sectionLink(namespace, "workflows", [...[...query].filter(([name]) => name !== "cursor"), ["cursor", cursor]]);
+  /** @param {Summary} workflow */
+  const name = ({ id, labels }) => [link(workflowLink(namespace, id), id), labelChips(namespace, labels, query)];
   const more = next && rest.length === 0 ? "+" : "";
   return [
-    urgent.length > 0 && urgentCard(namespace, urgent, more),
-    rest.length > 0 && restCard(namespace, rest, urgent.length > 0 ? "Others" : "Newest first"),
+    urgent.length > 0 && urgentCard(name, urgent, more),
+    rest.length > 0 && restCard(name, rest, urgent.length > 0 ? "Others" : "Newest first"),
     h(
       "nav",
       { className: "pages", "aria-label": "Pages" },
@@ -46,12 +57,12 @@ function groups({ namespace, query }, { workflows, next }) {
   ];
 }
 
-/** @param {string} namespace @param {ListedWorkflow[]} workflows @param {string} more */
-function urgentCard(namespace, workflows, more) {
+/** @param {(workflow: Summary) => Child} name @param {ListedWorkflow[]} workflows @param {string} more */
+function urgentCard(name, workflows, more) {
   const rows = table(workflows, ({ id }) => id, [
-    ["Workflow", ({ id }) => link(workflowLink(namespace, id), id), "name"],
+    ["Workflow", name, "name"],
     ["Status", statusBadge, "status"],
-    ["Runbook", ({ runbook }) => runbook, "runbook"],
+    ["Runbook", runbookOf, "runbook"],
     ["Waiting for", question, "wide"],
     ["Started", ({ started_at }) => when(started_at), "number"],
   ]);
@@ -63,12 +74,12 @@ function urgentCard(namespace, workflows, more) {
   );
 }
 
-/** @param {string} namespace @param {ListedWorkflow[]} workflows @param {string} title */
-function restCard(namespace, workflows, title) {
+/** @param {(workflow: Summary) => Child} name @param {ListedWorkflow[]} workflows @param {string} title */
+function restCard(name, workflows, title) {
   const rows = table(workflows, ({ id }) => id, [
-    ["Workflow", ({ id }) => link(workflowLink(namespace, id), id), "name"],
+    ["Workflow", name, "name"],
     ["Status", statusOrSnag, "status"],
-    ["Runbook", ({ runbook }) => runbook, "runbook"],
+    ["Runbook", runbookOf, "runbook"],
     ["Committed steps", ({ committed_steps }) => count(committed_steps), "number"],
     ["Took", took, "number"],
     ["Started", ({ started_at }) => when(started_at), "number"],
@@ -76,6 +87,11 @@ function restCard(namespace, workflows, title) {
   const section = card(title, rows);
   section.dataset.key = "rest";
   return section;
+}
+
+/** @param {Summary} workflow */
+function runbookOf({ runbook, runbook_version }) {
+  return [runbook, runbook_version !== undefined && h("span", "version", ` v${runbook_version}`)];
 }
 
 /** @param {ListedWorkflow} workflow */

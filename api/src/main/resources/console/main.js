@@ -3,13 +3,16 @@
 import { get } from "./api.js";
 import { clusterPage } from "./cluster-page.js";
 import { h } from "./dom.js";
+import { findPage } from "./find-page.js";
 import { frame } from "./frame.js";
 import { listPage } from "./list-page.js";
 import { keepCurrent } from "./live.js";
 import { here } from "./place.js";
+import { runbookPage } from "./runbook-page.js";
 import { runbooksPage } from "./runbooks-page.js";
 import { token } from "./session.js";
 import { signInPage } from "./sign-in-page.js";
+import { startPage } from "./start-page.js";
 import { toolsPage } from "./tools-page.js";
 import { empty } from "./widgets.js";
 import { workflowPage } from "./workflow-page.js";
@@ -58,7 +61,11 @@ function page(visit) {
     case "workflows":
       return visit.id ? workflowPage(visit, visit.id) : listPage(visit);
     case "runbooks":
-      return runbooksPage(visit);
+      return visit.id ? runbookPage(visit, visit.id) : runbooksPage(visit);
+    case "start":
+      return startPage(visit);
+    case "find":
+      return findPage(visit);
     case "tools":
       return toolsPage(visit);
     case "cluster":
@@ -72,7 +79,7 @@ addEventListener("session", (event) => start(event instanceof CustomEvent ? even
 // Signing out in one tab signs out all that share the token.
 addEventListener("storage", () => token() || start());
 addEventListener("keydown", (event) => {
-  if (event.key !== "/" || document.querySelector("dialog, input:focus")) return;
+  if (event.key !== "/" || document.querySelector("dialog, :is(input, textarea, select):focus")) return;
   event.preventDefault();
   document.querySelector("input")?.focus();
 });

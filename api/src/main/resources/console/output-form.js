@@ -2,6 +2,7 @@
 
 import { h } from "./dom.js";
 import { clip } from "./format.js";
+import { parseTyped } from "./json.js";
 import { field } from "./widgets.js";
 
 /**
@@ -28,7 +29,7 @@ export function outputForm(own, ofSharers) {
   ];
   /** The text goes as it was typed, because parsing rounds large integers. */
   function read() {
-    const output = JSON.parse(text.value);
+    const output = parseTyped(text.value, "The output");
     const missing = needed.filter((pointer) => lacks(output, keys(pointer)));
     if (missing.length > 0 && !anyway.checked) throw new Error(`Give a value for ${names(missing)}.`);
     return text.value;

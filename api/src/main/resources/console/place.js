@@ -13,13 +13,35 @@ export function here(home) {
   };
 }
 
-/** @param {string} namespace @param {string} section @param {Record<string, string>} [query] */
+/** @param {string} namespace @param {string} section @param {Record<string, string> | string[][]} [query] */
 export function sectionLink(namespace, section, query = {}) {
-  const given = String(new URLSearchParams(Object.entries(query).filter(([, value]) => value)));
+  const given = String(new URLSearchParams([...new URLSearchParams(query)].filter(([, value]) => value)));
   return `#/${namespace}/${section}${given && `?${given}`}`;
 }
 
 /** @param {string} namespace @param {string} id */
 export function workflowLink(namespace, id) {
   return `#/${namespace}/workflows/${encodeURIComponent(id)}`;
+}
+
+/** @param {string} namespace @param {string} name @param {number} [version] */
+export function runbookLink(namespace, name, version) {
+  return sectionLink(namespace, `runbooks/${name}`, { version: String(version ?? "") });
+}
+
+/** @param {string} namespace @param {string} runbook @param {{version?: string, like?: string}} [query] */
+export function startLink(namespace, runbook, query) {
+  return sectionLink(namespace, `start/${runbook}`, query);
+}
+
+/** @param {Place} list */
+export function rememberList({ namespace, query }) {
+  sessionStorage.setItem(`list/${namespace}`, String(query));
+}
+
+/** The list, with the filters that this tab saw last. @param {string} namespace */
+export function lastList(namespace) {
+  return sectionLink(namespace, "workflows", [
+    ...new URLSearchParams(sessionStorage.getItem(`list/${namespace}`) ?? ""),
+  ]);
 }

@@ -1,5 +1,6 @@
 // Pools, each with its workers.
 
+import { plural } from "./format.js";
 import { badge, card, note, table } from "./widgets.js";
 
 /** Those with no worker come first, since their calls wait. @param {Pool[]} pools */
@@ -7,7 +8,18 @@ export function poolsCard(pools) {
   const sorted = pools.toSorted((one, other) => Math.sign(one.workers.length) - Math.sign(other.workers.length));
   const rows = table(sorted, ({ namespace, name }) => `${namespace}/${name}`, [
     ["Pool", ({ namespace, name }) => [name, note(namespace)], "name"],
-    ["Workers", ({ workers }) => (workers.length > 0 ? workers.map(label).join(", ") : badge("bad", "None")), "wide"],
+    [
+      "State",
+      ({ workers }) =>
+        workers.length > 0 ? badge("good", plural(workers.length, "worker")) : badge("bad", "No worker"),
+      "status",
+    ],
+    [
+      "Workers",
+      ({ workers }) =>
+        workers.map(label).join(", ") || "Its tools' calls wait, and then fail. Start a worker with the pool's token.",
+      "wide",
+    ],
   ]);
   return pools.length > 0 && card("Pools", rows);
 }

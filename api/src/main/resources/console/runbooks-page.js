@@ -3,8 +3,8 @@
 import { controlBadges, guessingButton, holdButton } from "./controls.js";
 import { h } from "./dom.js";
 import { count, duration, percent } from "./format.js";
-import { sectionLink } from "./place.js";
-import { statisticsPage, waste } from "./statistics.js";
+import { runbookLink } from "./place.js";
+import { accuracy, statisticsPage, waste } from "./statistics.js";
 import { link, note, table } from "./widgets.js";
 
 /** @param {Visit} visit */
@@ -20,7 +20,7 @@ export function runbooksPage(visit) {
       [
         "Runbook",
         ({ name }) => [
-          link(sectionLink(visit.namespace, "workflows", { runbook: name }), name),
+          link(runbookLink(visit.namespace, name), name),
           note(`version ${count(definitions.get(name)?.version)}`),
         ],
         "name",
@@ -35,7 +35,16 @@ export function runbooksPage(visit) {
         "number",
       ],
       ["By guessing", (row) => duration(row.saved_by_guessing_ms), "number"],
-      ["Accuracy", (row) => percent(row.accuracy), "number"],
+      [
+        "Accuracy",
+        (row) =>
+          accuracy(
+            row.accuracy,
+            row.steps.reduce((sum, { results }) => sum + results, 0),
+            "result",
+          ),
+        "number",
+      ],
       ["Waste", waste, "number"],
       ["Throttled or held", (row) => [controlBadges(controls, level(row)), reasons(row)], "wide reasons"],
       [

@@ -1,11 +1,13 @@
 // What a workflow is waiting for, and what to do about it.
 
-import { h } from "./dom.js";
+import { get, path } from "./api.js";
+import { h, update } from "./dom.js";
 import { clip, dateAndClock } from "./format.js";
 import { lastWrites, openGroup } from "./members.js";
 import { payload } from "./payload.js";
 import { sectionLink, workflowLink } from "./place.js";
 import { may } from "./session.js";
+import { statusBadge } from "./status.js";
 import { callout, factList, link, note, when } from "./widgets.js";
 import {
   decisionButtons,
@@ -19,12 +21,30 @@ import {
 
 /** @param {Visit} visit @param {Workflow} workflow @returns {Child} */
 export function situation(visit, workflow) {
+<<<<<<< HEAD
   return [
     workflow.ended_at ? lastWrites(workflow) : openGroup(workflow),
     standing(visit, workflow),
     (workflow.carried_doubts ?? []).map((each) => doubt(visit, workflow, each)),
     (workflow.undelivered_notices ?? []).map(undelivered),
   ];
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  return [standing(visit, workflow), (workflow.undelivered_notices ?? []).map(undelivered)];
+=======
+  return [undoing(workflow), standing(visit, workflow), (workflow.undelivered_notices ?? []).map(undelivered)];
+}
+
+/** @param {Workflow} workflow */
+function undoing({ undoing }) {
+  return (
+    undoing &&
+    callout(
+      "warn",
+      "It is undoing its writes, last first",
+      undoing.error && h("blockquote", { tabIndex: 0 }, undoing.error),
+    )
+  );
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 }
 
 /** @param {UndeliveredNotice} notice */
@@ -41,9 +61,19 @@ function undelivered({ tool, status, error }) {
 /** @param {Visit} visit @param {Workflow} workflow @returns {Child} */
 function standing(visit, workflow) {
   const { status, waiting, in_doubt, retrying, cancelled, next_step: next } = workflow;
-  if (in_doubt) return (workflow.doubts ?? [in_doubt]).map((each) => doubt(visit, workflow, each));
+  if (in_doubt) return doubts(visit, workflow, workflow.doubts ?? [in_doubt]);
   if (waiting) return wait(visit, workflow, waiting);
+  if (workflow.successor) return resumed(workflow, workflow.successor);
   if (status === "failed") return failure(visit, workflow);
+  if (workflow.skipped_for)
+    return callout(
+      "plain",
+      "It was skipped",
+      p(
+        link(workflowLink(visit.namespace, workflow.skipped_for), workflow.skipped_for),
+        ` held the lock “${workflow.lock}”.`,
+      ),
+    );
   if (workflow.would_write)
     return callout("plain", "The dry run stopped at its first write", p("Its reads were real, and no write was sent."));
   if (next?.blocked_by === "no_worker") {
@@ -56,12 +86,25 @@ function standing(visit, workflow) {
       ),
     );
   }
-  if (cancelled) {
+  if (cancelled && !(workflow.undoing && cancelled.undo)) {
     const rest =
       status === "cancelled"
-        ? "Its committed writes stay in effect."
+        ? `Its committed writes stay in effect${workflow.undone?.length ? ", but for those that were undone" : ""}.`
         : "It ends once the write that was already released is settled.";
-    return callout("plain", `Cancelled by ${cancelled.by}`, p(`${dateAndClock(cancelled.at)}. ${rest}`));
+    return callout(
+      "plain",
+      `Cancelled by ${cancelled.by}`,
+      p(`${dateAndClock(cancelled.at)}. ${rest}`),
+      workflow.error && h("blockquote", { tabIndex: 0 }, workflow.error),
+    );
+  }
+  if (retrying?.checking_with) {
+    return callout(
+      "warn",
+      `Looking for the write of step “${retrying.step}”`,
+      h("blockquote", { tabIndex: 0 }, retrying.reason),
+      p(`It is not sent again. If “${retrying.checking_with}” does not find it in time, it goes in doubt.`),
+    );
   }
   if (retrying?.attempts === 0) {
     return callout("warn", "The workflow cannot go on", h("blockquote", { tabIndex: 0 }, retrying.reason));
@@ -92,6 +135,35 @@ function standing(visit, workflow) {
       p("If it seems stuck, look at the ", tools, "."),
     )
   );
+}
+
+/**
+ * Each box has a key, so that a button never comes to stand for another write while it has the focus.
+ * @param {Visit} visit @param {Workflow} workflow @param {Doubt[]} all
+ */
+function doubts(visit, workflow, all) {
+  return [
+    all.length > 1 && p(h("strong", {}, `${all.length} writes are in doubt.`), " Each needs its own answer."),
+    all.map((each) => h("div", { "data-key": nameOf(each) }, doubt(visit, workflow, each))),
+  ];
+}
+
+/** It is asked for once, and left out if that fails. @param {Visit} visit @param {string} key */
+function holder({ namespace, signal }, key) {
+  const line = p();
+  get(`${path(namespace, "locks")}?${new URLSearchParams({ key })}`, signal).then(
+    ({ holder, waiting }) =>
+      update(
+        line,
+        holder && [
+          "When this page last looked, ",
+          link(workflowLink(namespace, holder), holder),
+          ` held it, with ${waiting} waiting.`,
+        ],
+      ),
+    () => {},
+  );
+  return line;
 }
 
 /** What has left before a held write. @param {NextStep} [next] */
@@ -138,6 +210,21 @@ function wait(visit, workflow, waiting) {
         p(
           sentSoFar(workflow.next_step),
           `The next write to “${waiting.tool}” goes out once an admin releases the hold, at the top of this page. To drop what is left, cancel the workflow.`,
+        ),
+      );
+    case "lock":
+      return callout("busy", `It is waiting for the lock “${waiting.key}”`, holder(visit, waiting.key ?? ""));
+    case "signal":
+      return callout(
+        "busy",
+        `Step “${step}” is waiting for its signal`,
+        p(
+          "Another system sends it. To do so by hand, run ",
+          h("code", {}, `forkline signal ${workflow.id} ${step} JSON -n ${visit.namespace}`),
+          ". ",
+          deadline
+            ? ["If none comes, the workflow fails at its deadline, ", when(deadline), "."]
+            : until && ["If none comes, the step fails ", when(until), `. ${UNLESS_IT_CARRIES_ON}`],
         ),
       );
     case "timer":
@@ -239,6 +326,7 @@ function failure(visit, workflow) {
     "bad",
     failed ? `${all.length > 1 ? "Steps" : "Step"} ${names} failed` : "The workflow failed",
     h("blockquote", { tabIndex: 0 }, workflow.error),
+<<<<<<< HEAD
     workflow.resume
       ? p("It has been resumed as ", link(workflowLink(visit.namespace, workflow.resume), workflow.resume), ".")
       : [
@@ -249,6 +337,43 @@ function failure(visit, workflow) {
           ),
           actions(visit, "run", [resumeButton(visit, workflow)]),
         ],
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    p(
+      failed?.args
+        ? "Once the cause is fixed, resume it. The steps before the failure are not run again, and it keeps this version of the runbook."
+        : "A resume keeps this version of the runbook and the committed outputs. It helps if time ran out or an approval was refused. If the runbook ended it, or an expression failed, it would fail again: start a new workflow.",
+    ),
+    actions(visit, "run", [resumeButton(visit, workflow)]),
+=======
+    workflow.undone?.length
+      ? p("It had writes to undo, so it cannot be resumed. Start a new workflow.")
+      : [
+          p(
+            failed?.args
+              ? "Once the cause is fixed, resume it. The steps before the failure are not run again, and it keeps this version of the runbook."
+              : "A resume keeps this version of the runbook and the committed outputs. It helps if time ran out or an approval was refused. If the runbook ended it, or an expression failed, it would fail again: start a new workflow.",
+          ),
+          actions(visit, "run", [resumeButton(visit, workflow)]),
+        ],
+  );
+}
+
+/** @param {Workflow} workflow @param {Workflow} successor */
+function resumed({ error }, successor) {
+  const { namespace, id, started_by, started_at } = successor;
+  return callout(
+    "plain",
+    "It failed, and was resumed",
+    h("blockquote", { tabIndex: 0 }, error),
+    p(
+      `${started_by} resumed it `,
+      when(started_at),
+      " as ",
+      link(workflowLink(namespace, id), id),
+      " ",
+      statusBadge(successor),
+    ),
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   );
 }
 

@@ -3,9 +3,9 @@
 import { get, path } from "./api.js";
 import { headingControls } from "./controls.js";
 import { h, update } from "./dom.js";
-import { count, duration, NONE, percent } from "./format.js";
+import { count, duration, NONE, percent, plural } from "./format.js";
 import { keepCurrent } from "./live.js";
-import { empty, figure, heading, note } from "./widgets.js";
+import { callout, empty, figure, heading, note } from "./widgets.js";
 
 /**
  * @param {Visit} visit
@@ -28,6 +28,7 @@ export function statisticsPage(visit, kind, title, rows) {
     }
     update(
       body,
+      missingCounts(statistics),
       totals(statistics[kind]),
       h("section", "card", rows(statistics, controls, definitions)),
       note(
@@ -62,4 +63,27 @@ function totals(rows) {
 /** @param {Figures} row */
 export function waste({ waste, wasted_calls }) {
   return waste === undefined ? NONE : [waste.toFixed(2), note(`${count(wasted_calls)} discarded`)];
+}
+
+/** A share, with how much it rests on. @param {number | undefined} share @param {number | undefined} seen @param {string} noun */
+export function accuracy(share, seen, noun) {
+  return share === undefined ? NONE : [percent(share), seen !== undefined && note(`from ${plural(seen, noun)}`)];
+}
+
+/** @param {Statistics} statistics */
+export function missingCounts({ silent = [] }) {
+  return h(
+    "div",
+    "notice",
+    silent.length > 0 &&
+      callout(
+        "warn",
+        "These totals are too low",
+        h(
+          "p",
+          {},
+          `They lack the counts of ${silent.join(", ")}, which did not answer. A coordinator that restarts counts from zero.`,
+        ),
+      ),
+  );
 }

@@ -14,15 +14,18 @@ export const STATUSES = {
   skipped: ["plain", "Skipped"],
 };
 
-/** @param {{status: Status | StepStatus, waiting?: Waiting}} subject */
-export function statusBadge({ status, waiting }) {
+/** @param {{status: Status | StepStatus, waiting?: Waiting, dry_run?: true, cancelled?: object}} subject */
+export function statusBadge({ status, waiting, dry_run, cancelled }) {
+  if (dry_run && status === "cancelled" && !cancelled) return badge("plain", "Dry run");
+  if (dry_run && status === "completed") return badge("plain", "Dry run, no write");
+  if (waiting?.for === "lock") return badge("busy", "Waits for a lock");
   if (waiting?.for === "approval") return badge("warn", "Needs approval");
   return waiting?.for === "hold" ? badge("warn", "Write held") : badge(...STATUSES[status]);
 }
 
 /** @param {Summary} workflow */
 export function needsPerson({ in_doubt, waiting }) {
-  return Boolean(in_doubt || (waiting && waiting.for !== "timer"));
+  return Boolean(in_doubt || (waiting && ["approval", "hold"].includes(waiting.for)));
 }
 
 /** @param {Summary} workflow */

@@ -17,9 +17,10 @@ export function stepEntry(namespace, step, late = []) {
   const summary = h(
     "summary",
     {},
-    h("strong", {}, step.id),
+    h("strong", {}, step.index === undefined ? step.id : `${step.id}[${step.index}]`),
     h("code", {}, clip(step.error ?? step.output ?? "", 120)),
     (step.resolved || late.length > 0) && badge("warn", "Resolved"),
+    step.settled_by && badge("plain", `Found by ${step.settled_by}`),
     step.shared_from && badge("plain", "Shared"),
     step.carried_on && badge("warn", "Carried on"),
     settled ? badge("plain", settled === "applied" ? "Applied" : "Not applied") : statusBadge(step),

@@ -117,7 +117,8 @@ function waste(calls) {
 }
 
 /** @param {DiscardedCall} call */
-function cause({ refuted_by, prepared }) {
+function cause({ refuted_by, prepared, kind }) {
+  if (kind !== undefined) return ` (${kind})`;
   if (refuted_by !== undefined) return ` (refuted by ${refuted_by})`;
   return prepared ? " (prepared)" : "";
 }

@@ -3,10 +3,10 @@
 import { get } from "./api.js";
 import { controlBadges, guessingButton, holdButton } from "./controls.js";
 import { h, update } from "./dom.js";
-import { count, duration, percent } from "./format.js";
+import { count, duration } from "./format.js";
 import { keepCurrent } from "./live.js";
 import { poolsCard } from "./pools.js";
-import { statisticsPage, waste } from "./statistics.js";
+import { accuracy, statisticsPage, waste } from "./statistics.js";
 import { note, table } from "./widgets.js";
 
 /** @param {Visit} visit */
@@ -38,7 +38,7 @@ function figures(visit) {
         "number",
       ],
       ["Time saved", (row) => duration(row.saved_ms), "number"],
-      ["Accuracy", (row) => percent(row.accuracy), "number"],
+      ["Accuracy", (row) => accuracy(row.accuracy, row.speculative_calls, "early call"), "number"],
       ["Waste", waste, "number"],
       [
         "Open",

@@ -2,6 +2,7 @@
 
 /** A user's value, as the JSON text that the API sent. */
 type Payload = string;
+type Labels = Record<string, string>;
 type Role = "read" | "run" | "approve" | "admin";
 type Status = "running" | "waiting" | "in_doubt" | "completed" | "failed" | "cancelled";
 type StepStatus = "completed" | "skipped" | "failed" | "in_doubt";
@@ -27,7 +28,9 @@ interface Visit extends Place {
 }
 
 interface Waiting {
-  for: "approval" | "timer" | "hold";
+  /** Of a lock, which has no step. */
+  key?: string;
+  for: "approval" | "signal" | "timer" | "hold" | "lock";
   step: string;
   message?: string;
   tool?: string;
@@ -73,6 +76,9 @@ interface UndeliveredNotice {
   error?: string;
 }
 interface Summary {
+  runbook_version?: number;
+  labels?: Labels;
+  dry_run?: true;
   id: string;
   runbook: string;
   status: Status;
@@ -99,6 +105,7 @@ interface Workflow extends Summary {
   namespace: string;
   next_step?: NextStep;
   doubts?: Doubt[];
+<<<<<<< HEAD
   carried_doubts?: Doubt[];
   members?: Member[];
   /** Added by the page: the id of its resume, or null if it is known to have none. */
@@ -106,17 +113,28 @@ interface Workflow extends Summary {
   /** That of the next step's tool. Added by the console. */
   pool?: string;
   retrying?: { step: string; attempts: number; reason: string };
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  retrying?: { step: string; attempts: number; reason: string };
+=======
+  retrying?: { step: string; attempts: number; reason: string; checking_with?: string };
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   mode: string;
   started_by: string;
   input: Payload;
   steps?: Step[];
   priority?: string;
-  dry_run?: true;
   resumed_from?: string;
+  resume_id?: string;
+  /** Its resume. Added by the console. */
+  successor?: Workflow;
   trace_id?: string;
   resolved_later?: LateResolution[];
   undelivered_notices?: UndeliveredNotice[];
-  cancelled?: { by: string; at: string };
+  cancelled?: { by: string; at: string; undo?: true };
+  undoing?: { error?: string };
+  lock?: string;
+  skipped_for?: string;
+  undone?: Step[];
   output?: Payload;
   error?: string;
   would_write?: Payload;
@@ -130,12 +148,14 @@ interface Resolution {
 }
 
 interface Step {
+  index?: number;
   id: string;
   status: StepStatus;
   args?: Payload;
   output?: Payload;
   error?: string;
   shared_from?: string;
+  settled_by?: string;
   carried_on?: true;
   resolved?: Resolution & { items?: Resolution[] };
 }
@@ -186,6 +206,7 @@ interface DiscardedCall {
   replied_at_ms?: number;
   prepared: boolean;
   refuted_by?: string;
+  kind?: "scout" | "hint";
 }
 
 interface Level {
@@ -205,7 +226,36 @@ interface Controls {
   holds: Control[];
   guessing: Control[];
 }
+interface RunbookText extends Definition {
+  text: string;
+  oldest_version: number;
+}
+interface ExplainedStep {
+  id: string;
+  kind: string;
+  tool?: string;
+  reads: string[];
+  median_ms?: number;
+  accuracy?: number;
+}
+interface CriticalPath {
+  time: number;
+}
+interface Explanation {
+  steps: ExplainedStep[];
+  unit: "ms" | "calls";
+  serial: CriticalPath;
+  parallel: CriticalPath;
+  speculative: CriticalPath;
+  advice: { text: string; saves_ms?: number; saves_calls?: number }[];
+  safety: string[];
+  brakes: string[];
+  sharing: { advice: string[] };
+}
 interface Definition {
+  changed_at: string;
+  changed_by: string;
+  document?: Payload;
   name: string;
   version: number;
   effect?: string;
@@ -222,11 +272,13 @@ interface Figures {
   accuracy?: number;
 }
 interface RunbookFigures extends Figures {
+  steps: { id: string; results: number }[];
   completed: number;
   failed: number;
   serial_ms: number;
 }
 interface ToolFigures extends Figures {
+  speculative_calls?: number;
   tool_ms: number;
   open_calls?: number;
   queued_calls?: number;
@@ -238,6 +290,7 @@ interface ToolFigures extends Figures {
 }
 interface Statistics {
   coordinators: string[];
+  silent?: string[];
   runbooks: RunbookFigures[];
   tools: ToolFigures[];
 }
@@ -246,6 +299,7 @@ interface Coordinator {
   id: string;
   zone: string;
   address: string;
+  api?: string;
   state: "ready" | "not_ready" | "unreachable";
   leaving: boolean;
   waiting_for?: string;

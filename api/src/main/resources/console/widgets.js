@@ -64,6 +64,15 @@ export function button(label, onclick, className) {
   return h("button", { type: "button", className, onclick }, label);
 }
 
+/** Leads to the form that starts a workflow, for those who may. @param {Visit} visit @param {string} label @param {string} href */
+export function startButton({ caller }, label, href, className = "primary") {
+  return needing(
+    caller,
+    "run",
+    button(label, () => location.assign(href), className),
+  );
+}
+
 /** Disables a button that the caller's role does not allow. @param {Caller} caller @param {Role} role @param {HTMLButtonElement} control */
 export function needing(caller, role, control) {
   if (!may(caller, role)) Object.assign(control, { disabled: true, title: `Needs the role ${role}` });

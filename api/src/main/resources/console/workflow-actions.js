@@ -74,9 +74,21 @@ export function resolveButtons(visit, workflow, doubt) {
         h(
           "p",
           {},
+<<<<<<< HEAD
           workflow.ended_at || carried
             ? `It is not sent again. This workflow has ${carried ? "carried on" : "ended"}, so only others that share its key read this output.`
             : `It is not sent again. Later steps read this as ${whose}${write.shared_key || shared_from ? ", in every workflow that shares its key." : "."}`,
+||||||| 60528240 (Set the unreleased features and speed work aside)
+          workflow.ended_at
+            ? "It is not sent again. This workflow has ended, so only others that share its key read this output."
+            : `It is not sent again. Later steps read this as ${whose}${write.shared_key || shared_from ? ", in every workflow that shares its key." : "."}`,
+=======
+          workflow.ended_at
+            ? "It is not sent again. This workflow has ended, so only others that share its key read this output."
+            : workflow.undoing
+              ? "It is not sent again, and nothing reads its output."
+              : `It is not sent again. Later steps read this as ${whose}${write.shared_key || shared_from ? ", in every workflow that shares its key." : "."}`,
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         ),
         output.body,
       ],
@@ -91,7 +103,13 @@ export function resolveButtons(visit, workflow, doubt) {
   function notApplied() {
     const force = h("input", { type: "checkbox" });
     const rest = h("input", { type: "checkbox" });
+<<<<<<< HEAD
     const hasRest = restored && !carried && !shared_from && !workflow.ended_at && !workflow.cancelled;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    const hasRest = restored && !shared_from && !workflow.ended_at && !workflow.cancelled;
+=======
+    const hasRest = restored && !shared_from && !workflow.ended_at && (!workflow.cancelled || workflow.cancelled.undo);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     const verb = halted ? "Record as not applied" : "Send again";
     ask({
       title: halted ? `Record the write of ${name} as not applied?` : `Send the write of ${name} again?`,
@@ -118,8 +136,23 @@ export function resolveButtons(visit, workflow, doubt) {
           force: force.checked,
           send_rest: rest.checked || undefined,
         });
+<<<<<<< HEAD
         const stop = !halted && !shared_from && !workflow.ended_at && (whyStopped(after) || whyStopped(before));
         if (stop) throw new Error(`It is recorded as not applied, but not sent again: ${stop}.`);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+        if (!halted && !shared_from && !workflow.ended_at && (after.cancelled || after.status === "failed"))
+          throw new Error(
+            `It is recorded as not applied, but not sent again: ${after.cancelled ? `${after.cancelled.by} has cancelled the workflow` : after.error}.`,
+          );
+=======
+        const stopped = workflow.undoing
+          ? after.cancelled && !after.cancelled.undo
+          : after.cancelled || after.status === "failed";
+        if (!halted && !shared_from && !workflow.ended_at && stopped)
+          throw new Error(
+            `It is recorded as not applied, but not sent again: ${after.cancelled ? `${after.cancelled.by} has cancelled the workflow` : after.error}.`,
+          );
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       },
     });
   }
@@ -127,6 +160,7 @@ export function resolveButtons(visit, workflow, doubt) {
   return [button("It took effect…", applied), button("It did not…", notApplied)];
 }
 
+<<<<<<< HEAD
 /** Why it sends nothing more, if that is so. @param {Workflow} workflow */
 function whyStopped({ cancelled, status, error, in_doubt }) {
   if (cancelled) return `${cancelled.by} has cancelled the workflow`;
@@ -141,6 +175,23 @@ function whyUnsent({ ended_at, cancelled }, carried) {
       : cancelled
         ? "The workflow then ends as cancelled."
         : "The workflow's deadline has passed, so it then fails. A resume makes the write.";
+||||||| 60528240 (Set the unreleased features and speed work aside)
+/** @param {Workflow} workflow one whose write in doubt is halted */
+function whyUnsent({ ended_at, cancelled }) {
+  const own = ended_at
+    ? "This workflow has ended. To make the write, start a new one."
+    : cancelled
+      ? "The workflow then ends as cancelled."
+      : "The workflow's deadline has passed, so it then fails. A resume makes the write.";
+=======
+/** @param {Workflow} workflow one whose write in doubt is halted */
+function whyUnsent({ ended_at, cancelled }) {
+  const own = ended_at
+    ? "This workflow has ended. To make the write, start a new one."
+    : cancelled
+      ? "The workflow then ends as cancelled."
+      : "The workflow's deadline has passed, so it then fails. A resume makes the write, unless others were undone.";
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   return `That is only recorded, and this workflow sends nothing. ${own} If it has a shared key, the next workflow that wants that sends its own write.`;
 }
 
@@ -161,17 +212,19 @@ export function resumeButton(visit, workflow) {
 
 /** @param {Visit} visit @param {Workflow} workflow @param {(answer: Workflow) => void} onCancelled */
 export function cancelButton(visit, workflow, onCancelled) {
-  if (workflow.ended_at || workflow.cancelled) return null;
+  if (workflow.ended_at || (workflow.cancelled && !workflow.cancelled.undo)) return null;
+  const undo = h("input", { type: "checkbox" });
   const question = {
     title: `Cancel ${workflow.id}?`,
-    body: h(
-      "p",
-      {},
-      "No further write is released. One that is already on its way is not called back. This cannot be undone.",
-    ),
+    body: [
+      h("p", {}, "No further write is released. One that is already on its way is not called back. A cancel is final."),
+      workflow.undone
+        ? h("p", {}, "It stops the undoing too, so the writes that are left stay in effect.")
+        : h("label", "choice", undo, "Also undo its writes, as far as its runbook says how"),
+    ],
     verb: "Cancel workflow",
     danger: true,
-    act: () => post(visit, workflow, "cancel").then(onCancelled),
+    act: () => post(visit, workflow, "cancel", { undo: undo.checked }).then(onCancelled),
   };
   return needing(
     visit.caller,

@@ -1,16 +1,17 @@
 // One workflow, followed live. The API sends committed steps only, so no guess can reach this page.
 
-import { events, get, path } from "./api.js";
+import { events, findWorkflow, get, path } from "./api.js";
 import { h, update } from "./dom.js";
 import { dateAndClock } from "./format.js";
+import { labelChips } from "./labels.js";
 import { keepCurrent, refreshNow } from "./live.js";
 import { payload } from "./payload.js";
-import { sectionLink, workflowLink } from "./place.js";
+import { lastList, runbookLink, startLink, workflowLink } from "./place.js";
 import { situation } from "./situation.js";
 import { statusBadge } from "./status.js";
 import { stepEntry } from "./step.js";
 import { timelineCard } from "./timeline.js";
-import { card, factList, heading, link } from "./widgets.js";
+import { card, factList, heading, link, startButton } from "./widgets.js";
 import { cancelButton } from "./workflow-actions.js";
 
 /** About two minutes, in which the first attempt at its notice ends. */
@@ -25,8 +26,15 @@ export function workflowPage(visit, id) {
   const advice = h("div", { className: "notice", "aria-live": "polite" });
   const timeline = h("div", "notice");
   const steps = h("ol", "steps");
+  const undos = h("ol", "steps");
+  const undone = h("div", { hidden: true }, card("Undos", undos));
   const values = h("div", "stack");
-  const body = h("div", { className: "columns", hidden: true }, card("Committed steps", steps), values);
+  const body = h(
+    "div",
+    { className: "columns", hidden: true },
+    h("div", "stack", card("Committed steps", steps), undone),
+    values,
+  );
   /** How many steps the timeline was drawn for. */
   let timed = -1;
   /** How often in a row it has looked at an ended workflow, and found nothing open. */
@@ -36,6 +44,7 @@ export function workflowPage(visit, id) {
   /** The committed steps, each with the number of late resolutions that its entry shows. @type {{step: Step, late: number}[]} */
   const drawn = [];
 
+<<<<<<< HEAD
   /** The pool of each tool that has had no worker. @type {Map<string | undefined, string | undefined>} */
   const pools = new Map();
 
@@ -43,14 +52,34 @@ export function workflowPage(visit, id) {
   let resume;
   const advise = () =>
     update(advice, state && situation(visit, { ...state, resume, pool: pools.get(state.next_step?.tool) }));
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  const advise = () => update(advice, state && situation(visit, state));
+=======
+  /** @type {Workflow | undefined} */
+  let successor;
+
+  const advise = () => update(advice, state && situation(visit, { ...state, successor }));
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
   /** @param {Workflow} workflow */
   function show(workflow) {
-    update(top, heading(id, statusBadge(workflow), cancelButton(visit, workflow, showCancel)), facts(workflow));
+    const again =
+      workflow.ended_at &&
+      startButton(visit, "Start another…", startLink(visit.namespace, workflow.runbook, { like: id }), "");
+    update(
+      top,
+      heading(id, statusBadge(workflow), cancelButton(visit, workflow, showCancel), again),
+      facts(workflow),
+      labelChips(visit.namespace, workflow.labels),
+    );
     if (!state) begin(workflow);
     if (!state?.ended_at) showResult(workflow);
     state = workflow;
     drawSteps();
+    undos.append(
+      ...(workflow.undone ?? []).slice(undos.childElementCount).map((undo) => stepEntry(visit.namespace, undo)),
+    );
+    undone.hidden = undos.childElementCount === 0;
   }
 
   /** @param {Workflow} workflow */
@@ -114,6 +143,7 @@ export function workflowPage(visit, id) {
     return times.discarded ? "ended" : undefined;
   });
 
+<<<<<<< HEAD
   keepCurrent(visit.signal, async (signal) => {
     if (state?.next_step?.blocked_by !== "no_worker") return state?.ended_at ? "ended" : undefined;
     const { tool } = state.next_step;
@@ -130,6 +160,26 @@ export function workflowPage(visit, id) {
     timeline,
     body,
   ];
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  return [
+    h("nav", "crumbs", link(sectionLink(visit.namespace, "workflows"), "← Workflows")),
+    top,
+    notice,
+    advice,
+    timeline,
+    body,
+  ];
+=======
+  keepCurrent(visit.signal, async (signal) => {
+    if (!state?.resume_id) return state?.ended_at ? "ended" : undefined;
+    const next = await findWorkflow(visit.namespace, state.resume_id, signal);
+    successor = next?.resumed_from === id ? next : undefined;
+    advise();
+    return next?.ended_at ? "ended" : undefined;
+  });
+
+  return [h("nav", "crumbs", link(lastList(visit.namespace), "← Workflows")), top, notice, advice, timeline, body];
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 }
 
 /**
@@ -151,9 +201,20 @@ function isSettled(workflow) {
 }
 
 /** @param {Workflow} workflow */
-function facts({ namespace, runbook, mode, priority, dry_run, started_at, started_by, resumed_from, trace_id }) {
+function facts({
+  namespace,
+  runbook,
+  runbook_version: version,
+  mode,
+  priority,
+  dry_run,
+  started_at,
+  started_by,
+  resumed_from,
+  trace_id,
+}) {
   return factList({
-    Runbook: link(sectionLink(namespace, "workflows", { runbook }), runbook),
+    Runbook: link(runbookLink(namespace, runbook, version), version ? `${runbook}, version ${version}` : runbook),
     Mode: dry_run ? `${mode}, dry run` : mode,
     Priority: priority,
     Started: `${dateAndClock(started_at)} by ${started_by}`,

@@ -10,6 +10,7 @@ import static dev.forkline.api.http.RouteAccess.CLUSTER_READ;
 import static dev.forkline.api.http.RouteAccess.NONE;
 import static dev.forkline.api.http.RouteAccess.READ;
 import static dev.forkline.api.http.RouteAccess.RUN;
+import static dev.forkline.api.http.RouteAccess.SIGNAL;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
@@ -35,6 +36,8 @@ import dev.forkline.api.observe.Metrics;
 import dev.forkline.api.observe.Statistics;
 import dev.forkline.api.workflows.BulkRoutes;
 import dev.forkline.api.workflows.ListingRoutes;
+import dev.forkline.api.workflows.LockRoutes;
+import dev.forkline.api.workflows.SignalRoutes;
 import dev.forkline.api.workflows.WorkflowEvents;
 import dev.forkline.api.workflows.WorkflowRoutes;
 import dev.forkline.coordinator.catalog.Level;
@@ -51,7 +54,7 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
   private static final String CLUSTER = "/v1/cluster";
   private static final String[] PAGE = {"limit", "cursor"};
   private static final String[] LISTING = {
-    "status", "runbook", "since", "until", "limit", "cursor"
+    "status", "waiting_for", "runbook", "label", "since", "until", "limit", "cursor"
   };
 
   List<Route> all() {
@@ -81,12 +84,14 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
         Route.of(POST, WORKFLOW + "/cancel", RUN, WorkflowRoutes::cancel),
         Route.of(POST, WORKFLOW + "/resume", RUN, WorkflowRoutes::resume),
         Route.of(POST, WORKFLOW + "/resolve", APPROVE, WorkflowRoutes::resolve).withLargeBody(),
+        Route.of(POST, WORKFLOW + "/signals/{step}", SIGNAL, SignalRoutes::post).withLargeBody(),
         Route.of(POST, WORKFLOW + "/approve", APPROVE, e -> WorkflowRoutes.decide(e, true)),
         Route.of(POST, WORKFLOW + "/refuse", APPROVE, e -> WorkflowRoutes.decide(e, false)),
         Route.of(POST, NAMESPACE + "/alertmanager", RUN, blocking(webhook::receive)).withUpload(),
         Route.of(GET, NAMESPACE + "/workflows", READ, blocking(ListingRoutes::list))
             .takingTurns()
             .withQuery(LISTING),
+        Route.of(GET, NAMESPACE + "/locks", READ, LockRoutes::get).withQuery("key"),
         Route.of(POST, NAMESPACE + "/bulk/cancel", APPROVE, blocking(BulkRoutes::cancel)),
         Route.of(POST, NAMESPACE + "/bulk/resolve", APPROVE, blocking(BulkRoutes::resolve)),
         Route.of(GET, "/v1/workflows", CLUSTER_READ, blocking(ListingRoutes::list))
@@ -117,7 +122,8 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
         Route.of(PUT, TOOL, ADMIN, blocking(ToolRoutes::put)).takingTurns().withLargeBody(),
         Route.of(DELETE, TOOL, ADMIN, blocking(ToolRoutes::delete)),
         Route.of(GET, NAMESPACE + "/runbooks", READ, blocking(RunbookRoutes::list)).takingTurns(),
-        Route.of(GET, RUNBOOK, READ, blocking(RunbookRoutes::get)).withQuery("version"),
+        Route.of(GET, RUNBOOK, READ, blocking(RunbookRoutes::get)).withQuery("version", "text"),
+        Route.of(GET, RUNBOOK + "/explanation", READ, blocking(statistics::explain)).takingTurns(),
         Route.of(PUT, RUNBOOK, ADMIN, blocking(RunbookRoutes::put)).takingTurns().withLargeBody(),
         Route.of(DELETE, RUNBOOK, ADMIN, blocking(RunbookRoutes::delete)),
         Route.of(GET, NAMESPACE + "/pools", READ, blocking(PoolRoutes::list))

@@ -290,6 +290,7 @@ class BulkTest {
     team.run("new", "lone");
 
     team.post("/workflows/new/cancel", "").expect(200);
+    team.post("/workflows/old/cancel", "{'undo': true}").expect(200); // It may still write.
 
     assertThat(team.post("/bulk/cancel", "{}").expect(200).findValuesAsText("id"))
         .containsExactly("old");

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -520,5 +521,68 @@ class WebhookTest {
       String status, String fingerprint, String startsAt, String labels, String summary) {
     return "{'status': '%s', 'fingerprint': '%s', 'startsAt': '%s', 'labels': {%s}, 'annotations': {'summary': '%s'}}"
         .formatted(status, fingerprint, startsAt, labels, summary);
+  }
+
+  /** The workflows of two alerts about one service, and of one about another. */
+  private List<String> fireUnderALock(String ifBusy) {
+    team.put(
+            "/runbooks/mend",
+            """
+            lock: {key: "${{ input.labels.service }}", if_busy: %s}
+            steps: [{id: over, signal: {}}]
+            """
+                .formatted(ifBusy))
+        .expect(201);
+    team.put(
+            "/alert-routes",
+            "{'routes': [{'match': {}, 'runbook': 'mend', 'on_resolved': 'over'}]}")
+        .expect(200);
+    return Stream.of(
+            about("firing", "a", "cart"), about("firing", "b", "cart"), about("firing", "c", "db"))
+        .map(alert -> deliver(alert).expect(200).findValue("workflow").asText())
+        .toList();
+  }
+
+  private static String about(String status, String fingerprint, String service) {
+    return alert(status, fingerprint, MONDAY, "'service': '" + service + "'", "");
+  }
+
+  @Test
+  void anAlertThatResolvesWhileItWaitsForALockStillGetsItsTurnAndItsNotice() {
+    List<String> ids = fireUnderALock("wait");
+    assertThat(ids)
+        .map(id -> team.settled(id).at("/waiting/for").asText())
+        .containsExactly("signal", "lock", "signal");
+    assertThat(deliver(about("firing", "b", "cart")).expect(200).findValuesAsText("result"))
+        .containsExactly("repeat");
+
+    deliver(about("resolved", "b", "cart")).expect(200);
+    assertThat(team.settled(ids.get(1)).at("/waiting/for").asText()).isEqualTo("lock");
+    deliver(about("resolved", "a", "cart")).expect(200);
+
+    Rig.until(() -> team.settled(ids.get(1)).path("status").asText().equals("completed"));
+    assertThat(team.settled(ids.get(1)).at("/steps/0/output/fingerprint").asText()).isEqualTo("b");
+  }
+
+  @Test
+  void anAlertThatWasSkippedForALocksHolderHasHadItsAnswer() {
+    List<String> ids = fireUnderALock("skip");
+    assertThat(team.settled(ids.get(1)).path("skipped_for").asText()).isEqualTo(ids.get(0));
+    deliver(about("resolved", "a", "cart")).expect(200);
+
+    assertThat(deliver(about("firing", "b", "cart")).expect(200).findValuesAsText("result"))
+        .containsExactly("repeat");
+    deliver(about("resolved", "b", "cart")).expect(200);
+  }
+
+  @Test
+  void anAlertWithNoKeyForItsLockIsRefusedAloudAndStopsNoOther() {
+    fireUnderALock("wait");
+
+    Client.Response answer =
+        deliver(alert("firing", "d", MONDAY, "", ""), about("firing", "e", "web"));
+
+    assertThat(answer.detail(400)).contains("key of its lock");
+    assertThat(team.get("/workflows").expect(200).path("workflows")).hasSize(4);
   }
 }

@@ -39,6 +39,7 @@ import dev.forkline.cli.workflow.ListCommand;
 import dev.forkline.cli.workflow.ResolveCommand;
 import dev.forkline.cli.workflow.ResumeCommand;
 import dev.forkline.cli.workflow.RunCommand;
+import dev.forkline.cli.workflow.SignalCommand;
 import dev.forkline.cli.workflow.WatchCommand;
 import dev.forkline.client.ForklineException;
 import dev.forkline.faults.FaultsCommand;
@@ -106,6 +107,7 @@ public final class Forkline {
               WatchCommand.class,
               ListCommand.class,
               ApproveCommand.class,
+              SignalCommand.class,
               ResolveCommand.class,
               ResumeCommand.class,
               CancelCommand.class),

@@ -144,6 +144,31 @@ class ClientCommandsTest {
   }
 
   @Test
+  void aWorkflowIsStartedWithLabelsAndAVersionAndFoundByThem() {
+    assertThat(
+            client(
+                    "run",
+                    "triage",
+                    "who=lee",
+                    "--id=tagged",
+                    "-l",
+                    "ticket=T=7",
+                    "--label=env=prod",
+                    "--version=1")
+                .exits(0)
+                .out())
+        .contains("triage, version 1", "env=prod, ticket=T=7");
+    client("run", "triage", "who=lee", "--version=99").exits(Exit.REFUSED);
+
+    assertThat(client("list", "-l", "ticket=T=7", "-l", "env=prod").exits(0).out())
+        .contains("tagged", "env=prod")
+        .hasLineCount(2);
+    assertThat(client("list", "-l", "ticket=T=7", "-l", "env=test").exits(0).out()).hasLineCount(1);
+    assertThat(client("cancel", "--all", "-l", "env=test").exits(0).out())
+        .contains("No workflow fits");
+  }
+
+  @Test
   void dryRunShowsTheWriteAndSendsNone() {
     assertThat(client("run", "triage", "who=dry", "--dry-run").exits(0).out())
         .contains("stopped before this write");

@@ -156,6 +156,33 @@ class ExplainCommandTest {
                     .startsWith("again can use only calls that were sent after its own grow"));
   }
 
+  @Test
+  void printsAdviceWithItsSaving() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("story.yaml"),
+            TOOLS + "- {id: a, tool: chat}\n- {id: b, tool: chat}");
+
+    assertThat(forkline("explain", "story", file).exits(0).out())
+        .contains("1 call's time: Put a, b in one together");
+  }
+
+  @Test
+  void tellsOfItsLockAndUndosAndGroupsNoWriteWithWhatItsUndoReads() throws IOException {
+    JsonNode said =
+        explain(
+            """
+    - {id: a, tool: scale, undo: {tool: scale}}
+    - {id: b, tool: scale, undo: {tool: chat, args: {text: "${{ steps.a }}"}}}
+    - {id: c, tool: chat, args: {text: "${{ steps.b }}"}}
+    lock: {key: k}
+    """);
+
+    assertThat(said.path("safety").toString())
+        .contains("it waits", "undoes b (by chat), then a (by scale)", "would stay: c");
+    assertThat(said.toString()).doesNotContain("together");
+  }
+
   private JsonNode explain(String steps) throws IOException {
     Path file = Files.writeString(directory.resolve("story.yaml"), TOOLS + steps);
     return forkline("explain", "story", file, "--json").exits(0).json();

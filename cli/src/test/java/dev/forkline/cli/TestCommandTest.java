@@ -33,15 +33,19 @@ class TestCommandTest {
   @TempDir Path directory;
 
   @Test
-  void theExamplesPassTheirOwnTests() {
+  void theExamplesPassTheirOwnTests() throws IOException {
     JsonNode tests = forkline("test", "../examples", "--json").exits(0).json().path("tests");
 
-    assertThat(tests.valueStream().map(test -> test.path("file")).distinct()).hasSize(8);
+    try (var files = Files.walk(Path.of("../examples"))) {
+      assertThat(tests.valueStream().map(test -> test.path("file")).distinct())
+          .isNotEmpty()
+          .hasSameSizeAs(files.filter(file -> file.toString().endsWith(".test.yaml")).toList());
+    }
   }
 
   @Test
   void theManualsExamplePasses() throws IOException {
-    String example = Files.readString(Path.of("../docs/testing.md")).split("```(yaml)?")[1];
+    String example = Files.readString(Path.of("../docs/guides/testing.md")).split("```(yaml)?")[1];
     String examples = Path.of("../examples").toAbsolutePath() + "/";
 
     forkline(

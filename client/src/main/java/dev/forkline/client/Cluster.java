@@ -24,7 +24,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -35,7 +34,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
-import javax.net.ssl.TrustManager;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,24 +104,14 @@ public final class Cluster implements AutoCloseable {
     if (tls != null) {
       builder.sslContext(tls);
     } else if (nodes.stream().allMatch(node -> "http".equals(node.getScheme()))) {
-      builder.sslContext(trustingNobody());
+      // The client would set up TLS even for plain HTTP, which is slow.
+      builder.sslContext(new SSLContext(null, null, "none") {}).sslParameters(new SSLParameters());
     }
     this.http = builder.build();
     health = new Health(http, nodes.stream().map(node -> address(node, "/healthz")).toList());
     leads =
         new ShardLeads(
             http, nodes.stream().map(node -> address(node, "/healthz?leads=true")).toList());
-  }
-
-  /** The client would read all of the JDK's authorities even for plain HTTP, which is slow. */
-  private static SSLContext trustingNobody() {
-    try {
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, new TrustManager[0], null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("Every JDK has TLS.", e);
-    }
   }
 
   /** With the default patience and trust. */

@@ -5,6 +5,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -16,17 +19,24 @@ public final class Workflows {
   /** Short, because a connection that died silently looks like a quiet workflow until then. */
   private static final Duration POLL = Duration.ofSeconds(10);
 
+<<<<<<< HEAD
   /** A group's doubts can change while its status does not. */
   private static final Duration POLL_OF_DOUBTS = Duration.ofSeconds(1);
 
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  private static final int MAX_PAGE = 1000;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private static final Set<String> ENDED = Set.of("completed", "failed", "cancelled");
 
   private final Cluster cluster;
   private final Request all;
+  private final Request locks;
 
   Workflows(Cluster cluster, String namespace) {
     this.cluster = cluster;
     this.all = Request.to("namespaces", namespace, "workflows");
+    this.locks = Request.to("namespaces", namespace, "locks");
   }
 
   /** Whether this state is a workflow's last. */
@@ -40,8 +50,8 @@ public final class Workflows {
   }
 
   /**
-   * The same with a whole submission, which may hold {@code mode}, {@code priority} and {@code
-   * dry_run}.
+   * The same with a whole submission, which may hold {@code mode}, {@code priority}, {@code
+   * labels}, {@code version} and {@code dry_run}.
    */
   public JsonNode submit(String id, ObjectNode submission) throws InterruptedException {
     return cluster.send(all.under(id).put(submission));
@@ -58,6 +68,24 @@ public final class Workflows {
   /** The same with a whole submission. */
   public void prepare(String id, ObjectNode submission) throws InterruptedException {
     cluster.send(all.under(id, "preparation").put(submission));
+  }
+
+  /** The list's rows of at most so many workflows that have all these labels, in its order. */
+  public List<JsonNode> find(Map<String, String> labels, int limit) throws InterruptedException {
+    Request query = all;
+    for (var label : labels.entrySet()) {
+      query = query.with("label", label.getKey() + "=" + label.getValue());
+    }
+    var rows = new ArrayList<JsonNode>();
+    String next = null;
+    do {
+      JsonNode page =
+          cluster.send(
+              query.with("limit", Math.min(limit - rows.size(), MAX_PAGE)).with("cursor", next));
+      page.path("workflows").forEach(rows::add);
+      next = page.path("next").textValue();
+    } while (next != null && rows.size() < limit);
+    return rows;
   }
 
   public JsonNode get(String id) throws InterruptedException {
@@ -107,6 +135,11 @@ public final class Workflows {
     return act(id, "cancel", object());
   }
 
+  /** Cancels it, and has it undo its writes. It goes on running until that is over. */
+  public JsonNode cancelAndUndo(String id) throws InterruptedException {
+    return act(id, "cancel", object().put("undo", true));
+  }
+
   /** Says that a write in doubt took effect, with this output. */
   public JsonNode resolveApplied(String id, String step, int attempt, JsonNode output)
       throws InterruptedException {
@@ -143,13 +176,31 @@ public final class Workflows {
         id, approved ? "approve" : "refuse", object().put("step", step).put("comment", comment));
   }
 
+  /** Gives a signal step its output, also ahead of its turn. The answer holds no state. */
+  public void signal(String id, String step, JsonNode body) throws InterruptedException {
+    cluster.send(all.under(id, "signals", step).post(body).safeToRepeat());
+  }
+
   /** Starts a failed workflow again at its failed step. The state is that of the new workflow. */
   public JsonNode resume(String id) throws InterruptedException {
     return act(id, "resume", object());
   }
 
+<<<<<<< HEAD
   private Request poll(String id, Duration wait) {
     return all.under(id).with("wait", wait.toSeconds() + "s").heldFor(wait);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  private Request poll(String id) {
+    return all.under(id).with("wait", POLL.toSeconds() + "s").heldFor(POLL);
+=======
+  /** Not a state: the {@code holder} of a runbook's lock, and how many are {@code waiting}. */
+  public JsonNode lock(String key) throws InterruptedException {
+    return cluster.send(locks.with("key", key));
+  }
+
+  private Request poll(String id) {
+    return all.under(id).with("wait", POLL.toSeconds() + "s").heldFor(POLL);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   private JsonNode act(String id, String action, JsonNode body) throws InterruptedException {

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -138,6 +139,9 @@ public interface Coordinator extends AutoCloseable {
    * lacks deserves 503, not 401 or 404.
    */
   boolean catalogIsCurrent();
+
+  /** The ids of the coordinators, up or not, as far as this node knows. */
+  Set<String> members();
 
   /** Completes once every node has the change, or knows that its copy is not current. */
   CompletableFuture<Verdict> change(Command command);

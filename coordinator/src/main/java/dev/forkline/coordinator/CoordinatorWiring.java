@@ -2,6 +2,7 @@ package dev.forkline.coordinator;
 
 import dev.forkline.coordinator.admission.AdmissionController;
 import dev.forkline.coordinator.admission.Gauges;
+import dev.forkline.coordinator.admission.Leeway;
 import dev.forkline.coordinator.admission.Load;
 import dev.forkline.coordinator.admission.QuotaKeeper;
 import dev.forkline.coordinator.backup.Checkpoints;
@@ -64,6 +65,7 @@ import dev.forkline.coordinator.workers.ReplyIntake;
 import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.coordinator.workers.WorkerRelay;
 import dev.forkline.coordinator.workers.WorkerSilence;
+import dev.forkline.coordinator.workers.WorkerSubset;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.growth.Growth;
 import dev.forkline.core.port.Catalog;
@@ -125,6 +127,7 @@ final class CoordinatorWiring {
   final Mesh mesh;
   final MetadataCopy metadata;
   final AdmissionController admission;
+  private final Leeway leeway = new Leeway();
   private final QuotaKeeper quotas;
   final Speculator speculator;
   final Limiter limiter;
@@ -265,7 +268,7 @@ final class CoordinatorWiring {
     UsedTerms.watch(mesh, host, limiter.guard()::newestTerm);
     recovery = new ForcedRecovery(mesh, host, clusterBinding, metadata::topology);
     grower = new Grower(mesh, metadata, clock, shards::headway);
-    leadRequests = new LeadRequests(mesh, metadata, shards);
+    leadRequests = new LeadRequests(mesh, metadata, shards, health);
     mover =
         own(
             new Mover(
@@ -351,6 +354,7 @@ final class CoordinatorWiring {
     pulse.every(Pulse.MILLIS, this::paceBulkWork);
     pulse.every(Mesh.BEAT_MILLIS, mesh::findDetours);
     pulse.every(WorkerRelay.EVERY_MILLIS, shards.workers().workerRelay()::search);
+    pulse.every(WorkerSubset.EVERY_MILLIS, shards.workers().subset()::check);
     pulse.every(HealthMonitor.TELL_EVERY_MILLIS, health::tell);
   }
 
@@ -366,7 +370,9 @@ final class CoordinatorWiring {
             shards.workers().lateMillis(),
             shards.liveWorkflows(),
             health.finding().vitals().busyShare() * Runtime.getRuntime().availableProcessors());
-    health.take(load);
+    leeway.read(health.finding().vitals().machineShare(), ClusterClock.monotonicMillis());
+    health.take(load, leeway.isCompiling() && !admission.hasLasted());
+    admission.bear(leeway.times(admission.hasLasted()));
     admission.read(load, health.excusesDelay());
   }
 
@@ -469,7 +475,7 @@ final class CoordinatorWiring {
     removedSeeds.note(copy.topology());
     follow(copy);
     // Never the founding's list: workers would drop every coordinator that has joined since.
-    shards.workers().advertise(copy.version(), linkAddresses(copy));
+    shards.workers().advertise(copy.version(), linkAddresses(copy), copy.topology());
     admitWorkers(copy.catalog().tokenTable());
     preloader.take(copy.catalog());
   }
@@ -544,7 +550,10 @@ final class CoordinatorWiring {
         shards.status(),
         shards.workers().status(),
         health.finding(),
-        dataSize.bytes());
+        dataSize.bytes(),
+        metadata.catalog().format() >= Formats.FOURTH
+            ? ((NodeConfig.Coordinator) config.duties()).advertisedApi().toString()
+            : null);
   }
 
   CompletableFuture<Map<String, NodeStatus>> askAllForStatus() {

@@ -28,6 +28,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -81,6 +82,11 @@ final class RunningCoordinator implements Coordinator {
   public int format() {
     parts.metadata.requireTopology();
     return catalog().format();
+  }
+
+  @Override
+  public Set<String> members() {
+    return parts.metadata.requireTopology().coordinators().keySet();
   }
 
   @Override

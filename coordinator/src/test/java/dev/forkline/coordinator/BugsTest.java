@@ -120,6 +120,8 @@ class BugsTest {
             null,
             null,
             null,
+            null,
+            null,
             null);
     var progress = new Progress("request", 0, Phase.RUNNING, List.of(), null);
     return new Batch(

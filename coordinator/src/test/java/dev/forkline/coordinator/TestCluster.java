@@ -91,12 +91,16 @@ final class TestCluster implements AutoCloseable {
     for (String id : configs.keySet()) {
       start(id);
     }
-    while (workers.size() < 2) {
+    startWorkers(2);
+    awaitReady();
+  }
+
+  void startWorkers(int inAll) {
+    while (workers.size() < inAll) {
       String name = "w" + workers.size();
       var config = new NodeConfig(name, "a", seeds, token, null, new NodeConfig.Worker(null, 1));
       workers.add(Worker.start(name, config, new Secrets(null, Map.of())));
     }
-    awaitReady();
   }
 
   /** Starts a coordinator with whatever its directory holds. A new id makes a new one. */

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 
-/** A read that echoes its arguments, and a write that counts its calls for each workflow. */
+/** A read and a write that echo their arguments, and count their calls for each workflow. */
 final class TestTools implements AutoCloseable {
   private final HttpServer server = listening();
 
@@ -18,11 +18,31 @@ final class TestTools implements AutoCloseable {
   private final HttpServer pager = listening();
 
   private final Map<String, Integer> pages = new ConcurrentHashMap<>();
+  private final Map<String, Integer> echoes = new ConcurrentHashMap<>();
+  private volatile CompletableFuture<Void> echoDue = CompletableFuture.completedFuture(null);
   private volatile CompletableFuture<Integer> pageStatus = CompletableFuture.completedFuture(200);
 
   TestTools() throws IOException {
+<<<<<<< HEAD
     server.createContext("/echo", call -> answer(call, 200));
     pager.createContext(
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 256);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext("/echo", call -> answer(call, 200));
+    server.createContext(
+=======
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 256);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext(
+        "/echo",
+        call -> {
+          echoes.merge(call.getRequestHeaders().getFirst("Forkline-Workflow"), 1, Integer::sum);
+          echoDue.join();
+          answer(call, 200);
+        });
+    server.createContext(
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         "/page",
         call -> {
           pages.merge(call.getRequestHeaders().getFirst("Forkline-Workflow"), 1, Integer::sum);
@@ -49,6 +69,15 @@ final class TestTools implements AutoCloseable {
   CompletableFuture<Integer> stallPages() {
     pageStatus = new CompletableFuture<>();
     return pageStatus;
+  }
+
+  CompletableFuture<Void> stallEchoes() {
+    echoDue = new CompletableFuture<>();
+    return echoDue;
+  }
+
+  int echoes(String workflow) {
+    return echoes.getOrDefault(workflow, 0);
   }
 
   int pages(String workflow) {

@@ -178,6 +178,13 @@ sealed interface Action {
     }
   }
 
+  record Listen(long timeoutMillis) implements Action {
+    @Override
+    public Demand demand(ScopeBindings bindings) {
+      return new Demand.Listen(timeoutMillis);
+    }
+  }
+
   /** Ends the workflow as completed. */
   record Finish(Template output) implements Action {
     @Override

@@ -8,6 +8,12 @@ public sealed interface Demand {
   /** Its condition is false. */
   record Skip() implements Demand {}
 
+  /** Its round does not run, so neither it nor any other step before {@code end} has an entry. */
+  record Pass(int end) implements Demand {}
+
+  /** A block's own expression fails the workflow just before it. */
+  record BlockFails(String block, String error) implements Demand {}
+
   /**
    * It fails, because one of its expressions cannot be evaluated or it says {@code end: failed}.
    */
@@ -66,6 +72,9 @@ public sealed interface Demand {
   record Finish(Json output) implements Demand {}
 
   record Wait(long millis) implements Demand {}
+
+  /** A signal. A time-out of 0 means none. */
+  record Listen(long timeoutMillis) implements Demand {}
 
   /** A person's consent. A time-out of 0 means none. */
   record Approval(String message, long timeoutMillis) implements Demand {}

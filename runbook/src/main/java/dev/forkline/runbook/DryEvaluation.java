@@ -1,8 +1,15 @@
 package dev.forkline.runbook;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
+<<<<<<< HEAD
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Bindings;
@@ -32,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * passes over what fails without reading that output.
  */
 final class DryEvaluation {
+  private static final String NOTICE = "a notice";
+
   private final Step tried;
   private final IntPredicate isOpenRow;
   private final boolean knowsInput;
@@ -46,6 +55,12 @@ final class DryEvaluation {
 
   private Scope scope;
   private @Nullable String failure;
+
+  /** The latest block of which the rest is known not to run. */
+  private @Nullable Block skipped;
+
+  /** Whether the tried step's {@code repeat} has come to a {@code while} that is not known. */
+  private boolean mayStop;
 
   /**
    * @param isOpenRow tells the places in the step's list whose replies are yet to come
@@ -67,17 +82,63 @@ final class DryEvaluation {
 
   /** The place and the cause, or null if nothing is known to fail. */
   @Nullable String firstFailure() {
+    Scope before = scope;
+    rehearseAll(false);
+    if (mayStop && failure == null) {
+      scope = before;
+      skipped = null;
+      rehearseAll(true);
+    }
+    return failure;
+  }
+
+  /** With {@code stops}, that round is taken to be the last, whose outputs later steps may read. */
+  private void rehearseAll(boolean stops) {
     int count = runbook.steps().size();
     boolean ended = false;
     for (int index = tried.index() + 1; index < count && !ended && failure == null; index++) {
+      runbook.bordersBefore(index).forEach(border -> rehearse(border, stops));
       ended = rehearse(runbook.steps().get(index));
     }
     if (!ended) {
+      runbook.bordersBefore(count).forEach(border -> rehearse(border, stops));
       site("the runbook's output", count).fill(runbook.outputTemplate());
     }
+<<<<<<< HEAD
     isReached = false;
     runbook.notices().forEach(notice -> site("a notice", count).fill(notice.argsTemplate()));
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    runbook.notices().forEach(notice -> site("a notice", count).fill(notice.argsTemplate()));
+=======
+    runbook.notices().forEach(notice -> site(NOTICE, count).fill(notice.argsTemplate()));
+  }
+
+  /** The same, if nothing but {@code on_end} is left to run. */
+  @Nullable String failureAtEnd() {
+    site(NOTICE, runbook.steps().size())
+        .fill(Objects.requireNonNull(runbook.onEnd()).argsTemplate());
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     return failure;
+  }
+
+  private void rehearse(Border border, boolean stops) {
+    if (skipped != null && border.block().isOrLiesIn(skipped)) {
+      return;
+    }
+    switch (border) {
+      case Border.Test(Block block, Rendered condition, _) -> {
+        Boolean holds = site(block, condition).test(condition.template.expressions().getFirst());
+        boolean isOpen = holds == null && block.first <= tried.index();
+        mayStop |= isOpen;
+        if (Boolean.FALSE.equals(holds) || (isOpen && stops)) {
+          skipped = block;
+        }
+      }
+      case Border.Entrance entrance -> site(entrance.block(), entrance.args()).enter(entrance);
+      case Border.Exit(Block block, _, Rendered output) ->
+          site(block, output).fill(output.template);
+      case Border.RoundStart _ -> {}
+    }
   }
 
   /** Returns whether the workflow is sure to end there. */
@@ -86,13 +147,26 @@ final class DryEvaluation {
     boolean wasReached = isReached;
     isReached &= !step.continuesOnError();
     Expression condition = step.condition();
-    Boolean runs = condition == null ? Boolean.TRUE : site.test(condition);
+    boolean inSkipped = skipped != null && step.index() < skipped.end;
+    Boolean runs =
+        inSkipped ? Boolean.FALSE : condition == null ? Boolean.TRUE : site.test(condition);
     if (Boolean.FALSE.equals(runs)) {
+<<<<<<< HEAD
       scope = scope.with(step.index(), NullNode.getInstance());
       if (site.anyReadOutput && site.readReply) {
         swayed.skip(step);
       }
       isReached = wasReached;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      scope = scope.with(step.index(), NullNode.getInstance());
+=======
+      scope =
+          scope.with(
+              step.index(),
+              (inSkipped && requireNonNull(skipped).repeats())
+                  ? Scope.PASSED
+                  : NullNode.getInstance());
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       return false;
     }
     isReached &= runs != null;
@@ -101,22 +175,37 @@ final class DryEvaluation {
       case Action.Call call -> fields.fill(step, call);
       case Action.Wait wait -> fields.fill(wait.duration());
       case Action.Approval approval -> fields.fill(approval.message());
+      case Action.Listen _ -> {}
       case Action.Finish finish -> fields.fill(finish.output());
       case Action.Fail fail -> fields.fill(fail.reason());
     }
     fields.demand(step);
+    Undo undo = step.undo();
+    if (undo != null) {
+      site("the undo of " + site.name, step.index()).fill(undo.step(), undo.call());
+    }
     if (step.poll() != null) {
       var _ = site.test(step.poll().until());
     }
+<<<<<<< HEAD
     if (runs != null && fields.givenItems != null && !step.continuesOnError()) {
       scope = scope.with(step.index(), swayed.list(step, fields.givenItems));
     }
     isReached = wasReached && !step.isEnd();
     return runs != null && step.isEnd();
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    return runs != null && step.isEnd();
+=======
+    return runs != null && step.isEnd() && step.standpoint().setting.guard() == null;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   private Site site(String name, int position) {
     return new Site(name, new ScopeBindings(scope, runbook.outline(), position));
+  }
+
+  private Site site(Block block, Rendered field) {
+    return new Site("step \"" + block.id + "\"", new ScopeBindings(scope, field.place));
   }
 
   /** One place in the runbook. It notes what each evaluation there reads. */
@@ -126,9 +215,16 @@ final class DryEvaluation {
     private final Budget foreseeing = new Budget();
     private ScopeBindings values;
     private boolean isInKey;
+<<<<<<< HEAD
     private boolean wantsCertainty;
     private @Nullable JsonNode item;
     private boolean hasIndex;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    private boolean hasItem;
+=======
+    private boolean hasItem;
+    private boolean hasIndex;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     private boolean itemIsOfOutput;
 
     /** The whole list of a {@code for_each}, if it rests on the output. */
@@ -157,6 +253,7 @@ final class DryEvaluation {
       Wanted wanted = forEach instanceof Template.Value ? Wanted.LIST : Wanted.ANY;
       JsonNode items =
           forEach == null ? null : attempt(forEach.expressions(), wanted, _ -> list(forEach));
+<<<<<<< HEAD
       hasIndex = items != null;
       itemIsOfOutput = hasIndex && readOutput;
       givenItems = itemIsOfOutput ? items : null;
@@ -165,6 +262,18 @@ final class DryEvaluation {
         items = triedItems(forEach);
         itemIsOfOutput = items != null;
       }
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      hasItem = items != null;
+      itemIsOfOutput = hasItem && readOutput;
+=======
+      hasIndex = items != null;
+      itemIsOfOutput = hasIndex && readOutput;
+      if (forEach != null && items == null) {
+        items = triedItems(forEach);
+        itemIsOfOutput = items != null;
+      }
+      hasItem = items != null;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       int count = items == null ? 1 : Math.min(items.size(), Limits.MAX_FOR_EACH_ITEMS);
       for (int index = 0; index < count && failure == null; index++) {
         item = items == null ? null : items.get(index);
@@ -181,6 +290,7 @@ final class DryEvaluation {
       }
     }
 
+<<<<<<< HEAD
     /** Those of a partly unknown list that rest on the output, with gaps. Null if none does. */
     private @Nullable JsonNode triedItems(Template forEach) {
       List<JsonNode> items =
@@ -218,6 +328,68 @@ final class DryEvaluation {
       return foreseeing.isSpent() ? whole : sketch;
     }
 
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+    /** Each input that rests on the output must fit. */
+    void enter(Border.Entrance entrance) {
+      Template args = entrance.args().template;
+      JsonNode given = fill(args);
+      try {
+        if (args instanceof Template.Members(var members)) {
+          members.forEach(
+              (input, value) -> {
+                if (readsOutput(value)
+                    && !given.path(input).isPojo()
+                    && entrance.inputs().names().contains(input)) {
+                  var _ = entrance.inputs().valueOf(input, given);
+                }
+              });
+        } else if (allSucceeded && anyReadOutput) {
+          entrance.check(given);
+        }
+      } catch (ExpressionException e) {
+        fail(e.getMessage());
+      }
+    }
+
+    /** Those of a partly unknown list that rest on the output, with gaps. Null if none does. */
+    private @Nullable JsonNode triedItems(Template forEach) {
+      List<JsonNode> items =
+          switch (forEach) {
+            case Template.Value(var list) when readsOutput(forEach) ->
+                foresight(list).triedItems(OpenArgs.GAP);
+            case Template.Items(var written) ->
+                written.stream()
+                    .filter(this::readsOutput)
+                    .map(this::fill)
+                    .filter(it -> !it.isMissingNode())
+                    .toList();
+            default -> List.of();
+          };
+      return items.isEmpty() || foreseeing.isSpent()
+          ? null
+          : JsonNodeFactory.instance.arrayNode().addAll(items);
+    }
+
+    private boolean readsOutput(Template template) {
+      return template.accesses().anyMatch(this::isTried);
+    }
+
+    private Foresight foresight(Expression expression) {
+      return foresights.computeIfAbsent(expression, it -> new Foresight(it, this, foreseeing));
+    }
+
+    private JsonNode sketch(Template.Value value) {
+      JsonNode whole = valueOrGap(value);
+      if (!whole.isPojo() || !readsOutput(value)) {
+        return whole;
+      }
+      JsonNode sketch = foresight(value.expression()).sketch(OpenArgs.GAP);
+      anyReadOutput |= !sketch.isPojo();
+      return foreseeing.isSpent() ? whole : sketch;
+    }
+
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     private JsonNode list(Template forEach) {
       JsonNode items = forEach.render(this);
       if (!items.isArray()) {
@@ -237,8 +409,28 @@ final class DryEvaluation {
         }
         case Template.Items(var items) ->
             new Template.Items(items.stream().map(this::filled).toList()).render(this);
+<<<<<<< HEAD
         case Template.Value value -> sketch(value);
         case Template.Text text -> sketch(text);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+        case Template.Value value -> valueOrGap(value);
+        case Template.Text text -> {
+          boolean isWhole = true;
+          for (Expression part : text.expressions()) {
+            isWhole &= valueOrGap(new Template.Text(List.of("-", ""), List.of(part))).isTextual();
+          }
+          yield isWhole ? valueOrGap(text) : OpenArgs.GAP;
+        }
+=======
+        case Template.Value value -> sketch(value);
+        case Template.Text text -> {
+          boolean isWhole = true;
+          for (Expression part : text.expressions()) {
+            isWhole &= valueOrGap(new Template.Text(List.of("-", ""), List.of(part))).isTextual();
+          }
+          yield isWhole ? valueOrGap(text) : OpenArgs.GAP;
+        }
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       };
     }
 
@@ -302,7 +494,23 @@ final class DryEvaluation {
       } catch (ExpressionException e) {
         allSucceeded = false;
         if (metUnknown) {
+<<<<<<< HEAD
           within.forEach(it -> foresee(it, wanted));
+||||||| 60528240 (Set the unreleased features and speed work aside)
+          within.stream()
+              .filter(it -> it.accesses().stream().anyMatch(this::isTried))
+              .map(it -> foresights.computeIfAbsent(it, _ -> new Foresight(it, this, foreseeing)))
+              .map(it -> it.sureFailure(wanted))
+              .filter(Objects::nonNull)
+              .forEach(sure -> fail(sure.getMessage()));
+=======
+          within.stream()
+              .filter(it -> it.accesses().stream().anyMatch(this::isTried))
+              .map(this::foresight)
+              .map(it -> it.sureFailure(wanted))
+              .filter(Objects::nonNull)
+              .forEach(sure -> fail(sure.getMessage()));
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         } else if (readOutput && !budget().isSpent()) {
           fail(e.getMessage());
         }
@@ -343,13 +551,31 @@ final class DryEvaluation {
 
     @Override
     public JsonNode follow(AccessPath access) {
+      note(access);
+      return values.follow(access);
+    }
+
+    @Override
+    public JsonNode followForKey(AccessPath access) {
+      note(access);
+      return values.followForKey(access);
+    }
+
+    private void note(AccessPath access) {
       if (!isKnown(access)) {
         metUnknown = true;
         throw new ExpressionException("it is not known yet");
       }
+<<<<<<< HEAD
       readOutput |= isTried(access) || isSwayed(access);
       readReply |= isSwayed(access) || (isTried(access) && !isOfShape(access));
       return values.follow(access);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      readOutput |= isTried(access);
+      return values.follow(access);
+=======
+      readOutput |= isTried(access);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     }
 
     /** Whether it asks only if the step has run, or how many items it has, as no reply changes. */
@@ -362,15 +588,46 @@ final class DryEvaluation {
 
     @Override
     public boolean isKnown(AccessPath access) {
+      Formula formula = values.place().formulaOf(access);
+      if (formula != null) {
+        return (knowsInput || formula.given.isEmpty())
+            && (formula.reads.stream().allMatch(step -> scope.view(step) != null)
+                || hasValue(formula))
+            && !(tried.isForEach()
+                && formula
+                    .madeOf(Formula.StepOutput.class)
+                    .anyMatch(it -> it.step == tried.index() && picksALaterRow(it.read.hops())));
+      }
       return switch (access.variable()) {
+<<<<<<< HEAD
         case INPUT, WORKFLOW -> knowsInput;
         case ITEM -> item != null && !OpenArgs.reachesGap(access, item);
         case INDEX -> hasIndex;
         case STEPS -> !swayed.reachesGap(access) && hasStep(access);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+        case INPUT, WORKFLOW -> knowsInput;
+        case ITEM, INDEX -> hasItem;
+        case STEPS ->
+            access.member() == null
+                ? IntStream.range(0, values.position()).allMatch(it -> scope.view(it) != null)
+                : scope.view(runbook.outline().indexOf(access.member())) != null
+                    && !isOfLaterRow(access);
+=======
+        case INPUT -> knowsInput;
+        case WORKFLOW -> knowsInput && !mayReadStatus(access);
+        case ITEM -> hasItem && !OpenArgs.reachesGap(access, values.local());
+        case INDEX -> hasIndex;
+        case STEPS ->
+            access.member() == null
+                ? IntStream.range(0, values.position()).allMatch(it -> scope.view(it) != null)
+                : scope.view(runbook.outline().indexOf(access.member())) != null
+                    && !isOfLaterRow(access);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         default -> false;
       };
     }
 
+<<<<<<< HEAD
     private boolean hasStep(AccessPath access) {
       return access.member() == null
           ? hasAllSteps() && unfinishedMembers(access).isEmpty()
@@ -415,15 +672,52 @@ final class DryEvaluation {
     }
 
     private boolean isOfOpenRow(AccessPath access) {
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    private boolean isOfLaterRow(AccessPath access) {
+=======
+    /** It may have one without the outputs that say which rounds run, if the scope says that. */
+    private boolean hasValue(Formula formula) {
+      try {
+        var _ = formula.valueIn(values);
+        return true;
+      } catch (ExpressionException _) {
+        return false;
+      }
+    }
+
+    private boolean mayReadStatus(AccessPath access) {
+      return name.equals(NOTICE) && (access.member() == null || "status".equals(access.member()));
+    }
+
+    private boolean isOfLaterRow(AccessPath access) {
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       return tried.isForEach()
           && tried.id().equals(access.member())
+<<<<<<< HEAD
           && access.hops().size() > 1
           && access.hops().get(1).isIndex()
           && isOpenRow.test(Integer.parseInt(access.hops().get(1).key()));
+||||||| 60528240 (Set the unreleased features and speed work aside)
+          && access.hops().size() > 1
+          && access.hops().get(1).isIndex()
+          && Integer.parseInt(access.hops().get(1).key()) > (row == null ? 0 : row);
+=======
+          && picksALaterRow(access.hops().subList(1, access.hops().size()));
+    }
+
+    private boolean picksALaterRow(List<AccessPath.Hop> hops) {
+      return !hops.isEmpty()
+          && hops.getFirst().isIndex()
+          && Integer.parseInt(hops.getFirst().key()) > (row == null ? 0 : row);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     }
 
     @Override
     public boolean isTried(AccessPath access) {
+      Formula formula = values.place().formulaOf(access);
+      if (formula != null) {
+        return formula.reads.get(tried.index());
+      }
       return access.variable() == Variable.ITEM
           ? itemIsOfOutput
           : access.variable() == Variable.STEPS

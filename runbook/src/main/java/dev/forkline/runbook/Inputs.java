@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
+import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.NotGiven;
 import dev.forkline.runbook.expression.Placeholders;
 import java.util.ArrayList;
@@ -118,6 +119,24 @@ final class Inputs {
           declared.put(name, new DeclaredInput(input.type(), required));
         });
     return declared;
+  }
+
+  boolean hasChoices(String name) {
+    return !requireNonNull(inputs.get(name)).choices().isEmpty();
+  }
+
+  /**
+   * One of them, as expressions see it. Throws an {@link ExpressionException} if it does not fit.
+   */
+  JsonNode valueOf(String name, JsonNode given) {
+    Input input = requireNonNull(inputs.get(name));
+    boolean isGiven = given.has(name) && !(given.get(name) instanceof NotGiven);
+    JsonNode value = isGiven ? given.get(name) : input.fallback();
+    String unmet = value.isMissingNode() ? "given" : input.unmet(value, Dialect.REVISED);
+    if (unmet != null) {
+      throw new ExpressionException("input " + Wording.quote(name) + " must be " + unmet);
+    }
+    return value.isNull() && !isGiven ? NotGiven.INSTANCE : value;
   }
 
   /** A checked input, with a null for each optional one that was not given. */

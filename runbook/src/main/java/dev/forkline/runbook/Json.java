@@ -5,12 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+<<<<<<< HEAD
 import dev.forkline.runbook.json.HalfPairs;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+import com.google.common.hash.Hashing;
+import dev.forkline.runbook.json.HalfPairs;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.runbook.json.JsonText;
 import dev.forkline.runbook.json.Usage;
 import java.io.ByteArrayOutputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -167,12 +171,8 @@ public final class Json {
   public String digest() {
     String known = digest;
     if (known == null) {
-      try {
-        byte[] sum = MessageDigest.getInstance("SHA-256").digest(bytes());
-        known = HexFormat.of().formatHex(sum, 0, DIGEST_BYTES);
-      } catch (NoSuchAlgorithmException e) {
-        throw new AssertionError("every JVM has SHA-256", e);
-      }
+      byte[] sum = Hashing.sha256().hashBytes(bytes()).asBytes();
+      known = HexFormat.of().formatHex(sum, 0, DIGEST_BYTES);
       digest = known;
     }
     return known;
@@ -180,9 +180,10 @@ public final class Json {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Json json
-        && Arrays.equals(text, json.text)
-        && Objects.equals(standIn, json.standIn);
+    return this == other
+        || (other instanceof Json json
+            && Arrays.equals(text, json.text)
+            && Objects.equals(standIn, json.standIn));
   }
 
   @Override

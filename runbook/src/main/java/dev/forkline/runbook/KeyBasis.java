@@ -42,6 +42,16 @@ public enum KeyBasis {
     }
 
     boolean isPlain(AccessPath access, Step reader) {
+      Formula formula = reader.standpoint().formulaOf(access);
+      if (formula != null) {
+        return formula
+                .madeOf(Rendered.class)
+                .flatMap(it -> it.template.expressions().stream())
+                .allMatch(Expression::isPlainPath)
+            && formula
+                .madeOf(Formula.StepOutput.class)
+                .allMatch(it -> hasPlainOutput(it.step, it.read.key()));
+      }
       return switch (access.variable()) {
         case ITEM, INDEX -> hasPlainList(reader);
         case STEPS ->

@@ -30,11 +30,27 @@ public final class Limits {
   public static final int MAX_DOCUMENTS_PER_FILE = 10_000;
   public static final int MAX_DOCUMENTS_PER_APPLY = 20_000;
   public static final int MAX_JSON_DEPTH = 200;
+
+  /** With its blocks written out. */
   public static final int MAX_STEPS = 2_000;
+
+  /** The includes and rounds of one runbook, counted like its steps. */
+  public static final int MAX_BLOCKS = 10_000;
+
+  /** Runbooks in a chain of which each includes the next. */
+  public static final int MAX_INCLUDE_DEPTH = 32;
+
   public static final int MAX_FOR_EACH_ITEMS = 1_000;
   public static final int MAX_WRITES_AT_ONCE = 100;
+  public static final int MAX_SIGNALS = 100;
+
+  /** Of the signals that one workflow keeps ahead of their steps. */
+  public static final int MAX_EARLY_SIGNAL_BYTES = 8 * MIB;
+
+  public static final int MAX_LISTS_WITH_UNDO = 32;
   public static final int MAX_PAGES = 1_000;
   public static final int MAX_SHARED_KEY_CHARS = 4 * KIB;
+  public static final int MAX_LOCK_KEY_CHARS = KIB;
   public static final int MAX_MESSAGE_CHARS = 64 * KIB;
 
   /** A body that a tool's template makes. */

@@ -25,7 +25,8 @@ public final class LostParameters {
       Function<String, @Nullable Tool> before,
       Function<String, @Nullable Tool> after) {
     var mistakes = new ArrayList<Mistake>();
-    for (Field call : UnusedArgs.callsOf(runbook, mistakes)) {
+    for (UnusedArgs.WrittenCall written : UnusedArgs.callsOf(runbook, mistakes)) {
+      Field call = written.field();
       String name = call.get("tool").node().asText();
       Tool old = before.apply(name);
       Tool tool = after.apply(name);

@@ -8,6 +8,11 @@ public final class Names {
   public static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,62}");
 
   public static final Pattern STEP_ID = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,62}");
+
+  /** A step's id with those of its blocks and rounds, such as {@code dig.0.think}. */
+  public static final Pattern FULL_STEP_ID =
+      Pattern.compile(STEP_ID + "(?:\\.\\w{1,63}){0," + (Limits.MAX_INCLUDE_DEPTH + 2) + "}");
+
   public static final Pattern WORKFLOW_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,199}");
 
   /** Also the name of an environment variable or a file, so it holds no dot or slash. */

@@ -2,8 +2,10 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.google.common.base.Suppliers;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Trails;
+import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Usage;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,7 +23,34 @@ import org.jspecify.annotations.Nullable;
  * that is read whole, as one that is looped over is.
  */
 final class NeededParts {
-  private record Reading(TemplateReader reader, @Nullable Template list) {}
+  private record Reading(TemplateReader reader, @Nullable Template list, Standpoint place) {
+    /** Each begins with a step's id. */
+    Stream<List<String>> paths(Selection.Effort effort) {
+      if (!place.outline.hasBlocks()) {
+        return Trails.of(Variable.STEPS, reader.expressions(), list).stream();
+      }
+      return Stream.of(Variable.STEPS, Variable.ROUNDS, Variable.INPUT)
+          .flatMap(
+              variable ->
+                  Trails.of(variable, reader.expressions(), list).stream()
+                      .flatMap(path -> throughBlocks(variable, path, effort)));
+    }
+
+    private Stream<List<String>> throughBlocks(
+        Variable variable, List<String> path, Selection.Effort effort) {
+      List<AccessPath.Hop> hops =
+          path.stream().map(key -> new AccessPath.Hop(key, false, false)).toList();
+      return Stream.ofNullable(
+              place.select(variable, new Selection(hops, AccessPath.Purpose.NULLNESS, effort)))
+          .flatMap(formula -> formula.madeOf(Formula.StepOutput.class))
+          .map(
+              output ->
+                  Stream.concat(
+                          Stream.of(place.outline.ids().get(output.step)),
+                          output.read.hops().stream().map(AccessPath.Hop::key))
+                      .toList());
+    }
+  }
 
   private final List<Reading> readings = new ArrayList<>();
 
@@ -29,13 +58,14 @@ final class NeededParts {
   private final Supplier<Map<String, Set<List<String>>>> byStep = Suppliers.memoize(this::find);
 
   /** Counts all that this reader compiles, with the items of {@code list} as its {@code item}. */
-  void watch(TemplateReader reader, @Nullable Template list) {
-    readings.add(new Reading(reader, list));
+  void watch(TemplateReader reader, @Nullable Template list, Standpoint place) {
+    readings.add(new Reading(reader, list, place));
   }
 
   private Map<String, Set<List<String>>> find() {
+    var effort = new Selection.Effort();
     return readings.stream()
-        .flatMap(it -> Trails.of(it.reader().expressions(), it.list()).stream())
+        .flatMap(it -> it.paths(effort))
         .collect(
             Collectors.groupingBy(
                 List::getFirst,
@@ -44,6 +74,10 @@ final class NeededParts {
 
   /** See {@link Step#neededOutput}. */
   List<String> of(Step step, @Nullable Integer row) {
+    return of(step, row, selectedByUndo(step));
+  }
+
+  List<String> of(Step step, @Nullable Integer row, Stream<List<String>> besides) {
     Stream<Usage> used = Stream.ofNullable(step.usage());
     Stream<List<String>> paths = byStep.get().getOrDefault(step.id(), Set.of()).stream();
     if (step.isForEach()) {
@@ -56,7 +90,15 @@ final class NeededParts {
       paths = under(paths, "output"::equals);
     }
     Stream<List<String>> itself = used.limit(1).map(_ -> List.of());
-    return leaves(Stream.concat(itself, paths).collect(Collectors.toSet()));
+    return leaves(Stream.concat(Stream.concat(itself, paths), besides).collect(Collectors.toSet()));
+  }
+
+  static List<String> ofUndo(Step step) {
+    return leaves(selectedByUndo(step).collect(Collectors.toSet()));
+  }
+
+  private static Stream<List<String>> selectedByUndo(Step step) {
+    return Stream.ofNullable(step.undo()).flatMap(Undo::selected);
   }
 
   private static Stream<Usage> parts(Usage usage, Predicate<String> wanted) {

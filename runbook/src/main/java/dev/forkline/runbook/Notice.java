@@ -2,20 +2,20 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import dev.forkline.runbook.expression.Budget;
+import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A write that tells someone that a workflow has failed or is in doubt. */
+/** A write that tells someone that a workflow has failed, is in doubt or has ended. */
 public final class Notice {
   private final Outline outline;
   private final String tool;
   private final Template args;
 
-  private Notice(Field field, Outline outline) {
+  private Notice(Field field, Outline outline, TemplateReader reader) {
     this.outline = outline;
     Field name = field.required("tool", "Name the write tool that sends the notice.");
     tool = outline.tool(name);
@@ -24,14 +24,20 @@ public final class Notice {
       name.reject(
           "a notice is a write, but " + Wording.quote(tool) + " is a read.", "Name a write tool.");
     }
-    args =
-        outline
-            .reader(outline.ids().size(), new BitSet(), Variable.FAILURE)
-            .object(field.get("args"));
+    args = reader.object(field.get("args"));
   }
 
   static @Nullable Notice read(Field field, Outline outline) {
-    return field.object(List.of("tool", "args")) ? new Notice(field, outline) : null;
+    return field.object(List.of("tool", "args"))
+        ? new Notice(
+            field, outline, outline.reader(outline.ids().size(), new BitSet(), Variable.FAILURE))
+        : null;
+  }
+
+  static @Nullable Notice readOfEnd(Field field, Outline outline) {
+    return field.object(List.of("tool", "args"))
+        ? new Notice(field, outline, outline.endReader())
+        : null;
   }
 
   public String tool() {
@@ -44,11 +50,32 @@ public final class Notice {
 
   /** Its arguments, given the step at fault. Steps that were not reached read as null. */
   public Evaluated args(Scope scope, String step, String reason) {
+<<<<<<< HEAD
     JsonNode failure =
         JsonNodeFactory.instance.objectNode().put("step", step).put("reason", reason);
     var bindings =
         new ScopeBindings(scope, outline, outline.ids().size(), true, failure, 0, new Budget());
     return Rendering.attempt(
         () -> Rendering.args(Rendering.argsTree(args, bindings), bindings.dialect()));
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    JsonNode failure =
+        JsonNodeFactory.instance.objectNode().put("step", step).put("reason", reason);
+    var bindings =
+        new ScopeBindings(scope, outline, outline.ids().size(), true, failure, 0, new Budget());
+    return Rendering.attempt(() -> Rendering.args(args.render(bindings), bindings.dialect()));
+=======
+    return args(
+        scope, JsonNodeFactory.instance.objectNode().put("step", step).put("reason", reason));
+  }
+
+  /** The same, where nothing has failed. */
+  public Evaluated args(Scope scope) {
+    return args(scope, NullNode.getInstance());
+  }
+
+  private Evaluated args(Scope scope, JsonNode failure) {
+    var bindings = new ScopeBindings(scope, outline, outline.ids().size()).forNotice(failure);
+    return Rendering.attempt(() -> Rendering.args(args.render(bindings), bindings.dialect()));
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 }

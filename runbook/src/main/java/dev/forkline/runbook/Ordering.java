@@ -1,5 +1,6 @@
 package dev.forkline.runbook;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -28,12 +29,15 @@ public final class Ordering {
    * write is none, though it still {@link #holdsBack} the reads that it affects.
    */
   public static List<Step> preparableSteps(Function<Step, Tool> tools, Runbook runbook) {
-    return runbook.steps().stream()
+    return preparableSteps(tools, runbook.steps(), runbook.preparesAll());
+  }
+
+  /** The same, whatever the runbook says. */
+  public static List<Step> preparableSteps(
+      Function<Step, Tool> tools, List<Step> steps, boolean pastWrites) {
+    return steps.stream()
         .takeWhile(
-            step ->
-                step.isEnd()
-                    || !isBarrier(tools, step)
-                    || (runbook.preparesAll() && step.tool() != null && step.poll() == null))
+            step -> step.isEnd() || !isBarrier(tools, step) || (pastWrites && isWrite(tools, step)))
         .toList();
   }
 
@@ -43,5 +47,28 @@ public final class Ordering {
         && (earlier.tool() == null
             || earlier.poll() != null
             || tools.apply(earlier).affects(tools.apply(read).name()));
+  }
+
+  private static boolean isWrite(Function<Step, Tool> tools, Step step) {
+    return step.action() instanceof Action.Call && tools.apply(step).effect() == ToolEffect.WRITE;
+  }
+
+  /**
+   * Whether a scout may be sent for a later read while this step is still to end. A kind of step
+   * must be named here for that, since one that waits for consent or for a lock must stop them.
+   */
+  public static boolean letsScoutsPass(Step step) {
+    return step.action() instanceof Action.Call || step.action() instanceof Action.Wait;
+  }
+
+  /** Whether a scout could help the reads behind a barrier, since one of them needs another. */
+  public static boolean holdsBackAChain(
+      Function<Step, Tool> tools, List<Step> steps, Step barrier) {
+    return steps.stream()
+        .skip(barrier.index())
+        .limit(Use.REACH)
+        .filter(step -> mayStartEarly(tools, step))
+        .flatMapToInt(step -> Arrays.stream(step.dependencies()))
+        .anyMatch(source -> source > barrier.index() && mayStartEarly(tools, steps.get(source)));
   }
 }

@@ -2,18 +2,23 @@ package dev.forkline.runbook;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.forkline.runbook.expression.AccessPath;
+import dev.forkline.runbook.expression.Expression;
+import dev.forkline.runbook.expression.RoundLists;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Usage;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,42 +28,91 @@ import org.jspecify.annotations.Nullable;
  */
 final class Outline {
   private static final List<String> WORKFLOW_MEMBERS = List.of("id", "started_at");
+  private static final List<String> ENDED_MEMBERS = List.of("id", "started_at", "status");
   private static final List<String> FAILURE_MEMBERS = List.of("step", "reason");
 
   private final List<String> ids;
   private final BitSet withRows = new BitSet();
+  private final BitSet conditional = new BitSet();
   private final BitSet members = new BitSet();
   private final BitSet laterMembers = new BitSet();
   private final Map<String, Integer> indexes = new HashMap<>();
   private final Inputs inputs;
+  private final boolean hasBlocks;
+
+  /** By step, and then that of the output and the notices. */
+  private final @Nullable Standpoint[] standpoints;
+
+  private final Map<Block, Formula> blockValues = new HashMap<>();
+  private final Map<Inputs, Usage> inputsRead = new HashMap<>();
+  private final Selection.Effort effort = new Selection.Effort();
+
+  /** Those whose reads are among the usages. */
+  private final Set<Formula> counted = new HashSet<>();
+
+  /** Rounds, and the uses of one included runbook, share their compiled expressions. */
+  private final Map<RoundLists, Map<String, Expression>> compiled = new HashMap<>();
+
   private final KnownTools catalog;
   private final Set<String> toolsUsed = new TreeSet<>();
   private final @Nullable Usage[] usages;
   private final NeededParts needed = new NeededParts();
+  private final NeededParts neededAtEnd = new NeededParts();
+  private final BitSet readAtEnd = new BitSet();
+  private List<String> workflowMembers = WORKFLOW_MEMBERS;
   private boolean readsWorkflow;
 
-  Outline(WrittenSteps written, Inputs inputs, KnownTools catalog) {
+  Outline(WrittenSteps written, KnownTools catalog) {
     List<Field> steps = written.fields();
     for (WrittenSteps.Span group : written.groups()) {
       members.set(group.first(), group.end());
       laterMembers.set(Math.min(group.first() + 1, group.end()), group.end());
     }
-    this.inputs = inputs;
+    inputs = written.top().inputs;
+    hasBlocks = !written.blocks().isEmpty();
+    standpoints = new @Nullable Standpoint[steps.size() + 1];
     this.catalog = catalog;
-    ids = steps.stream().map(step -> step.node().path("id").asText()).toList();
+    ids =
+        IntStream.range(0, steps.size())
+            .mapToObj(i -> written.listOf(i).fullId(steps.get(i).node().path("id").asText()))
+            .toList();
     usages = new @Nullable Usage[ids.size()];
     for (int i = 0; i < ids.size(); i++) {
-      Field id = steps.get(i).required("id", "Give the step an id.");
-      id.matching(Names.STEP_ID);
+      indexes.putIfAbsent(ids.get(i).intern(), i);
+      conditional.set(i, steps.get(i).node().has("if"));
       withRows.set(i, steps.get(i).node().path("on_item_error").asText().equals("continue"));
-      if (indexes.putIfAbsent(ids.get(i), i) != null && id.present()) {
-        id.reject("an earlier step already has this id.", "Rename one of them.");
-      }
     }
   }
 
   List<String> ids() {
     return ids;
+  }
+
+  boolean hasBlocks() {
+    return hasBlocks;
+  }
+
+  /** A place just before a step. */
+  Standpoint standpoint(int step, StepList list, Standpoint.Setting setting) {
+    return new Standpoint(list, setting, readableFrom(step), this);
+  }
+
+  /** Says where a step stands, before it is read. */
+  void place(int step, StepList list, Standpoint.Setting setting) {
+    standpoints[step] = standpoint(step, list, setting);
+  }
+
+  Standpoint standpointOf(int step) {
+    return requireNonNull(standpoints[step]);
+  }
+
+  void define(Block block, Formula value) {
+    blockValues.put(block, value);
+  }
+
+  /** Null until all of it has been read. */
+  @Nullable Formula valueOf(Block block) {
+    return blockValues.get(block);
   }
 
   int indexOf(String id) {
@@ -68,6 +122,11 @@ final class Outline {
   /** Whether a step's output is a {@link ItemRows}'s. */
   boolean hasRows(int step) {
     return withRows.get(step);
+  }
+
+  /** Whether only this guard can keep a step from running, so that its output tells of that. */
+  boolean alwaysRunsUnder(RoundGuard round, int step) {
+    return !conditional.get(step) && round.equals(standpointOf(step).setting.guard());
   }
 
   /** Whether a step is in a {@code together}. */
@@ -91,6 +150,11 @@ final class Outline {
 
   @Nullable Usage usage(int step) {
     return usages[step];
+  }
+
+  /** What the runbook that has these inputs reads of them. */
+  Usage usageOf(Inputs declared) {
+    return inputsRead.getOrDefault(declared, Usage.kind());
   }
 
   NeededParts needed() {
@@ -122,73 +186,133 @@ final class Outline {
    * read to {@code reads}.
    */
   TemplateReader reader(int position, BitSet reads, Variable... extra) {
-    TemplateReader reader = newReader(position, reads, extra);
-    needed.watch(reader, null);
-    return reader;
+    return newReader(standpointOf(position), position, reads, null, extra);
+  }
+
+  /** For a block's own expressions. */
+  TemplateReader reader(Standpoint place) {
+    return newReader(place, -1, new BitSet(), null);
   }
 
   /** The same, for those that are evaluated for each item of {@code list}. */
-  TemplateReader itemReader(int position, BitSet reads, Template list) {
-    TemplateReader reader = newReader(position, reads, Variable.ITEM, Variable.INDEX);
-    needed.watch(reader, list);
+  TemplateReader itemReader(int position, BitSet reads, Template list, Variable... extra) {
+    Variable[] own =
+        Stream.concat(Stream.of(Variable.ITEM, Variable.INDEX), Stream.of(extra))
+            .toArray(Variable[]::new);
+    return newReader(standpointOf(position), position, reads, list, own);
+  }
+
+  /** A reader for expressions that see only the input. */
+  TemplateReader inputReader() {
+    return new TemplateReader(
+        List.of(Variable.INPUT), (access, field) -> checkInput(inputs, access.member(), field));
+  }
+
+  /** For {@code on_end}, which alone sees the status, and so must be read last. */
+  TemplateReader endReader() {
+    workflowMembers = ENDED_MEMBERS;
+    TemplateReader reader = reader(ids.size(), readAtEnd, Variable.FAILURE);
+    neededAtEnd.watch(reader, null, standpointOf(ids.size()));
     return reader;
   }
 
-  private TemplateReader newReader(int position, BitSet reads, Variable... extra) {
-    List<Variable> allowed =
-        Stream.concat(
-                Stream.of(Variable.INPUT, Variable.STEPS, Variable.WORKFLOW), Stream.of(extra))
-            .toList();
-    return new TemplateReader(
-        allowed,
-        (access, field) -> {
-          switch (access.variable()) {
-            case STEPS -> readStep(access, field, position, reads);
-            case INPUT -> checkInput(access.member(), field);
-            case WORKFLOW -> {
-              checkMember(access, field, WORKFLOW_MEMBERS);
-              readsWorkflow = true;
-            }
-            case FAILURE -> checkMember(access, field, FAILURE_MEMBERS);
-            default -> {}
-          }
-        });
+  List<String> neededAtEnd(Step step, @Nullable Integer row) {
+    return readAtEnd.get(step.index()) ? neededAtEnd.of(step, row, Stream.of()) : List.of();
   }
 
-  private void readStep(AccessPath access, Field field, int position, BitSet reads) {
-    String id = access.member();
-    if (id == null) {
-      reads.set(0, readableFrom(position));
-      Arrays.fill(usages, 0, readableFrom(position), Usage.whole());
+  /** {@code self} is the step whose expressions it reads, or -1. */
+  private TemplateReader newReader(
+      Standpoint place, int self, BitSet reads, @Nullable Template list, Variable... extra) {
+    List<Variable> allowed =
+        Stream.of(
+                List.of(Variable.INPUT, Variable.STEPS, Variable.WORKFLOW),
+                List.of(extra),
+                place.list.isRound()
+                    ? List.of(Variable.INDEX, Variable.ROUNDS)
+                    : List.<Variable>of())
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
+    var reader =
+        new TemplateReader(
+            allowed,
+            compiler(place.list.roundLists(list != null)),
+            (access, field) -> {
+              switch (access.variable()) {
+                case STEPS -> checkStep(access.member(), field, place, self);
+                case INPUT -> {
+                  checkInput(place.list.inputs, access.member(), field);
+                  inputsRead.merge(place.list.inputs, access.usage(), Usage::and);
+                }
+                case WORKFLOW -> {
+                  checkMember(access, field, workflowMembers);
+                  readsWorkflow = true;
+                }
+                case FAILURE -> checkMember(access, field, FAILURE_MEMBERS);
+                default -> {}
+              }
+              count(access, place, reads);
+            });
+    needed.watch(reader, list, place);
+    return reader;
+  }
+
+  private Function<String, Expression> compiler(RoundLists lists) {
+    Map<String, Expression> known = compiled.computeIfAbsent(lists, _ -> new HashMap<>());
+    return source -> known.computeIfAbsent(source, _ -> Expression.compile(source, lists));
+  }
+
+  /** Without blocks no formula is kept, and a path is followed in the scope itself. */
+  private void count(AccessPath access, Standpoint place, BitSet reads) {
+    Formula read =
+        hasBlocks
+            ? place.resolve(access, effort)
+            : place.select(access.variable(), new Selection(access, effort));
+    if (read == null) {
       return;
     }
-    int step = indexOf(id);
+    reads.or(read.reads);
+    for (Formula each : read.closure(it -> !hasBlocks || counted.add(it) ? it.parts : List.of())) {
+      if (each instanceof Formula.StepOutput output) {
+        Usage known = usages[output.step];
+        usages[output.step] = known == null ? output.read.usage() : known.and(output.read.usage());
+      }
+    }
+  }
+
+  private void checkStep(@Nullable String id, Field field, Standpoint place, int self) {
+    StepList.Named named = id == null ? null : place.list.find(id);
+    // A runbook with no steps has been refused for its size, which is all that needs saying.
+    if (id == null || ids.isEmpty() || (named != null && place.canRead(named))) {
+      return;
+    }
     String what = field.label() + " reads step " + Wording.quote(id);
-    if (step < 0) {
+    if (named == null) {
+      Map<String, StepList.Named> visible = place.list.visible();
       String hint =
-          ids.stream().anyMatch(each -> each.contains("-"))
+          visible.keySet().stream().anyMatch(each -> each.contains("-"))
               ? "An id cannot hold a dash."
               : "Add that step, or change the name.";
       field.reject(
           what + ", but no earlier step has that id.",
-          Wording.fix(id, ids.subList(0, position), hint));
-    } else if (step == position) {
+          Wording.fix(id, Maps.filterValues(visible, place::canRead).keySet(), hint));
+    } else if (named.block() != null && named.block().equals(place.list.owner)) {
+      field.reject(what + ", which it is inside of.", "Read the earlier rounds as rounds.");
+    } else if (named.block() == null && named.first() == self) {
       field.reject(
           what + ", which is this step itself.",
-          "Read an earlier step. In \"until\", its own reply is output.");
-    } else if (readableFrom(step) == readableFrom(position)) {
+          "Read an earlier step. In \"until\" and \"undo\", its own reply is output.");
+    } else if (self >= 0 && readableFrom(named.first()) == place.position) {
       field.reject(what + ", which leaves together with it.", "Move one of them out of the group.");
-    } else if (step > position) {
-      field.reject(what + ", which comes later.", "Move that step above this one.");
+    } else if (self < 0 && place.list.isRound() && place.position == place.list.first) {
+      field.reject(
+          what + ", which comes later.", "Read the last round's as rounds[index - 1]." + id + ".");
     } else {
-      reads.set(step);
-      Usage more = requireNonNull(access.usage().part(id));
-      Usage known = usages[step];
-      usages[step] = known == null ? more : known.and(more);
+      field.reject(what + ", which comes later.", "Move that step above this one.");
     }
   }
 
-  private void checkInput(@Nullable String name, Field field) {
+  private static void checkInput(Inputs inputs, @Nullable String name, Field field) {
     if (name != null && !inputs.names().isEmpty() && !inputs.names().contains(name)) {
       field.reject(
           field.label() + " reads input " + Wording.quote(name) + ", which is not declared.",

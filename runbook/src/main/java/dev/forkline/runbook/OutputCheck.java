@@ -22,6 +22,7 @@ public final class OutputCheck {
   private final Step step;
   private final Scope scope;
   private final Callee callee;
+  private final Rest rest;
 
   /** Null if no workflow is known, so that {@code scope} holds no real value. */
   private final @Nullable Place place;
@@ -56,7 +57,15 @@ public final class OutputCheck {
     @Nullable String objection(Step step, Json args);
   }
 
-  private OutputCheck(Step step, Scope scope, @Nullable Place place, Callee callee) {
+  /** What may still run. */
+  private enum Rest {
+    EVERYTHING,
+    UNDOS_AND_END,
+    END
+  }
+
+  private OutputCheck(Step step, Scope scope, @Nullable Place place, Callee callee, Rest rest) {
+    this.rest = rest;
     this.callee = callee;
     this.step = step;
     this.scope = scope;
@@ -65,23 +74,61 @@ public final class OutputCheck {
 
   /** For one workflow, whose scope has the steps before this one. */
   public static OutputCheck of(Step step, Scope scope, Place place, Callee callee) {
-    return new OutputCheck(step, scope, place, callee);
+    return new OutputCheck(step, scope, place, callee, Rest.EVERYTHING);
+  }
+
+  /** For a workflow that has been cancelled, so that no later step runs. */
+  public OutputCheck afterCancel(boolean undoes) {
+    return new OutputCheck(step, scope, place, callee, undoes ? Rest.UNDOS_AND_END : Rest.END);
   }
 
   /** For whichever workflow of the runbook may come to read it. */
   public static OutputCheck ofAnyWorkflow(Runbook runbook, Step step, Callee callee) {
     return new OutputCheck(
+<<<<<<< HEAD
         step, Scope.start(runbook, "", 0, Json.NULL).in(Dialect.SORTING), null, callee);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+        step, Scope.start(runbook, "", 0, Json.NULL).in(Dialect.REVISED), null, callee);
+=======
+        step,
+        Scope.start(runbook, "", 0, Json.NULL).in(Dialect.REVISED),
+        null,
+        callee,
+        Rest.EVERYTHING);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** Why it will not do, as words that follow "The output", or null if it will. */
   public @Nullable String flawOf(Json output) {
+    String flaw = flawForLaterSteps(output);
+    Undo undo = step.undo();
+    if (flaw != null || undo == null || rest == Rest.END) {
+      return flaw;
+    }
+    String lack = lack(step.neededByUndo().stream(), output.tree());
+    String failure =
+        lack != null || place == null ? null : undo.failureWith(scope, place.row(), output, callee);
+    return failure == null ? lack : "would fail its undo: " + failure;
+  }
+
+  private @Nullable String flawForLaterSteps(Json output) {
     if (step.usage() == null) {
       return null;
     }
     Integer row = place == null ? null : place.row();
+<<<<<<< HEAD
     String lack = lack(step.neededOutput(row).stream(), output.view());
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    String lack = lack(step.neededOutput(row).stream(), output.tree());
+=======
+    List<String> needed = rest == Rest.EVERYTHING ? step.neededOutput(row) : step.neededAtEnd(row);
+    if (rest != Rest.EVERYTHING && needed.isEmpty()) {
+      return null;
+    }
+    String lack = lack(needed.stream(), output.tree());
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     Json whole = lack != null ? null : step.isForEach() ? listWith(output) : output;
+<<<<<<< HEAD
     String failure =
         whole == null
             ? null
@@ -93,6 +140,24 @@ public final class OutputCheck {
                     callee)
                 .firstFailure();
     return failure == null ? lack : "would fail " + failure;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    String failure =
+        whole == null
+            ? null
+            : new DryEvaluation(
+                    step, row, scope.with(step.index(), step.view(whole)), place != null, callee)
+                .firstFailure();
+    return failure == null ? lack : "would fail " + failure;
+=======
+    if (whole == null) {
+      return lack;
+    }
+    var rehearsal =
+        new DryEvaluation(
+            step, row, scope.with(step.index(), step.view(whole)), place != null, callee);
+    String failure = rest == Rest.EVERYTHING ? rehearsal.firstFailure() : rehearsal.failureAtEnd();
+    return failure == null ? null : "would fail " + failure;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** The step's output if its remaining calls get this reply too. Null if that cannot be told. */

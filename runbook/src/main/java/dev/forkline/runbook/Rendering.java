@@ -61,6 +61,13 @@ final class Rendering {
     return json;
   }
 
+  /** What stands for a tool's reply. */
+  static Json reply(JsonNode value) {
+    Json json = withinLimits("output", () -> Json.inOrder(value, Limits.MAX_OUTPUT_BYTES));
+    Expression.refuseMasks("output", value);
+    return json;
+  }
+
   /** It is only shown beside its reply, so its masked parts may stay. */
   static Json item(JsonNode value, Dialect dialect) {
     return withinLimits("item", () -> KeyOrder.ofValue(value, dialect, Limits.MAX_FOR_EACH_BYTES));

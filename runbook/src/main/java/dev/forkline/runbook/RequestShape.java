@@ -44,6 +44,7 @@ public final class RequestShape {
           "deduplicates",
           "not_applied",
           "affects",
+          "settle",
           "never_guess");
 
   private static final List<String> NOT_SENT =
@@ -114,6 +115,9 @@ public final class RequestShape {
     readAsFreshAsBoth(older, current, joined);
     if (!requestOf(older).equals(requestOf(current))) {
       declareOnlyWhatBothDo(older, current, joined);
+    }
+    if (differs(older, current)) {
+      takeBack("settle", older, joined); // Today's check is written for today's request and output.
     }
     Json source = KeyOrder.ofDefinition(joined);
     try {

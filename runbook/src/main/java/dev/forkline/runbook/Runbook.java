@@ -1,12 +1,14 @@
 package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableListMultimap;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Template;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +21,20 @@ public final class Runbook extends ParsedDefinition {
           "name",
           "description",
           "inputs",
+          "labels",
           "deadline",
+          "lock",
           "prepare",
           "steps",
           "output",
+          "on_end",
           "on_failure",
           "on_doubt");
   private static final SourceCache<Runbook> CACHE = new SourceCache<>(1_024, Runbook::compile);
 
   private final Inputs inputs;
   private final long deadlineMillis;
+  private final @Nullable RunbookLock lock;
 
   /**
    * Off by default, because the first reads may then be a minute old. Turn it on where an alert is
@@ -42,15 +48,19 @@ public final class Runbook extends ParsedDefinition {
 
   private final boolean readsWorkflow;
   private final Outline outline;
+  private final Labels labels;
   private final List<Step> steps;
   private final @Nullable WriteGroup[] groups;
+  private final ImmutableListMultimap<Integer, Border> borders;
   private final Template output;
   private final @Nullable Notice onFailure;
   private final @Nullable Notice onDoubt;
+  private final @Nullable Notice onEnd;
 
   private Runbook(Json source, Field runbook, KnownTools catalog) {
-    super("runbook", FIELDS, source, runbook);
-    inputs = new Inputs(runbook.get("inputs"));
+    super("runbook", fieldsOf(runbook), source, runbook);
+    var written = new WrittenSteps(runbook);
+    inputs = written.top().inputs;
     deadlineMillis = deadlineIn(runbook);
 
     Field prepare = runbook.get("prepare");
@@ -60,18 +70,29 @@ public final class Runbook extends ParsedDefinition {
             || (prepare.expect(
                     prepare.node().isBoolean(), "true, false or all", "Write it without quotes.")
                 && prepare.node().booleanValue());
-    var written = new WrittenSteps(runbook.required("steps", "List what the runbook does."));
-    outline = new Outline(written, inputs, catalog);
-    var read = new ArrayList<Step>();
-    for (Field field : written.fields()) {
-      read.add(new StepReader(field, read.size(), outline).read());
-    }
-    steps = List.copyOf(read);
+    outline = new Outline(written, catalog);
+    labels = new Labels(runbook.get("labels"), outline);
+    var read = new StepsReader(written, outline);
+    steps = read.steps();
+    borders = read.borders();
     groups = groups(written);
+    Undo.checkCount(written.fields());
+    lock = RunbookLock.read(runbook, written.fields(), outline, inputs);
     output = outline.reader(steps.size(), new BitSet()).value(runbook.get("output"));
     readsWorkflow = outline.readsWorkflow();
     onFailure = Notice.read(runbook.get("on_failure"), outline);
     onDoubt = Notice.read(runbook.get("on_doubt"), outline);
+    onEnd = Notice.readOfEnd(runbook.get("on_end"), outline);
+    if (steps.stream().filter(Step::isSignal).count() > Limits.MAX_SIGNALS) {
+      runbook
+          .get("steps")
+          .reject("it has over " + Limits.MAX_SIGNALS + " signals.", "Split the runbook.");
+    }
+  }
+
+  private static List<String> fieldsOf(Field runbook) {
+    return Stream.concat(FIELDS.stream(), Stream.of(Includes.FIELD).filter(runbook.node()::has))
+        .toList();
   }
 
   private @Nullable WriteGroup[] groups(WrittenSteps written) {
@@ -117,7 +138,8 @@ public final class Runbook extends ParsedDefinition {
   public static List<Mistake> check(JsonNode definition, KnownTools catalog) {
     var mistakes = new ArrayList<Mistake>();
     var _ = new Runbook(Json.NULL, Field.root(definition, "a runbook", mistakes), catalog);
-    return mistakes;
+    // Each round has the same ones.
+    return mistakes.stream().distinct().toList();
   }
 
   public List<Step> steps() {
@@ -131,13 +153,42 @@ public final class Runbook extends ParsedDefinition {
 
   /** What the turn of this step asks for. A group takes one turn for all its steps. */
   public Demand evaluateTurn(Step step, Scope scope) {
+    Demand instead = cross(step.index(), scope);
+    if (instead != null) {
+      return instead;
+    }
     WriteGroup group = groupOf(step);
     return group == null ? step.evaluate(scope) : group.evaluate(scope);
+  }
+
+  private @Nullable Demand cross(int position, Scope scope) {
+    return borders.isEmpty()
+        ? null
+        : Border.crossAll(
+            bordersBefore(position), () -> new ScopeBindings(scope, outline, position));
+  }
+
+  List<Border> bordersBefore(int position) {
+    return borders.get(position);
+  }
+
+  /** Whether an included runbook's output is still to be evaluated after the last step. */
+  public boolean endsInABlock() {
+    return borders.containsKey(steps.size());
+  }
+
+  /** A {@link Demand.BlockFails} if such an output has no value, and else a {@link Demand.Pass}. */
+  public Demand afterLastStep(Scope scope) {
+    return Objects.requireNonNullElse(cross(steps.size(), scope), new Demand.Pass(steps.size()));
   }
 
   /** The tools that its steps and notices call, in order of their names. */
   public Set<String> tools() {
     return outline.toolsUsed();
+  }
+
+  public Labels labels() {
+    return labels;
   }
 
   Outline outline() {
@@ -149,7 +200,7 @@ public final class Runbook extends ParsedDefinition {
   }
 
   Stream<Notice> notices() {
-    return Stream.concat(Stream.ofNullable(onFailure), Stream.ofNullable(onDoubt));
+    return Stream.of(onFailure, onDoubt, onEnd).filter(Objects::nonNull);
   }
 
   Inputs inputs() {
@@ -177,7 +228,9 @@ public final class Runbook extends ParsedDefinition {
   }
 
   /**
-   * Whether a preparation may pass writes. It is off, since those reads are then older too. See
+   * Whether a preparation may pass writes. It is off, since the reads after them are then older
+   * too. Turn it on for a runbook that pages before its slow reads. In the lab, {@code incident}
+   * was then 6.8 times as quick as in {@code parallel} mode, and 2.8 times at p99. See
    * journal/prepare-all.md.
    */
   boolean preparesAll() {
@@ -201,6 +254,9 @@ public final class Runbook extends ParsedDefinition {
    */
   public void admit(Json input, Dialect dialect) {
     var _ = inputs.apply(input, dialect, false);
+    if (lock != null) {
+      var _ = lock.keyFor(input);
+    }
   }
 
   /**
@@ -211,8 +267,36 @@ public final class Runbook extends ParsedDefinition {
     return Rendering.attempt(() -> Rendering.output(output, bindings));
   }
 
+  public @Nullable RunbookLock lock() {
+    return lock;
+  }
+
   public @Nullable Notice onFailure() {
     return onFailure;
+  }
+
+  public @Nullable Notice onEnd() {
+    return onEnd;
+  }
+
+  /** -1 if no step has this id. */
+  public int indexOf(String id) {
+    return outline.indexOf(id);
+  }
+
+  /** The included runbooks that a step or its undo is in. A hold on any of them holds it. */
+  public List<String> includedAround(String id) {
+    int index =
+        !outline.hasBlocks()
+            ? -1
+            : indexOf(id.startsWith(Undo.PREFIX) ? id.substring(Undo.PREFIX.length()) : id);
+    return index < 0 ? List.of() : outline.standpointOf(index).list.includedRunbooks();
+  }
+
+  /** Null unless a signal step has this id. */
+  public @Nullable Step signal(String id) {
+    int index = outline.indexOf(id);
+    return index >= 0 && steps.get(index).isSignal() ? steps.get(index) : null;
   }
 
   public @Nullable Notice onDoubt() {

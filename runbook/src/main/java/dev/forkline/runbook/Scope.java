@@ -2,20 +2,34 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.TimeNode;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What a workflow's expressions can see: its input and the outputs known so far. Immutable. */
 public final class Scope {
+  /** The view of a step in a round that did not run. */
+  private static final class Passed extends NullNode {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** It reads as null. */
+  public static final JsonNode PASSED = new Passed();
+
   private final JsonNode input;
   private final Runbook runbook;
   private final JsonNode workflow;
   private final @Nullable JsonNode[] views;
+
+  /** How many of the first views are known to be confirmed. */
+  private final int confirmed;
 
   private final Dialect dialect;
   private final boolean upgraded;
@@ -25,8 +39,10 @@ public final class Scope {
       JsonNode input,
       JsonNode workflow,
       @Nullable JsonNode[] views,
+      int confirmed,
       Dialect dialect,
       boolean upgraded) {
+    this.confirmed = confirmed;
     this.dialect = dialect;
     this.upgraded = upgraded;
     this.runbook = runbook;
@@ -53,13 +69,14 @@ public final class Scope {
         input,
         workflow,
         new @Nullable JsonNode[runbook.steps().size()],
+        0,
         Dialect.ORIGINAL,
         true);
   }
 
   /** The same values, for a workflow of this dialect. */
   public Scope in(Dialect other) {
-    return new Scope(runbook, input, workflow, views, other, upgraded);
+    return new Scope(runbook, input, workflow, views, confirmed, other, upgraded);
   }
 
   /** The same values, under a {@code workflow} that has no part in common with this one. */
@@ -70,12 +87,19 @@ public final class Scope {
             .objectNode()
             .put("id", "-" + workflow.path("id").asText() + "-")
             .set("started_at", new TimeNode(startedAt.minus(Duration.parse("P1DT1H1M1.001S"))));
-    return new Scope(runbook, input, other, views, dialect, upgraded);
+    return new Scope(runbook, input, other, views, confirmed, dialect, upgraded);
+  }
+
+  /** The same values, with {@code workflow.status}. */
+  public Scope endedAs(String status) {
+    ObjectNode ended = workflow.deepCopy();
+    return new Scope(
+        runbook, input, ended.put("status", status), views, confirmed, dialect, upgraded);
   }
 
   /** The same values, for a cluster in which a leader of release 0.2 may still come next. */
   public Scope duringUpgrade() {
-    return new Scope(runbook, input, workflow, views, dialect, false);
+    return new Scope(runbook, input, workflow, views, confirmed, dialect, false);
   }
 
   boolean isUpgraded() {
@@ -88,18 +112,44 @@ public final class Scope {
 
   /** Adds a step's view: a null node if it was skipped, or failed and carried on. */
   public Scope with(int step, JsonNode view) {
-    @Nullable JsonNode[] extended = views.clone();
-    extended[step] = view;
-    return new Scope(runbook, input, workflow, extended, dialect, upgraded);
+    return with(step, view, confirmed);
   }
 
-  /** Adds the views of the first steps. */
+  private Scope with(int step, JsonNode view, int confirmedSteps) {
+    @Nullable JsonNode[] extended = views.clone();
+    extended[step] = view;
+    return new Scope(runbook, input, workflow, extended, confirmedSteps, dialect, upgraded);
+  }
+
+  /** Notes that the next step has been confirmed, with a view that equals its early one. */
+  public Scope confirmingNext(JsonNode view) {
+    return runbook.outline().hasBlocks()
+        ? withNext(view)
+        : new Scope(runbook, input, workflow, views, confirmed + 1, dialect, upgraded);
+  }
+
+  /** Adds the view of the next step to be confirmed. */
+  public Scope withNext(JsonNode view) {
+    return with(confirmed, view, confirmed + 1);
+  }
+
+  /** Adds the views of the first steps, which are confirmed. */
   public Scope withFirst(int steps, IntFunction<JsonNode> view) {
     @Nullable JsonNode[] extended = views.clone();
     for (int step = 0; step < steps; step++) {
       extended[step] = view.apply(step);
     }
-    return new Scope(runbook, input, workflow, extended, dialect, upgraded);
+    return new Scope(runbook, input, workflow, extended, steps, dialect, upgraded);
+  }
+
+  /** Whether the round with these steps runs, or null if its views do not tell. */
+  @Nullable Boolean tellsOfRunning(int first, int end) {
+    if (first < confirmed || views[first] instanceof Passed) {
+      return !(views[first] instanceof Passed);
+    }
+    boolean hasOutput =
+        Arrays.stream(views, first, end).anyMatch(view -> view != null && !view.isNull());
+    return hasOutput ? true : null;
   }
 
   /** A step's view, which may be a {@link LazyView}, or null while it is unknown. */

@@ -1,5 +1,7 @@
 package dev.forkline.runbook;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -21,44 +23,98 @@ import org.jspecify.annotations.Nullable;
 /**
  * A scope as an expression sees it from one place in the runbook.
  *
- * @param position how many steps stand before that place
  * @param unknownIsNull whether a step with no output yet reads as null, or is an error
  * @param local the value of {@code item}, {@code output} or {@code failure}, whichever that place
  *     has
- * @param index where {@code item} is in its list
+ * @param index where {@code item} is in its list, or else the round's number
+ * @param shared null unless the runbook has blocks
  */
 record ScopeBindings(
     Scope scope,
-    Outline outline,
-    int position,
+    Standpoint place,
     boolean unknownIsNull,
     JsonNode local,
     int index,
-    Budget budget)
+    Budget budget,
+    @Nullable Workings shared)
     implements Bindings {
 
   ScopeBindings(Scope scope, Outline outline, int position) {
+    this(scope, outline.standpointOf(position));
+  }
+
+  ScopeBindings(Scope scope, Standpoint place) {
     this(
         scope,
-        outline,
-        outline.readableFrom(position),
+        place,
         false,
         NullNode.getInstance(),
-        0,
-        new Budget());
+        place.list.round,
+        new Budget(),
+        place.outline.hasBlocks() ? new Workings(false) : null);
+  }
+
+  /** For a test of one output, which does not ask whether that step's blocks run. */
+  static ScopeBindings ofQuestion(Scope scope, Standpoint place) {
+    return new ScopeBindings(
+        scope,
+        place,
+        false,
+        NullNode.getInstance(),
+        place.list.round,
+        new Budget(),
+        new Workings(true));
+  }
+
+  ScopeBindings forNotice(JsonNode failure) {
+    return new ScopeBindings(scope, place, true, failure, index, budget, shared);
   }
 
   ScopeBindings with(JsonNode value) {
-    return with(value, 0);
+    return with(value, index);
   }
 
   ScopeBindings with(JsonNode item, int at) {
-    return new ScopeBindings(scope, outline, position, unknownIsNull, item, at, budget);
+    return new ScopeBindings(scope, place, unknownIsNull, item, at, budget, shared);
   }
 
   ScopeBindings in(Dialect other) {
-    return new ScopeBindings(
-        scope.in(other), outline, position, unknownIsNull, local, index, budget);
+    return new ScopeBindings(scope.in(other), place, unknownIsNull, local, index, budget, shared);
+  }
+
+  /** The same evaluation, where it works out a block's expression. */
+  ScopeBindings at(Standpoint other) {
+    return new ScopeBindings(scope, other, unknownIsNull, local, other.list.round, budget, shared);
+  }
+
+  Workings workings() {
+    return requireNonNull(shared);
+  }
+
+  /** How many steps can be read. */
+  int position() {
+    return place.position;
+  }
+
+  @Override
+  public JsonNode follow(AccessPath access) {
+    Formula formula = place.formulaOf(access);
+    return formula == null ? Bindings.super.follow(access) : follow(access, formula);
+  }
+
+  @Override
+  public JsonNode followForKey(AccessPath access) {
+    return (shared == null ? this : using(shared.forKey())).follow(access);
+  }
+
+  ScopeBindings using(Workings other) {
+    return new ScopeBindings(scope, place, unknownIsNull, local, index, budget, other);
+  }
+
+  /** With this as the value of the path's variable. */
+  JsonNode follow(AccessPath access, Formula variable) {
+    Bindings value = _ -> variable.valueIn(this);
+    return value.follow(access);
   }
 
   @Override
@@ -69,8 +125,8 @@ record ScopeBindings(
       case INDEX -> IntNode.valueOf(index);
       case STEPS -> {
         ObjectNode steps = JsonNodeFactory.instance.objectNode();
-        for (int step = 0; step < position; step++) {
-          steps.set(outline.ids().get(step), budget.hold(view(step)));
+        for (int step = 0; step < position(); step++) {
+          steps.set(place.outline.ids().get(step), budget.hold(view(step)));
         }
         yield steps;
       }
@@ -80,7 +136,7 @@ record ScopeBindings(
 
   @Override
   public @Nullable JsonNode member(Variable variable, String key) {
-    return variable == Variable.STEPS ? view(outline.indexOf(key)) : null;
+    return variable == Variable.STEPS ? view(place.outline.indexOf(key)) : null;
   }
 
   @Override
@@ -95,31 +151,36 @@ record ScopeBindings(
 
   @Override
   public boolean quotesMask(AccessPath access) {
+    Formula formula = place.formulaOf(access);
+    if (formula != null) {
+      return formula.carries.stream().anyMatch(this::hasMaskedErrors);
+    }
     return switch (access.variable()) {
       case FAILURE -> true;
       case STEPS ->
           access.member() == null
               ? hasMaskedErrors()
-              : hasMaskedErrors(outline.indexOf(access.member()));
+              : hasMaskedErrors(place.outline.indexOf(access.member()));
       case ITEM -> hasMaskedErrors();
       default -> false;
     };
   }
 
   private boolean hasMaskedErrors() {
-    return IntStream.range(0, position).anyMatch(this::hasMaskedErrors);
+    return IntStream.range(0, position()).anyMatch(this::hasMaskedErrors);
   }
 
   private boolean hasMaskedErrors(int step) {
-    JsonNode rows = outline.hasRows(step) ? scope.view(step) : null;
+    JsonNode rows = place.outline.hasRows(step) ? scope.view(step) : null;
     return rows != null
         && open(rows).valueStream().anyMatch(row -> Masks.isShownIn(row.path("error")));
   }
 
-  private JsonNode view(int step) {
+  JsonNode view(int step) {
     JsonNode view = scope.view(step);
     if (view == null && !unknownIsNull) {
-      throw new ExpressionException("step \"" + outline.ids().get(step) + "\" has no output yet");
+      throw new ExpressionException(
+          "step \"" + place.outline.ids().get(step) + "\" has no output yet");
     }
     return view == null ? NullNode.getInstance() : open(view);
   }

@@ -8,6 +8,7 @@ import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Usage;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a runbook. */
@@ -19,7 +20,11 @@ public final class Step {
       boolean continuesOnDoubt,
       long idempotencyWindowMillis,
       @Nullable Poll poll,
-      CallLimits.Declared limits) {}
+      CallLimits.Declared limits,
+      @Nullable Undo undo,
+      boolean isUndo,
+      @Nullable Step hint,
+      boolean isHint) {}
 
   private final int index;
   private final Outline outline;
@@ -49,22 +54,83 @@ public final class Step {
     this.rules = rules;
   }
 
+  static Step ofUndo(
+      int index,
+      Outline outline,
+      Action.Call call,
+      int[] dependencies,
+      CallLimits.Declared limits) {
+    return new Step(
+        index,
+        outline,
+        null,
+        new int[0],
+        call,
+        dependencies,
+        new Rules(false, false, 0, null, limits, null, true, null, false));
+  }
+
+  static Step ofHint(
+      int index, Outline outline, Action.Call call, int[] reads, CallLimits.Declared limits) {
+    var rules = new Rules(false, false, 0, null, limits, null, false, null, true);
+    return new Step(index, outline, null, new int[0], call, reads, rules);
+  }
+
   public int index() {
     return index;
   }
 
   public String id() {
-    return outline.ids().get(index);
+    String id = outline.ids().get(index);
+    return isUndo() ? Undo.PREFIX + id : id;
   }
 
-  /** Null for a wait, an approval or an end. */
+  /** Whether no block's border lies around only one of the two. */
+  public boolean isInListOf(Step other) {
+    return standpoint().list.equals(other.standpoint().list);
+  }
+
+  Standpoint standpoint() {
+    return outline.standpointOf(index);
+  }
+
+  public @Nullable Undo undo() {
+    return rules.undo();
+  }
+
+  /** Whether it is an {@link Undo#step}. */
+  public boolean isUndo() {
+    return rules.isUndo();
+  }
+
+  /** Itself, and the step of its undo if it has one. */
+  public Stream<Step> withUndo() {
+    Undo undo = undo();
+    return undo == null ? Stream.of(this) : Stream.of(this, undo.step());
+  }
+
+  /** Null for a wait, an approval, a signal or an end. */
   public @Nullable String tool() {
     return action instanceof Action.Call call ? call.tool() : null;
+  }
+
+  /** The cheaper read whose output is a guess at this one's. It has the same id and index. */
+  public @Nullable Step hint() {
+    return rules.hint();
+  }
+
+  /** Whether it is another step's {@link #hint}. */
+  public boolean isHint() {
+    return rules.isHint();
   }
 
   /** Whether it waits for a person. */
   public boolean isApproval() {
     return action instanceof Action.Approval;
+  }
+
+  public boolean isSignal() {
+    return action instanceof Action.Listen;
   }
 
   /** Whether it ends the workflow, unless it is skipped. */
@@ -92,7 +158,10 @@ public final class Step {
     return dependencies;
   }
 
-  /** The earlier steps that its condition reads, in order. The caller must not change it. */
+  /**
+   * The earlier steps that its condition and those of its blocks read, in order. The caller must
+   * not change it.
+   */
   public int[] conditionDependencies() {
     return conditionDependencies;
   }
@@ -128,7 +197,7 @@ public final class Step {
   public Demand evaluate(Scope scope, Consumer<JsonNode> onArgs) {
     var bindings = new ScopeBindings(scope, outline, index);
     try {
-      if (condition != null && !Rendering.truth(condition, bindings)) {
+      if (!runs(bindings)) {
         return SKIP;
       }
       return action instanceof Action.Call call
@@ -166,11 +235,16 @@ public final class Step {
     }
   }
 
+  /** Whether its blocks run and its own condition holds. It may throw. */
+  boolean runs(ScopeBindings bindings) {
+    return Formula.holds(isHint() ? null : bindings.place().setting.guard(), bindings)
+        && (condition == null || Rendering.truth(condition, bindings));
+  }
+
   /** Whether its condition is false, or null if that cannot be evaluated. */
   public @Nullable Boolean skipped(Scope scope) {
     try {
-      return condition != null
-          && !Rendering.truth(condition, new ScopeBindings(scope, outline, index));
+      return !runs(new ScopeBindings(scope, outline, index));
     } catch (ExpressionException e) {
       return null;
     }
@@ -188,7 +262,7 @@ public final class Step {
 
   /** What anything later reads of its output, or null if nothing does. */
   public @Nullable Usage usage() {
-    return outline.usage(index);
+    return isUndo() ? null : outline.usage(index);
   }
 
   /**
@@ -201,11 +275,21 @@ public final class Step {
     return outline.needed().of(this, row);
   }
 
+  /** The part of {@link #neededOutput} that {@code on_end} selects. */
+  public List<String> neededAtEnd(@Nullable Integer row) {
+    return isUndo() ? List.of() : outline.neededAtEnd(this, row);
+  }
+
+  /** The part of {@link #neededOutput} that its own undo selects. */
+  public List<String> neededByUndo() {
+    return NeededParts.ofUndo(this);
+  }
+
   /** What its condition, list and arguments ask of earlier steps. */
   public List<Use> uses() {
     List<Use> known = uses;
     if (known == null) {
-      known = Use.all(outline, index, condition, action);
+      known = Use.all(outline, index, condition, action, isHint());
       uses = known;
     }
     return known;
@@ -219,7 +303,7 @@ public final class Step {
     return action;
   }
 
-  /** Null for a wait, an approval or an end. */
+  /** Null for a wait, an approval, a signal or an end. */
   Action.@Nullable Call call() {
     return action instanceof Action.Call call ? call : null;
   }

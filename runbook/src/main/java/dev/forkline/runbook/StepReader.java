@@ -25,10 +25,13 @@ final class StepReader {
           "until",
           "every",
           "for",
+          "hint",
           "idempotency_key",
           "idempotency_window",
+          "undo",
           "wait",
           "approval",
+          "signal",
           "end",
           "output",
           "reason",
@@ -50,6 +53,10 @@ final class StepReader {
   Step read() {
     step.object(FIELDS);
     step.get("description").text();
+    Formula guard = outline.standpointOf(index).setting.guard();
+    if (guard != null) {
+      reads.or(guard.reads);
+    }
     Expression condition = outline.reader(index, reads).expression(step.get("if"));
     int[] conditionReads = reads.stream().toArray();
     Action action = action();
@@ -65,12 +72,20 @@ final class StepReader {
             "continue".equals(step.get("on_doubt").oneOf(List.of("wait", "continue"))),
             step.get("idempotency_window").positiveMillis(0),
             poll,
-            new CallLimits.Declared(step, optional || optionalItems));
+            new CallLimits.Declared(step, optional || optionalItems),
+            Undo.read(step, index, outline, action),
+            false,
+            Hint.read(step, index, outline),
+            false);
     return new Step(
         index, outline, condition, conditionReads, action, reads.stream().toArray(), rules);
   }
 
-  /** 0 if the step has no {@code at_once}. */
+  /**
+   * 0 if the step has no {@code at_once}. That is the default, since only the author knows whether
+   * the order of the writes matters. Set it if not: side by side, six writes after a first one took
+   * a third of the time. See journal/writes-side-by-side.md.
+   */
   static int atOnce(Field step) {
     return step.get("at_once").integer(1, Limits.MAX_WRITES_AT_ONCE, 0);
   }
@@ -98,11 +113,11 @@ final class StepReader {
 
   private Action action() {
     List<String> kinds =
-        Stream.of("tool", "wait", "approval", "end").filter(step.node()::has).toList();
+        Stream.of("tool", "wait", "approval", "signal", "end").filter(step.node()::has).toList();
     if (kinds.size() != 1 && step.node().isObject()) {
       step.reject(
           kinds.isEmpty() ? "\"tool\" is missing." : "it has " + String.join(" and ", kinds) + ".",
-          "Give each step exactly one of tool, wait, approval and end.");
+          "Give each step exactly one of tool, wait, approval, signal and end.");
     }
     if (!kinds.contains("end")) {
       step.forbid("means nothing without \"end\"", "output", "reason");
@@ -118,13 +133,16 @@ final class StepReader {
         "for_each",
         "at_once",
         "until",
+        "hint",
         "idempotency_key",
         "idempotency_window",
+        "undo",
         "on_item_error",
         "on_doubt");
     return switch (kinds.getFirst()) {
       case "wait" -> pause(step.get("wait"));
       case "approval" -> approval(step.get("approval"));
+      case "signal" -> signal(step.get("signal"));
       default -> end(step.get("end"));
     };
   }
@@ -150,12 +168,14 @@ final class StepReader {
     if (effect == ToolEffect.WRITE) {
       step.forbid(
           "would repeat the write " + Wording.quote(tool) + ", and is for reads only", "until");
+      step.forbid("is for reads only, and " + Wording.quote(tool) + " is a write", "hint");
     } else if (effect != null) {
       step.forbid(
           "is for writes only, and " + Wording.quote(tool) + " is a read",
           "at_once",
           "idempotency_key",
           "idempotency_window",
+          "undo",
           "on_doubt");
     }
     Field list = step.get("for_each");
@@ -209,6 +229,13 @@ final class StepReader {
       wait.millis(0);
     }
     return new Action.Wait(outline.reader(index, reads).value(wait));
+  }
+
+  private static Action signal(Field signal) {
+    if (!signal.node().isNull()) {
+      signal.object(List.of("timeout"));
+    }
+    return new Action.Listen(signal.get("timeout").positiveMillis(0));
   }
 
   private Action approval(Field approval) {

@@ -11,16 +11,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** Finds the expressions of a valid definition that some values would make fail. */
+/**
+ * Finds the expressions of a valid definition that some values would make fail, or that are never
+ * evaluated.
+ */
 public final class SuspectExpressions {
   /** Paths that start with the document's kind. */
   private static final Pattern BARE =
       Pattern.compile(
-          "runbook/steps/\\d+(/together/\\d+)?/(if|for_each|until)|tool/(output|outcome|pages/next|job/(id|done|failed))");
+          "runbook(/steps/\\d+)+(/together/\\d+)?/(if|while|for_each|until)|tool/(output|outcome|pages/next|job/(id|done|failed))");
 
   /** No placeholder is filled in under these. */
   private static final Pattern PLAIN =
       Pattern.compile("[a-z]+(/(steps|together)/\\d+)*/description|runbook/inputs");
+
+  /** A fixed text works in these too, so nothing would show that it was meant as an expression. */
+  private static final Pattern NAMING =
+      Pattern.compile("runbook(/lock/key|/labels/[^/]+|(/(steps|together)/\\d+)+/idempotency_key)");
+
+  private static final Pattern ACCESS =
+      Pattern.compile("(?<![\\w.-])(input|steps|workflow|item)[.\\[]");
 
   private final JsonNode document;
 
@@ -47,6 +57,13 @@ public final class SuspectExpressions {
       field.items().forEach(this::visit);
     } else if (node.isTextual()) {
       String text = node.textValue();
+      if (NAMING.matcher(path).matches()
+          && !text.contains(Placeholders.OPEN)
+          && ACCESS.matcher(text).find()) {
+        field.reject(
+            field.label() + " is a fixed text, and so the same for every workflow.",
+            "Put an expression in ${{ }}.");
+      }
       boolean bare = BARE.matcher(path).matches() && !text.strip().startsWith(Placeholders.OPEN);
       (bare ? List.of(text) : Placeholders.sourcesIn(text)).forEach(each -> check(each, field));
     }

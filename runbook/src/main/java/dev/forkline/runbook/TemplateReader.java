@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,22 @@ final class TemplateReader {
   private static final Pattern CURLY_QUOTE = Pattern.compile("[‘’“”„]");
 
   private final List<Variable> allowed;
+  private final Function<String, Expression> compiler;
   private final BiConsumer<AccessPath, Field> onAccess;
   private final List<AccessPath> accesses = new ArrayList<>();
   private final List<Expression> expressions = new ArrayList<>();
 
   /** {@code onAccess} sees each access to an allowed variable, and may reject its field. */
   TemplateReader(List<Variable> allowed, BiConsumer<AccessPath, Field> onAccess) {
+    // A method reference would load CEL, which a worker with plain tools lacks.
+    this(allowed, source -> Expression.compile(source), onAccess);
+  }
+
+  TemplateReader(
+      List<Variable> allowed,
+      Function<String, Expression> compiler,
+      BiConsumer<AccessPath, Field> onAccess) {
+    this.compiler = compiler;
     this.allowed = allowed;
     this.onAccess = onAccess;
   }
@@ -159,7 +170,7 @@ final class TemplateReader {
 
   private @Nullable Expression compile(String source, boolean bare, Field field) {
     try {
-      Expression expression = Expression.compile(source);
+      Expression expression = compiler.apply(source);
       expressions.add(expression);
       for (AccessPath access : expression.accesses()) {
         if (allowed.contains(access.variable())) {

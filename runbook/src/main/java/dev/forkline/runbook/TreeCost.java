@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.primitives.Bytes;
 import dev.forkline.runbook.expression.Placeholders;
 import dev.forkline.runbook.json.JsonText;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Tells from a text's punctuation about how much heap its tree will take, before that is built. It
@@ -25,8 +30,11 @@ public final class TreeCost {
 
   private static final int OPERATOR_BYTES = 500;
 
+  /** The formulas of one step or block, in a runbook that has blocks. */
+  private static final int WRITTEN_OUT_BYTES = 4_000;
+
   /** Each step may have these, whose expressions need no placeholder around them. */
-  private static final Set<String> BARE_EXPRESSIONS = Set.of("if", "for_each", "until");
+  private static final Set<String> BARE_EXPRESSIONS = Set.of("if", "while", "for_each", "until");
 
   /** A definition's reader keeps each value's line too, and then compiles it. */
   private static final int TREES_OF_A_DEFINITION = 3;
@@ -56,6 +64,21 @@ public final class TreeCost {
 
   /** What a definition takes once it is compiled, with its strings and its expressions. */
   public static long ofCompiled(Json source) {
+    JsonNode runbook = mayHaveBlocks(source) ? source.tree() : MissingNode.getInstance();
+    // One that is past a limit is refused before it is written out.
+    return WrittenOutSize.hasBlocks(runbook)
+            && WrittenSteps.fitsLimits(
+                runbook, Field.root(runbook, "", new ArrayList<>()).get("steps"))
+        ? WrittenOutSize.of(runbook, part -> WRITTEN_OUT_BYTES + ofText(Json.inOrder(part)))
+        : ofText(source);
+  }
+
+  private static boolean mayHaveBlocks(Json source) {
+    return Stream.of("\"include\":", "\"repeat\":")
+        .anyMatch(key -> Bytes.indexOf(source.bytes(), key.getBytes(ISO_8859_1)) >= 0);
+  }
+
+  private static long ofText(Json source) {
     long bytes = source.size() + ofJson(source.bytes());
     try (JsonParser parser = JsonText.parser(source.bytes())) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {

@@ -29,25 +29,46 @@ public final class UnusedArgs {
   /** {@code runbook} must be valid. {@code tools} gives null for one that is not known. */
   public static List<Mistake> in(Json runbook, Function<String, @Nullable Tool> tools) {
     var mistakes = new ArrayList<Mistake>();
-    for (Field call : callsOf(runbook, mistakes)) {
+    for (WrittenCall written : callsOf(runbook, mistakes)) {
+      Field call = written.field();
       Tool tool = tools.apply(call.get("tool").node().asText());
       if (tool != null && !tool.argsSent().isWhole()) {
         Field args = call.get("args");
         Template given = templateOf(args);
         check(args, WrittenNames.in(given), tool);
-        WholeObjects.check(args, given, tool, Runbook.of(runbook).inputNames());
+        WholeObjects.check(args, given, tool, written.list().inputs.names());
       }
     }
     return mistakes;
   }
 
-  /** The steps and the notices, any of which may name a tool. */
-  static List<Field> callsOf(Json runbook, List<Mistake> mistakes) {
+  record WrittenCall(Field field, StepList list) {}
+
+  /** The steps, their undos and hints, and the notices, any of which may name a tool. */
+  static List<WrittenCall> callsOf(Json runbook, List<Mistake> mistakes) {
     Field root = Field.root(runbook.tree(), "a runbook", mistakes);
-    return Stream.concat(
-            new WrittenSteps(root.get("steps")).fields().stream(),
-            Stream.of(root.get("on_failure"), root.get("on_doubt")))
-        .toList();
+    int before = mistakes.size();
+    var written = new WrittenSteps(root);
+    mistakes.subList(before, mistakes.size()).clear(); // A stored input may have a flaw.
+    var calls = new ArrayList<WrittenCall>();
+    for (int index = 0; index < written.fields().size(); index++) {
+      Field step = written.fields().get(index);
+      StepList list = written.listOf(index);
+      if (list.outwards().allMatch(each -> each.round <= 0)) {
+        Stream.of(step, step.get("undo"), step.get("hint"))
+            .forEach(call -> calls.add(new WrittenCall(call, list)));
+      }
+    }
+    Stream.of("on_failure", "on_doubt", "on_end")
+        .forEach(notice -> calls.add(new WrittenCall(root.get(notice), written.top())));
+    return calls;
+  }
+
+  /** A check that drops its filter would find another write. */
+  static void inCheck(Field args, Tool read) {
+    if (!read.argsSent().isWhole()) {
+      check(args, WrittenNames.in(templateOf(args)), read);
+    }
   }
 
   static Template templateOf(Field args) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,29 +28,40 @@ public final class Use {
   /** How many steps ahead of the turn guesses go. Any step further back is confirmed by then. */
   public static final int REACH = 32;
 
-  private final Outline outline;
-  private final int step;
-  private final Expression question;
+  /** A question to one step. {@code answer} takes a scope and a view, and may throw. */
+  record Asked(int step, String text, Usage usage, BiFunction<Scope, JsonNode, JsonNode> answer) {
+    /** For one that names the step itself. */
+    static Asked of(Expression question, int step, Outline outline) {
+      Usage ofSteps =
+          stepAccesses(question).map(AccessPath::usage).reduce(Usage::and).orElseThrow();
+      return new Asked(
+          step,
+          question.source(),
+          requireNonNull(ofSteps.part(outline.ids().get(step))),
+          (scope, view) ->
+              question.evaluate(new OneView(new ScopeBindings(scope, outline, step), view)));
+    }
+  }
+
+  private final Asked asked;
   private final boolean inCondition;
   private final @Nullable String argument;
 
-  private Use(
-      Outline outline,
-      int step,
-      Expression question,
-      boolean inCondition,
-      @Nullable String argument) {
-    this.outline = outline;
-    this.step = step;
-    this.question = question;
+  private Use(Asked asked, boolean inCondition, @Nullable String argument) {
+    this.asked = asked;
     this.inCondition = inCondition;
     this.argument = argument;
   }
 
   /** Those of the step at {@code position}. Its shared key and its {@code until} are left out. */
   static List<Use> all(
-      Outline outline, int position, @Nullable Expression condition, Action action) {
+      Outline outline,
+      int position,
+      @Nullable Expression condition,
+      Action action,
+      boolean isHint) {
     var uses = new ArrayList<Use>();
+
     if (condition != null) {
       uses.addAll(in(new Template.Value(condition), outline, position, true, null));
     }
@@ -65,6 +77,13 @@ public final class Use {
         uses.addAll(in(call.args(), outline, position, false, null));
       }
     }
+    Formula guard = outline.standpointOf(position).setting.guard();
+    if (guard != null && !isHint) {
+      List<Integer> sources = uses.stream().map(Use::step).toList();
+      List<Integer> tested = uses.stream().filter(Use::inCondition).map(Use::step).toList();
+      BlockUses.ofGuard(guard, outline, position, sources, tested)
+          .forEach(asked -> uses.add(new Use(asked, true, null)));
+    }
     return List.copyOf(uses);
   }
 
@@ -74,6 +93,16 @@ public final class Use {
       int position,
       boolean inCondition,
       @Nullable String argument) {
+    if (outline.hasBlocks()) {
+      return BlockUses.of(
+              new Rendered(template, outline.standpointOf(position), false),
+              outline,
+              position,
+              null)
+          .stream()
+          .map(asked -> new Use(asked, inCondition, argument))
+          .toList();
+    }
     var uses = new ArrayList<Use>();
     boolean computed = false;
     for (Expression question :
@@ -82,14 +111,16 @@ public final class Use {
       if (id == null) {
         computed = true;
       } else {
-        uses.add(new Use(outline, outline.indexOf(id), question, inCondition, argument));
+        uses.add(new Use(Asked.of(question, outline.indexOf(id), outline), inCondition, argument));
       }
     }
     // A computed id may be that of any earlier step.
     for (int step = Math.max(0, position - REACH); computed && step < position; step++) {
       uses.add(
           new Use(
-              outline, step, Questions.wholeOf(outline.ids().get(step)), inCondition, argument));
+              Asked.of(Questions.wholeOf(outline.ids().get(step)), step, outline),
+              inCondition,
+              argument));
     }
     return uses;
   }
@@ -100,12 +131,12 @@ public final class Use {
 
   /** The earlier step that is asked. */
   public int step() {
-    return step;
+    return asked.step();
   }
 
   /** The same text is the same question, in any step or version of the runbook. */
   public String text() {
-    return question.source();
+    return asked.text();
   }
 
   public boolean inCondition() {
@@ -129,15 +160,13 @@ public final class Use {
 
   /** What it reads of the output. */
   public Usage usage() {
-    Usage ofSteps = stepAccesses(question).map(AccessPath::usage).reduce(Usage::and).orElseThrow();
-    return requireNonNull(ofSteps.part(outline.ids().get(step)));
+    return asked.usage();
   }
 
   /** Its answer if its step has this view, or a missing node if it has none. */
   public JsonNode answer(Scope scope, JsonNode view) {
     try {
-      return Masks.omit(
-          question.evaluate(new OneView(new ScopeBindings(scope, outline, step), view)));
+      return Masks.omit(asked.answer().apply(scope, view));
     } catch (ExpressionException e) {
       return MissingNode.getInstance();
     }

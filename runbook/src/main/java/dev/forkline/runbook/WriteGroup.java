@@ -57,7 +57,7 @@ public record WriteGroup(List<Step> steps, int width) {
     var bindings = new ScopeBindings(scope, scope.runbook().outline(), step.index());
     Demand.Calls each;
     try {
-      if (step.condition() != null && !Rendering.truth(step.condition(), bindings)) {
+      if (!step.runs(bindings)) {
         return new Demand.Skip();
       }
       // As in a "together", one that cannot be evaluated fails alone.

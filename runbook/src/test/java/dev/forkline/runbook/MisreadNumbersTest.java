@@ -240,7 +240,9 @@ class MisreadNumbersTest {
   }
 
   private static List<String> suspects(String yaml) {
-    return Documents.suspects(List.of(new SourceFile("f.yaml", yaml.getBytes(UTF_8)))).stream()
+    return Documents.suspects(
+            List.of(new SourceFile("f.yaml", yaml.getBytes(UTF_8))), Fixtures.read(yaml))
+        .stream()
         .map(Problem::toString)
         .toList();
   }

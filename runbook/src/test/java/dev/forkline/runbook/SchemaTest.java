@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -39,22 +40,41 @@ class SchemaTest {
     }
   }
 
+  private static List<Path> pages() throws IOException {
+    try (Stream<Path> files = Files.walk(Path.of("../docs"))) {
+      return files.filter(file -> file.toString().endsWith(".md")).sorted().toList();
+    }
+  }
+
   @Test
-  void theReferencePagesExamplesPassBothTheReaderAndTheSchema() {
-    List<SourceFile> examples =
-        Pattern.compile("(?s)```yaml\n(.*?)```")
-            .matcher(read("docs/runbooks.md") + read("docs/tools.md"))
-            .results()
-            .map(block -> new SourceFile("example", block.group(1).getBytes(UTF_8)))
-            .toList();
-    Reading reading = Documents.read(examples, Map.of("page", ToolEffect.WRITE));
-    assertThat(reading.problems()).isEmpty();
-    assertThat(reading.documents())
-        .hasSizeGreaterThan(4)
-        .allSatisfy(
-            document ->
-                assertThat(SCHEMA.validate(document.source().toString(), InputFormat.JSON))
-                    .isEmpty());
+  void theManualsExamplesPassBothTheReaderAndTheSchema() throws IOException {
+    var assumed = new HashMap<>(Map.of("logs", ToolEffect.READ));
+    List.of("page", "chat", "scale", "start-build", "deploy", "report")
+        .forEach(tool -> assumed.put(tool, ToolEffect.WRITE));
+    var sources = new ArrayList<String>();
+    for (Path page : pages()) {
+      List<SourceFile> examples =
+          Pattern.compile("(?s)```yaml\n(kind: .*?)```")
+              .matcher(Files.readString(page))
+              .results()
+              .map(block -> new SourceFile(page.toString(), block.group(1).getBytes(UTF_8)))
+              .toList();
+      Reading reading = Documents.read(examples, assumed);
+      assertThat(reading.problems()).isEmpty();
+      reading.documents().forEach(document -> sources.add(document.source().toString()));
+    }
+    assertThat(sources)
+        .hasSizeGreaterThan(12)
+        .allSatisfy(source -> assertThat(SCHEMA.validate(source, InputFormat.JSON)).isEmpty());
+  }
+
+  @Test
+  void theExampleToolsCanBeAppliedWithoutAPool() throws IOException {
+    try (Stream<Path> entries = Files.list(Path.of("../examples/tools"))) {
+      assertThat(entries)
+          .isNotEmpty()
+          .allSatisfy(file -> assertThat(file).content().doesNotContain("\npool:"));
+    }
   }
 
   @Test
@@ -71,15 +91,27 @@ class SchemaTest {
         .hasSizeGreaterThanOrEqualTo(files.size())
         .allSatisfy(
             document ->
-                assertThat(SCHEMA.validate(document.source().toString(), InputFormat.JSON))
+                assertThat(
+                        SCHEMA.validate(
+                            Includes.written(document.source()).toString(), InputFormat.JSON))
                     .isEmpty());
   }
 
   @Test
   void everyFieldIsInTheSchemaAndThePages() {
     JsonNode definitions = Json.parse(SCHEMA_TEXT).tree().path("$defs");
-    String pages = read("docs/runbooks.md") + read("docs/tools.md");
-    Map.of("tool", Tool.FIELDS, "runbook", Runbook.FIELDS, "step", StepReader.FIELDS)
+    String pages = read("docs/reference/runbooks.md") + read("docs/reference/tools.md");
+    Map.of(
+            "tool",
+            Tool.FIELDS,
+            "runbook",
+            Runbook.FIELDS,
+            "step",
+            StepReader.FIELDS,
+            "include",
+            Block.INCLUDE_FIELDS,
+            "repeat",
+            Block.REPEAT_FIELDS)
         .forEach(
             (name, fields) -> {
               assertThat(definitions.path(name).path("properties").propertyStream())

@@ -1,17 +1,18 @@
 package dev.forkline.store;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Slice;
+import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.state.Batch;
-import dev.forkline.core.state.Fact;
 import io.airlift.compress.lz4.Lz4Compressor;
 import io.airlift.compress.lz4.Lz4Decompressor;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.function.IntFunction;
 
 /**
  * Shortens an encoded record, or a piece of JSON, with LZ4. Neither starts with a zero byte, so
- * that marks the result. An instance is for one thread at a time.
+ * that marks the result.
  */
 public final class Compressor {
   private static final byte MARK = 0;
@@ -20,55 +21,59 @@ public final class Compressor {
   /** Anything smaller has too few repeats. */
   private static final int MIN_BYTES = 192;
 
-  private static final int MAX_KEPT_BYTES = 96 << 10;
+  private static final ThreadLocal<Lz4Compressor> LZ4 = ThreadLocal.withInitial(Lz4Compressor::new);
+  private static final Scratch PLAIN = new Scratch();
+  private static final Scratch SHORTENED = new Scratch();
 
-  private final Lz4Compressor lz4 = new Lz4Compressor();
-  private byte[] scratch = {};
+  private Compressor() {}
 
   /**
-   * For a leader, from the fourth format on. It spares the log and the links half their bytes, and
-   * each replica the same work.
+   * A leader's batch as it is logged. From the fourth format on its steps are compressed, which
+   * spares the log and the links half their bytes, and each replica the same work.
    */
-  public Batch compressSteps(Batch batch) {
-    var facts = new ArrayList<>(batch.facts());
-    facts.replaceAll(
-        fact ->
-            fact instanceof Fact.StepEncoded(var key, int index, var step)
-                ? new Fact.StepEncoded(key, index, compress(step))
-                : fact);
-    return new Batch(facts);
+  public static Batch pack(Batch decided, int format) {
+    return format < Formats.FOURTH
+        ? BatchPacker.pack(decided, BatchPacker.INLINE_BYTES, format)
+        : BatchPacker.pack(
+            decided, BatchPacker.INLINE_BYTES, step -> Slice.of(encode(step, format).copy()));
   }
 
-  /** Gives the same array unless it can be shortened. */
-  byte[] compress(byte[] plain) {
-    if (plain.length < MIN_BYTES) {
+  private static Slice encode(Object record, int format) {
+    return compress(Codec.encode(record, format, PLAIN::atLeast));
+  }
+
+  /** Gives the same unless it can be shortened. The result is lent until this thread's next. */
+  static Slice compress(Slice plain) {
+    if (plain.length() < MIN_BYTES) {
       return plain;
     }
-    int most = HEADER_BYTES + lz4.maxCompressedLength(plain.length);
-    byte[] out = scratch.length >= most ? scratch : new byte[most];
-    if (out.length <= MAX_KEPT_BYTES) {
-      scratch = out;
-    }
-    ByteBuffer.wrap(out).put(MARK).putInt(plain.length);
+    Lz4Compressor lz4 = LZ4.get();
+    int most = lz4.maxCompressedLength(plain.length());
+    byte[] out = SHORTENED.atLeast(HEADER_BYTES + most);
+    ByteBuffer.wrap(out).put(MARK).putInt(plain.length());
     int length =
-        HEADER_BYTES + lz4.compress(plain, 0, plain.length, out, HEADER_BYTES, most - HEADER_BYTES);
-    return length < plain.length ? Arrays.copyOf(out, length) : plain;
+        HEADER_BYTES
+            + lz4.compress(plain.array(), plain.offset(), plain.length(), out, HEADER_BYTES, most);
+    return length < plain.length() ? new Slice(out, 0, length) : plain;
   }
 
-  /** What {@link #compress} was given, if its result fills the array from this place on. */
-  static byte[] expand(byte[] stored, int from) {
-    if (stored[from] != MARK) {
-      return Arrays.copyOfRange(stored, from, stored.length);
-    }
-    byte[] plain = new byte[ByteBuffer.wrap(stored).getInt(from + 1)];
-    int start = from + HEADER_BYTES;
-    new Lz4Decompressor().decompress(stored, start, stored.length - start, plain, 0, plain.length);
-    return plain;
+  /** A copy of what {@link #compress} was given. */
+  static byte[] expand(Slice stored) {
+    return stored.first() == MARK ? expand(stored, byte[]::new).array() : stored.copy();
   }
 
-  static <T> T decode(byte[] stored, int from, Class<T> type) {
-    return stored[from] == MARK
-        ? Codec.decode(expand(stored, from), type)
-        : Codec.decode(stored, from, stored.length - from, type);
+  private static Slice expand(Slice stored, IntFunction<byte[]> room) {
+    int length = stored.from(1).buffer().getInt();
+    byte[] plain = room.apply(length);
+    Slice body = stored.from(HEADER_BYTES);
+    int made =
+        new Lz4Decompressor()
+            .decompress(body.array(), body.offset(), body.length(), plain, 0, length);
+    return new Slice(plain, 0, made);
+  }
+
+  /** Not for a type that holds a {@link Slice}, which would point into an array that is reused. */
+  static <T> T decode(Slice stored, Class<T> type) {
+    return Codec.decode(stored.first() == MARK ? expand(stored, PLAIN::atLeast) : stored, type);
   }
 }

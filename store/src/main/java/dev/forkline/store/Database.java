@@ -163,6 +163,10 @@ final class Database implements AutoCloseable {
     return count;
   }
 
+  RocksIterator iterator(Family family, ReadOptions options) {
+    return rocks.newIterator(handle(family), options);
+  }
+
   Change change() {
     return new Change();
   }

@@ -7,6 +7,7 @@ import dev.forkline.core.state.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -22,6 +23,7 @@ final class EndedRows {
   private static final long SKEW_MILLIS = 5_000;
 
   private final Database database;
+  private final LabelLists labels;
   private final Marks marks;
   private final Remit remit;
   private final Span span;
@@ -30,6 +32,7 @@ final class EndedRows {
   /** {@code listed} picks the namespaces that count. */
   EndedRows(Tables tables, Span span, Predicate<String> listed) {
     database = tables.database;
+    labels = tables.labels;
     marks = tables.marks;
     remit = tables.remit;
     this.span = span;
@@ -37,11 +40,17 @@ final class EndedRows {
   }
 
   List<Summary> page() throws RocksDBException {
+    return storedPage().stream().flatMap(row -> Stream.ofNullable(labels.withLabels(row))).toList();
+  }
+
+  private List<Summary> storedPage() throws RocksDBException {
     Query query = span.query();
     if (query.needsPerson() || statuses().isEmpty()) {
       return List.of();
     } else if (!span.isEverywhere()) {
       return inEach(List.of(query.namespace()));
+    } else if (query.labels() != null) {
+      return inEach(labels.namespaces(query.labels()));
     }
     List<String> some = namespaces(FEW_NAMESPACES + 1);
     if (some.size() <= FEW_NAMESPACES) {
@@ -91,14 +100,16 @@ final class EndedRows {
     if (query.before() <= 0) {
       return List.of();
     }
+    if (query.labels() != null) {
+      return labels.page(query, status, this::isOwn);
+    }
     Key listing = Keys.listing(query.namespace(), requireNonNullElse(query.runbook(), ""), status);
-    Cursor after = query.after();
-    Key from =
-        after != null && after.startedAt() < query.before()
-            ? Keys.row(listing, after).end()
-            : Keys.row(listing, new Cursor(query.before() - 1, ""));
-    Key to = Keys.row(listing, new Cursor(Math.max(query.since(), 0) - 1, ""));
-    return database.range(from, to, query.limit(), Summary.class, this::isOwn);
+    return database.range(
+        Keys.pageStart(listing, query),
+        Keys.pageEnd(listing, query),
+        query.limit(),
+        Summary.class,
+        this::isOwn);
   }
 
   /** Null unless the latest endings reach back to before the page's last start. */

@@ -249,6 +249,7 @@ final class Expiry {
     if (ended.contents() != null) {
       tables.files.release(ended.contents());
     }
+    tables.labels.drop(change, ended);
   }
 
   static void dropId(Change change, WorkflowKey key, long ending) throws RocksDBException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Firing;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /** Turns one batch of facts into one atomic change. */
@@ -107,7 +109,7 @@ final class FactWriter {
       case Fact.IdKept(var key, var runbook, long startedAt, var end) -> {
         dropEarlier(key);
         firstWithHistory += firstWithHistory == nextEnding ? 1 : 0;
-        takeId(new Fact.Advanced(key, runbook, startedAt, end));
+        takeId(Summary.of(new Fact.Advanced(key, runbook, startedAt, end)), end.request());
       }
       case Fact.ProgramKept(var program, long at) -> {
         tables.programs.put(change, program);
@@ -131,7 +133,25 @@ final class FactWriter {
       case Fact.PostscriptsKept(var key, var nonce, var all) ->
           addPostscripts(new Fact.PostscriptsAdded(key, nonce, all), true);
       case Fact.KeyChanged(var key) -> store(key);
+<<<<<<< HEAD
       case Fact.FiringChanged(var firing) -> store(firing);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      case Fact.FiringChanged(var firing) -> {
+        change.put(Keys.firing(firing.alert()), firing);
+        change.put(
+            Keys.firingExpiry(firing.expiresAt(), firing.alert()),
+            new Expiry.FiringDue(firing.expiresAt(), firing.alert()));
+      }
+=======
+      case Fact.LockChanged(var ticket) -> change.put(Keys.ticket(ticket.bid()), ticket);
+      case Fact.LockLeft(var bid) -> change.delete(Keys.ticket(bid));
+      case Fact.FiringChanged(var firing) -> {
+        change.put(Keys.firing(firing.alert()), firing);
+        change.put(
+            Keys.firingExpiry(firing.expiresAt(), firing.alert()),
+            new Expiry.FiringDue(firing.expiresAt(), firing.alert()));
+      }
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       case Fact.KeyFreed(var id) -> {
         change.delete(Keys.openKey(id));
         change.delete(Keys.appliedKey(id));
@@ -178,7 +198,7 @@ final class FactWriter {
     begun.put(
         key,
         tables.database.format >= Formats.FOURTH
-            ? new HistoryInFiles(tables, new Contents(), startedAt)
+            ? HistoryInFiles.begin(tables, startedAt)
             : new HistoryInRows(tables.database, key, startedAt));
   }
 
@@ -193,24 +213,29 @@ final class FactWriter {
     }
   }
 
-  private Summary takeId(Fact.Advanced fact) throws RocksDBException {
-    WorkflowKey key = fact.key();
-    Summary row = Summary.of(fact);
+  private void takeId(Summary row, String request) throws RocksDBException {
     long number = nextEnding++;
-    String request = fact.progress().request();
-
     change.put(
-        Keys.id(key),
+        Keys.id(row.key()),
         new Ending(number, request, row.status(), row.committed(), row.startedAt(), row.endedAt()));
     endings.put(number, row);
-    return row;
+  }
+
+  private @Nullable Caption caption(WorkflowKey key) {
+    Submission fresh = started.get(key);
+    if (fresh != null) {
+      return Caption.of(fresh);
+    }
+    Live live = tables.live.get(key);
+    return live == null ? null : live.caption;
   }
 
   private void end(Fact.Advanced fact) throws RocksDBException {
     WorkflowKey key = fact.key();
     deleteLiveRows(key);
     put(key, Keys.END_SLOT, fact.progress());
-    Summary row = takeId(fact);
+    Summary row = tables.labels.add(change, Summary.of(fact).with(caption(key)));
+    takeId(row, fact.progress().request());
     if (row.status() == Status.FAILED) {
       Submission submission = started.containsKey(key) ? started.get(key) : tables.submission(key);
       Programs.keep(change, requireNonNull(submission).program(), row.endedAt());
@@ -227,6 +252,9 @@ final class FactWriter {
     Submission its = started.containsKey(key) ? started.get(key) : tables.submission(key);
     if (its == null || !its.nonce().equals(more.nonce())) {
       return;
+    }
+    if (begun.getOrDefault(key, tables.histories.inHeap(key)) instanceof HistoryInFiles inFiles) {
+      inFiles.mayHavePostscripts = true;
     }
     List<Postscript> stored = started.containsKey(key) ? List.of() : tables.postscripts(key);
     List<Postscript> all =
@@ -268,7 +296,7 @@ final class FactWriter {
       Summary row = each.getValue();
       Extent contents =
           advanced.containsKey(row.key()) && history(row.key()) instanceof HistoryInFiles inFiles
-              ? tables.files.append(inFiles.contents().encode())
+              ? tables.files.append(Slice.of(inFiles.contents().encode()))
               : null;
       change.put(Keys.ending(each.getKey()), row.withContents(contents));
     }
@@ -276,7 +304,6 @@ final class FactWriter {
 
   private void commit() throws RocksDBException {
     queueEndings();
-    tables.files.flush();
     change.commit();
     tables.marks = new Marks(tables.marks.ids(), firstWithHistory, nextEnding);
     tables.remit = remit;
@@ -289,7 +316,8 @@ final class FactWriter {
       } else if (known != null) {
         known.advance(last);
       } else {
-        tables.live.put(last.key(), new Live(last, history(last.key()), false));
+        tables.live.put(
+            last.key(), new Live(last, history(last.key()), caption(last.key()), false));
       }
     }
   }
@@ -299,11 +327,12 @@ final class FactWriter {
     if (live != null && live.hasRows) {
       change.delete(Keys.live(key));
       change.delete(Keys.contents(key));
+      change.delete(Keys.caption(key));
     }
   }
 
   private void put(WorkflowKey key, int slot, Object record) throws RocksDBException {
-    history(key).put(change, slot, Codec.encode(record, tables.database.format), false);
+    history(key).put(change, slot, Slice.of(Codec.encode(record, tables.database.format)), false);
   }
 
   private StoredHistory history(WorkflowKey key) {

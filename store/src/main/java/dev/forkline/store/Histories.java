@@ -1,5 +1,6 @@
 package dev.forkline.store;
 
+import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.WorkflowKey;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -48,11 +49,11 @@ final class Histories {
     if (queued.contents() == null) {
       return new HistoryInRows(tables.database, queued.key(), queued.startedAt());
     }
-    byte[] record = tables.files.read(queued.contents());
+    Slice record = tables.files.read(queued.contents(), new byte[queued.contents().length()]);
     return record == null
         ? null
         : new HistoryInFiles(
-            tables, Contents.decode(record, RecordHeader.BYTES), queued.startedAt());
+            tables, Contents.decode(record.array(), record.offset()), queued.startedAt());
   }
 
   synchronized void onEnded(WorkflowKey key, StoredHistory history) {

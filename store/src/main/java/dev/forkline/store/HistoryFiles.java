@@ -1,13 +1,10 @@
 package dev.forkline.store;
 
-import static java.util.Objects.requireNonNull;
-
-import java.io.FileOutputStream;
+import dev.forkline.core.codec.Slice;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -24,12 +21,10 @@ import org.jspecify.annotations.Nullable;
  * leaves the disk only after it has been released by that address.
  *
  * <p>Nothing here syncs. A snapshot ends the open file and links them all, and its maker syncs it
- * before any log is dropped. Readers wait for no writer.
+ * before any log is dropped. Only a reader of the latest records waits for the writer.
  */
 final class HistoryFiles {
-  private static final int BUFFER_BYTES = 64 << 10;
-
-  private record Head(HistoryFile file, FileOutputStream out, int fullBytes) {}
+  private static final Scratch FRAMED = new Scratch();
 
   final Path directory;
   final IntSupplier fileBytes;
@@ -38,8 +33,7 @@ final class HistoryFiles {
   /** By first address. It is replaced, and never changed. */
   private volatile NavigableMap<Long, HistoryFile> files = new TreeMap<>();
 
-  private ByteBuffer unwritten = ByteBuffer.allocate(0);
-  private @Nullable Head head;
+  private volatile @Nullable GrowingFile head;
   private long nextAddress;
   private long nextNumber;
 
@@ -63,63 +57,50 @@ final class HistoryFiles {
     swap(List.of(), inventory.files());
   }
 
-  /** The record can be read after the next {@link #flush}. */
-  synchronized Extent append(byte[] record) {
-    var extent = new Extent(nextAddress, RecordHeader.BYTES + record.length);
-    if (head == null || head.file.size() >= head.fullBytes) {
-      beginFile();
+  synchronized Extent append(Slice record) {
+    if (failedWrite != null) {
+      throw failedWrite;
     }
-    if (extent.length() > unwritten.remaining()) {
-      flush();
+    GrowingFile to = head == null || head.file.size() >= head.fullBytes ? beginFile() : head;
+    var extent = new Extent(nextAddress, RecordHeader.BYTES + record.length());
+    byte[] framed = FRAMED.atLeast(extent.length());
+    RecordHeader.put(ByteBuffer.wrap(framed), nextAddress, record);
+    try {
+      to.append(framed, extent.length());
+    } catch (IOException e) {
+      failedWrite = new FileFailedException(path(to.file), e);
+      throw failedWrite;
     }
-    if (extent.length() > unwritten.remaining()) {
-      unwritten = ByteBuffer.allocate(Math.max(extent.length(), BUFFER_BYTES));
-    }
-    RecordHeader.put(unwritten, nextAddress, record);
     nextAddress += extent.length();
     return extent;
   }
 
-  private void beginFile() {
+  private GrowingFile beginFile() {
     endFile();
     var file = new HistoryFile(takeNumber(), new long[] {nextAddress}, new int[] {0}, 0);
     try {
-      head = new Head(file, new FileOutputStream(path(file).toFile()), fileBytes.getAsInt());
+      head = new GrowingFile(file, path(file), fileBytes.getAsInt());
     } catch (IOException e) {
       throw new FileFailedException(path(file), e);
     }
     swap(List.of(), List.of(file));
-  }
-
-  synchronized void flush() {
-    if (failedWrite != null) {
-      throw failedWrite;
-    }
-    if (unwritten.position() > 0) {
-      Head to = requireNonNull(head);
-      try {
-        to.out.write(unwritten.array(), 0, unwritten.position());
-      } catch (IOException e) {
-        failedWrite = new FileFailedException(path(to.file), e);
-        throw failedWrite;
-      }
-      to.file.grow(unwritten.position());
-      unwritten = unwritten.capacity() > BUFFER_BYTES ? ByteBuffer.allocate(0) : unwritten.clear();
-    }
+    return head;
   }
 
   /** No file that exists now changes any more. */
-  synchronized void endFile() {
-    flush();
-    Head ended = head;
-    head = null;
-    if (ended != null) {
+  private void endFile() {
+    if (failedWrite != null) {
+      throw failedWrite;
+    }
+    GrowingFile ending = head;
+    if (ending != null) {
       try {
-        ended.out.close();
+        ending.finish();
       } catch (IOException e) {
-        failedWrite = new FileFailedException(path(ended.file), e);
+        failedWrite = new FileFailedException(path(ending.file), e);
         throw failedWrite;
       }
+      head = null; // Only now can readers do without it.
     }
   }
 
@@ -128,8 +109,8 @@ final class HistoryFiles {
     return home != null && home.getValue().offsetOf(extent) != HistoryFile.ABSENT;
   }
 
-  /** With its header. Null once it has been released. */
-  byte @Nullable [] read(Extent extent) {
+  /** Null once it has been released. {@code into} must have room for the whole extent. */
+  @Nullable Slice read(Extent extent, byte[] into) {
     while (true) {
       NavigableMap<Long, HistoryFile> all = files;
       Map.Entry<Long, HistoryFile> home = all.floorEntry(extent.address());
@@ -139,7 +120,7 @@ final class HistoryFiles {
       }
       HistoryFile file = home.getValue();
       try {
-        return read(file, offset, extent);
+        return read(file, offset, extent, into);
       } catch (NoSuchFileException e) {
         if (files.containsValue(file)) { // Otherwise it has just been thinned.
           throw new FileFailedException(
@@ -153,26 +134,34 @@ final class HistoryFiles {
     }
   }
 
-  private byte[] read(HistoryFile file, long offset, Extent extent) throws IOException {
-    FileChannel channel = open.channel(file);
-    var record = ByteBuffer.allocate(extent.length());
-    int read;
-    do {
-      read = channel.read(record, offset + record.position());
-    } while (read > 0 && record.hasRemaining());
-    if (record.hasRemaining() || !RecordHeader.isOf(extent, record)) {
+  private Slice read(HistoryFile file, int offset, Extent extent, byte[] into) throws IOException {
+    GrowingFile growing = head;
+    int onDisk =
+        growing != null && growing.file.equals(file)
+            ? growing.takeUnwritten(offset, extent.length(), into)
+            : extent.length();
+    var start = ByteBuffer.wrap(into, 0, onDisk);
+    for (int read = 1; read > 0 && start.hasRemaining(); ) {
+      read = open.channel(file).read(start, (long) offset + start.position());
+    }
+    if (start.hasRemaining() || !RecordHeader.isOf(extent, ByteBuffer.wrap(into))) {
       throw new CorruptStoreException(path(file) + " fails its checksum at " + offset, null);
     }
+<<<<<<< HEAD
     if (RecordHeader.isStandIn(extent.address(), record, 0)) {
       throw new CorruptStoreException.BeyondRepair(
           path(file) + " has lost the record at " + offset);
     }
     return record.array();
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    return record.array();
+=======
+    return new Slice(into, 0, extent.length()).from(RecordHeader.BYTES);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** Says that nothing needs the record any more. */
   synchronized void release(Extent extent) {
-    flush();
     Map.Entry<Long, HistoryFile> home = files.floorEntry(extent.address());
     if (home != null) {
       home.getValue().release(extent);
@@ -273,7 +262,7 @@ final class HistoryFiles {
   synchronized void close() throws IOException {
     open.closeAllBut(0);
     if (head != null) {
-      head.out.close();
+      head.abandon();
     }
   }
 }

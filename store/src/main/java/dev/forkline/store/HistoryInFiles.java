@@ -1,5 +1,6 @@
 package dev.forkline.store;
 
+import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.store.Database.Change;
 import java.util.function.Consumer;
@@ -7,16 +8,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The history of a workflow that began in the fourth format or later. */
 final class HistoryInFiles implements StoredHistory {
+  private static final Scratch STORED = new Scratch();
+
   private final HistoryFiles files;
-  private final Compressor compressor;
   private final Contents contents;
   private final long startedAt;
 
+  /**
+   * False only for one that this store has seen since it began. That spares its answers a search.
+   */
+  volatile boolean mayHavePostscripts = true;
+
   HistoryInFiles(Tables tables, Contents contents, long startedAt) {
     files = tables.files;
-    compressor = tables.compressor;
     this.contents = contents;
     this.startedAt = startedAt;
+  }
+
+  static HistoryInFiles begin(Tables tables, long startedAt) {
+    var empty = new HistoryInFiles(tables, new Contents(), startedAt);
+    empty.mayHavePostscripts = false;
+    return empty;
   }
 
   Contents contents() {
@@ -30,8 +42,8 @@ final class HistoryInFiles implements StoredHistory {
 
   @Override
   public <T> @Nullable T get(int slot, Class<T> type) {
-    byte[] record = read(contents.slot(slot));
-    return record == null ? null : Compressor.decode(record, RecordHeader.BYTES, type);
+    Slice record = read(contents.slot(slot));
+    return record == null ? null : Compressor.decode(record, type);
   }
 
   @Override
@@ -47,31 +59,23 @@ final class HistoryInFiles implements StoredHistory {
 
   @Override
   public byte @Nullable [] piece(long value, int number) {
-    byte[] record = read(contents.piece(value, number));
-    return record == null ? null : Compressor.expand(record, RecordHeader.BYTES);
+    Slice record = read(contents.piece(value, number));
+    return record == null ? null : Compressor.expand(record);
   }
 
-  private byte @Nullable [] read(@Nullable Extent extent) {
-    return extent == null ? null : files.read(extent);
+  private @Nullable Slice read(@Nullable Extent extent) {
+    return extent == null ? null : files.read(extent, STORED.atLeast(extent.length()));
   }
 
   @Override
-  public void put(Change change, int slot, byte[] record, boolean asItIs) {
-    contents.put(slot, append(asItIs ? record : compressor.compress(record), contents.slot(slot)));
+  public void put(Change change, int slot, Slice record, boolean asItIs) {
+    contents.put(slot, files.append(asItIs ? record : Compressor.compress(record)));
   }
 
   @Override
   public void putPiece(Change change, long value, int number, byte[] text) {
-    Extent extent = append(compressor.compress(text), contents.piece(value, number));
+    Extent extent = files.append(Compressor.compress(Slice.of(text)));
     contents.putPiece(value, number, extent);
-  }
-
-  private Extent append(byte[] record, @Nullable Extent replaced) {
-    Extent extent = files.append(record);
-    if (replaced != null) {
-      files.flush(); // A reader must find the one or the other.
-    }
-    return extent;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.forkline.store;
 
+import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.store.Database.Change;
@@ -42,8 +43,8 @@ final class HistoryInRows implements StoredHistory {
   }
 
   @Override
-  public void put(Change change, int slot, byte[] record, boolean asItIs) throws RocksDBException {
-    change.putBytes(rows.and(slot), Compressor.expand(record, 0));
+  public void put(Change change, int slot, Slice record, boolean asItIs) throws RocksDBException {
+    change.putBytes(rows.and(slot), Compressor.expand(record));
   }
 
   @Override

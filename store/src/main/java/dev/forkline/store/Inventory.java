@@ -1,5 +1,6 @@
 package dev.forkline.store;
 
+import dev.forkline.core.codec.Slice;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -25,7 +26,7 @@ record Inventory(long nextAddress, long nextNumber, List<HistoryFile> files) {
       return new Inventory(0, 0, List.of());
     }
     RecordScan.of(path, (_, _) -> {});
-    byte[] plain = Compressor.expand(Files.readAllBytes(path), RecordHeader.BYTES);
+    byte[] plain = Compressor.expand(Slice.of(Files.readAllBytes(path)).from(RecordHeader.BYTES));
     var in = new DataInputStream(new ByteArrayInputStream(plain));
     var files = new ArrayList<HistoryFile>();
     in.readByte();
@@ -45,8 +46,8 @@ record Inventory(long nextAddress, long nextNumber, List<HistoryFile> files) {
     }
     out.writeLong(nextAddress);
     out.writeLong(nextNumber);
-    byte[] record = new Compressor().compress(plain.toByteArray());
-    var whole = ByteBuffer.allocate(RecordHeader.BYTES + record.length);
+    Slice record = Compressor.compress(Slice.of(plain.toByteArray()));
+    var whole = ByteBuffer.allocate(RecordHeader.BYTES + record.length());
     RecordHeader.put(whole, 0, record);
     Files.write(snapshot.resolve(NAME), whole.array());
   }

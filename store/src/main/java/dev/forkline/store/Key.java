@@ -27,6 +27,13 @@ record Key(Family family, byte[] bytes) {
     return new Key(family, longer);
   }
 
+  /** Continues it with what continued another key. */
+  Key and(byte[] tail) {
+    byte[] longer = Arrays.copyOf(bytes, bytes.length + tail.length);
+    System.arraycopy(tail, 0, longer, bytes.length, tail.length);
+    return new Key(family, longer);
+  }
+
   Key and(WorkflowKey workflow) {
     return and(workflow.namespace()).and(workflow.id());
   }

@@ -1,10 +1,14 @@
 package dev.forkline.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.LockBid;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
+import java.util.zip.CRC32C;
 
 /**
  * The stored layout. Values other than pieces and contents are {@code Codec} records. A workflow
@@ -13,10 +17,16 @@ import dev.forkline.core.state.WriteId;
  * <pre>
  * OPEN     l workflow                           Fact.Advanced of a live workflow
  *          j workflow                           its Contents, if its history is in files
+ *          b workflow                           its Caption
  *          w write                              Write
  *          v write                              Fact.WriteMoved, if it has moved since
  *          k key                                SharedKey without a receipt
+<<<<<<< HEAD
  *          d alert                              WorkflowKey, while its Firing holds a delivery
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+ *          t workflow nonce                     LockTicket
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
  *          u digest                             Programs.Use
  *          z digest namespace                   ProgramUsers.User
  *          m                                    Marks
@@ -30,6 +40,7 @@ import dev.forkline.core.state.WriteId;
  *          i workflow                           Ending
  *          e number                             Summary, in the order of ending
  *          s namespace runbook status -start id Summary; once more with an empty runbook
+ *          t label sum namespace status -start id  nothing; the sum is that of the value
  *          k key                                SharedKey with a receipt
  *          x expiry key                         Expiry.Due
  *          f alert                              Firing
@@ -50,6 +61,7 @@ final class Keys {
   static final Key ALL_WRITES = new Key(Family.OPEN, 'w');
   static final Key ALL_MOVES = new Key(Family.OPEN, 'v');
   static final Key ALL_OPEN_KEYS = new Key(Family.OPEN, 'k');
+  static final Key ALL_TICKETS = new Key(Family.OPEN, 't');
   static final Key ALLOWED = new Key(Family.OPEN, 'a');
   static final Key OLDER_KEYS_ENDED = new Key(Family.OPEN, 'n');
   static final Key OLDER_RESUMES_ENDED = new Key(Family.OPEN, 'c');
@@ -78,6 +90,10 @@ final class Keys {
     return new Key(Family.OPEN, 'j').and(workflow);
   }
 
+  static Key caption(WorkflowKey workflow) {
+    return new Key(Family.OPEN, 'b').and(workflow);
+  }
+
   static Key write(WriteId id) {
     return of(ALL_WRITES, id);
   }
@@ -88,6 +104,10 @@ final class Keys {
 
   private static Key of(Key table, WriteId id) {
     return table.and(id.workflow()).and(id.nonce()).and(id.step()).and(id.item());
+  }
+
+  static Key ticket(LockBid bid) {
+    return ALL_TICKETS.and(bid.workflow()).and(bid.nonce());
   }
 
   static Key openKey(KeyId id) {
@@ -122,8 +142,30 @@ final class Keys {
     return ALL_ROWS.and(namespace).and(runbook).and(status.name());
   }
 
+  /** What the lists of one label start with. Another value may have the same. */
+  static Key labelled(String name, String value) {
+    var sum = new CRC32C();
+    sum.update(value.getBytes(UTF_8));
+    return new Key(Family.INDEX, 't').and(name).and(sum.getValue());
+  }
+
+  static Key labelled(String name, String value, String namespace, Status status) {
+    return labelled(name, value).and(namespace).and(status.name());
+  }
+
   static Key row(Key listing, Cursor place) {
     return listing.and(Long.MAX_VALUE - place.startedAt()).and(place.id());
+  }
+
+  static Key pageStart(Key listing, Query query) {
+    Cursor after = query.after();
+    return after != null && after.startedAt() < query.before()
+        ? row(listing, after).end()
+        : row(listing, new Cursor(query.before() - 1, ""));
+  }
+
+  static Key pageEnd(Key listing, Query query) {
+    return row(listing, new Cursor(Math.max(query.since(), 0) - 1, ""));
   }
 
   /** An ended workflow's row among all runbooks, and its row under its own. */

@@ -1,6 +1,7 @@
 package dev.forkline.store;
 
 import dev.forkline.core.state.Fact;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A live workflow's last progress.
@@ -10,6 +11,7 @@ import dev.forkline.core.state.Fact;
  */
 final class Live {
   final StoredHistory history;
+  final @Nullable Caption caption;
   private Fact.Advanced kept;
   private int committed;
 
@@ -19,7 +21,8 @@ final class Live {
   /** Whether any snapshot has had it. */
   boolean hasRows;
 
-  Live(Fact.Advanced first, StoredHistory history, boolean stored) {
+  Live(Fact.Advanced first, StoredHistory history, @Nullable Caption caption, boolean stored) {
+    this.caption = caption;
     this.history = history;
     this.hasRows = stored;
     this.kept = first;

@@ -1,5 +1,7 @@
 package dev.forkline.store;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import java.util.Collection;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param since the earliest start to list; 0 for no bound
  * @param before the first start not to list; {@code Long.MAX_VALUE} for no bound
  * @param after the cursor of the last row of the page before
+ * @param labels only those that have them all; never empty
  */
 public record Query(
     String namespace,
@@ -26,7 +29,19 @@ public record Query(
     long since,
     long before,
     @Nullable Cursor after,
-    int limit) {
+    int limit,
+    @Since(Formats.FOURTH) @Nullable List<Label> labels) {
+  public Query(
+      String namespace,
+      Set<Status> statuses,
+      @Nullable String runbook,
+      boolean needsPerson,
+      long since,
+      long before,
+      @Nullable Cursor after,
+      int limit) {
+    this(namespace, statuses, runbook, needsPerson, since, before, after, limit, null);
+  }
 
   /** The first page of a namespace, unfiltered. */
   public static Query newest(String namespace, int limit) {
@@ -39,11 +54,12 @@ public record Query(
   }
 
   Query in(String other) {
-    return new Query(other, statuses, runbook, needsPerson, since, before, after, limit);
+    return new Query(other, statuses, runbook, needsPerson, since, before, after, limit, labels);
   }
 
   Query after(@Nullable Cursor place) {
-    return new Query(namespace, statuses, runbook, needsPerson, since, before, place, limit);
+    return new Query(
+        namespace, statuses, runbook, needsPerson, since, before, place, limit, labels);
   }
 
   /** Only those that also started at {@code from} or later, and before {@code to}. */
@@ -56,7 +72,8 @@ public record Query(
         Math.max(since, from),
         Math.min(before, to),
         after,
-        limit);
+        limit,
+        labels);
   }
 
   /** One page out of several. Of two rows for one workflow, the one given first is kept. */
@@ -74,12 +91,18 @@ public record Query(
     return statuses.isEmpty() || statuses.contains(status);
   }
 
+  boolean isLabelledAs(Summary row) {
+    return labels == null
+        || labels.stream().allMatch(label -> label.value().equals(row.labels().get(label.name())));
+  }
+
   boolean matches(Summary row) {
     return row.key().namespace().equals(namespace)
         && (wants(row.status())
             || (row.phase() instanceof Phase.Doubting && wants(Status.IN_DOUBT)))
         && (runbook == null || runbook.equals(row.runbook()))
         && (!needsPerson || row.needsPerson())
+        && isLabelledAs(row)
         && row.startedAt() >= since
         && row.startedAt() < before
         && (after == null || row.cursor().compareTo(after) > 0);

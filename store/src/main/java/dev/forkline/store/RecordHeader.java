@@ -1,5 +1,6 @@
 package dev.forkline.store;
 
+import dev.forkline.core.codec.Slice;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -13,10 +14,11 @@ final class RecordHeader {
   private RecordHeader() {}
 
   /** Adds the header and the record. */
-  static void put(ByteBuffer to, long address, byte[] record) {
+  static void put(ByteBuffer to, long address, Slice record) {
     int at = to.position();
-    to.putInt(0).putInt(BYTES + record.length).putInt((int) address).put(record);
-    to.putInt(at, checksum(to, at, BYTES + record.length));
+    to.putInt(0).putInt(BYTES + record.length()).putInt((int) address);
+    to.put(record.array(), record.offset(), record.length());
+    to.putInt(at, checksum(to, at, BYTES + record.length()));
   }
 
   /** Takes a lost record's place. It passes a file's check, and fails every read of that record. */

@@ -64,7 +64,7 @@ final class RocksOptions implements AutoCloseable {
         .setCreateIfMissing(true)
         .setCreateMissingColumnFamilies(true)
         .setWriteBufferManager(own(buffers))
-        .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
+        .setMaxBackgroundJobs(Math.max(2, Runtime.getRuntime().availableProcessors()))
         .setMaxOpenFiles(64)
         .setTableCacheNumshardbits(0)
         .setMaxFileOpeningThreads(1)

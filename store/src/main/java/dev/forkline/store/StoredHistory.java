@@ -1,5 +1,6 @@
 package dev.forkline.store;
 
+import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.store.Database.Change;
 import java.util.function.Consumer;
@@ -21,7 +22,7 @@ sealed interface StoredHistory permits HistoryInFiles, HistoryInRows {
   byte @Nullable [] piece(long value, int number) throws RocksDBException;
 
   /** {@code asItIs} says that its leader has compressed the record, if that was worth it. */
-  void put(Change change, int slot, byte[] record, boolean asItIs) throws RocksDBException;
+  void put(Change change, int slot, Slice record, boolean asItIs) throws RocksDBException;
 
   void putPiece(Change change, long value, int number, byte[] text) throws RocksDBException;
 

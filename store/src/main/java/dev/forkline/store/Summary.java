@@ -1,5 +1,7 @@
 package dev.forkline.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.Doubt;
@@ -9,6 +11,7 @@ import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param endedAt 0 while the workflow is live
  * @param phase what it is doing; null once it has ended, unless it has left a write in doubt
  * @param contents only in the queue of endings, if its history went to files
+ * @param caption null if it began before the fourth format
  */
 public record Summary(
     WorkflowKey key,
@@ -26,7 +30,8 @@ public record Summary(
     long endedAt,
     int committed,
     @Nullable Phase phase,
-    @Since(Formats.FOURTH) @Nullable Extent contents) {
+    @Since(Formats.FOURTH) @Nullable Extent contents,
+    @Since(Formats.FOURTH) @Nullable Caption caption) {
 
   public Summary(
       WorkflowKey key,
@@ -36,11 +41,29 @@ public record Summary(
       long endedAt,
       int committed,
       @Nullable Phase phase) {
-    this(key, runbook, status, startedAt, endedAt, committed, phase, null);
+    this(key, runbook, status, startedAt, endedAt, committed, phase, null, null);
   }
 
   Summary withContents(@Nullable Extent place) {
-    return new Summary(key, runbook, status, startedAt, endedAt, committed, phase, place);
+    return new Summary(key, runbook, status, startedAt, endedAt, committed, phase, place, caption);
+  }
+
+  public Summary withPhase(Phase shown) {
+    return new Summary(
+        key, runbook, status, startedAt, endedAt, committed, shown, contents, caption);
+  }
+
+  Summary with(@Nullable Caption other) {
+    return new Summary(key, runbook, status, startedAt, endedAt, committed, phase, contents, other);
+  }
+
+  /** Only for a row that has a caption. */
+  public Summary withLabels(Map<String, String> labels) {
+    return with(new Caption(requireNonNull(caption).version(), caption.dryRun(), labels, null));
+  }
+
+  public Map<String, String> labels() {
+    return caption == null || caption.labels() == null ? Map.of() : caption.labels();
   }
 
   static Summary of(Fact.Advanced last) {

@@ -12,10 +12,17 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /** The facts of one workflow's life, as a leader would log them. */
-record Facts(WorkflowKey key, String runbook, long startedAt) {
+record Facts(
+    WorkflowKey key, String runbook, long startedAt, @Nullable Map<String, String> labels) {
+  Facts(WorkflowKey key, String runbook, long startedAt) {
+    this(key, runbook, startedAt, null);
+  }
+
   static Facts of(String id, long startedAt) {
     return new Facts(new WorkflowKey("default", id), "triage", startedAt);
   }
@@ -46,7 +53,9 @@ record Facts(WorkflowKey key, String runbook, long startedAt) {
             null,
             null,
             null,
-            null);
+            null,
+            labels,
+            labels == null ? null : 3);
     return new Batch(List.of(new Fact.Started(submission), advanced(0, Phase.RUNNING)));
   }
 

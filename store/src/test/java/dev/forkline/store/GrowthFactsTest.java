@@ -2,14 +2,17 @@ package dev.forkline.store;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+<<<<<<< HEAD
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
-import dev.forkline.core.growth.Consignment;
 import dev.forkline.core.growth.Growth;
 import dev.forkline.core.growth.Growth.GrowthStage;
 import dev.forkline.core.growth.Steward;
-import dev.forkline.core.growth.StewardPorts;
 import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.state.Batch;
@@ -19,8 +22,13 @@ import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Postscript;
+<<<<<<< HEAD
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+import dev.forkline.core.state.Progress;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Status;
@@ -28,40 +36,44 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import java.io.IOException;
+<<<<<<< HEAD
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+import java.util.ArrayDeque;
+=======
+import java.util.ArrayList;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.List;
+<<<<<<< HEAD
 import java.util.Map;
 import java.util.Queue;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+import java.util.Queue;
+=======
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.Random;
+<<<<<<< HEAD
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+import java.util.function.Consumer;
+=======
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+<<<<<<< HEAD
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
-/** One real store is split in two by the stewards of a parent and a child. */
-class GrowthFactsTest extends StoreFixture {
-  private static final int CONSIGNMENT_BYTES = 100_000;
-
+class GrowthFactsTest extends GrowthFixture {
   private final Random random = new Random(1);
-  private final Queue<Runnable> due = new ArrayDeque<>();
-  private @Nullable Descent served;
-  private ShardStore child;
-  private Steward parentsSteward;
-  private Steward childsSteward;
-
-  @BeforeEach
-  void openChild() throws IOException {
-    child = stores.shard(1);
-    child.restore(null);
-    parentsSteward = new Steward(0, 1, store, new Ports(store), CONSIGNMENT_BYTES);
-    childsSteward = new Steward(1, 2, child, new Ports(child), CONSIGNMENT_BYTES);
-  }
 
   @Test
   void eachEndedWorkflowIsListedOnlyByItsOwnerAndKeepsItsPlaceInTheOrder() throws IOException {
@@ -115,6 +127,25 @@ class GrowthFactsTest extends StoreFixture {
     assertThat(child.list(Query.newest("default", 10))).isEmpty();
     expireAt(DAY + 2 * HOUR);
     assertThat(child.progress(moving.key())).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0, false", "true, 0, true", "true, 50, false"})
+  void theCopyGivesWayOnAPressedNodeUnlessItWouldNeverCatchUp(
+      boolean isPressed, int endingMeanwhile, boolean rests) {
+    pressed = isPressed;
+    runMany("old", 40);
+    reach(GrowthStage.COPYING, () -> runMany("new", endingMeanwhile));
+    grow();
+    assertThat(longestRestMillis > 100).isEqualTo(rests);
+  }
+
+  private void runMany(String prefix, int count) {
+    for (int i = 0; i < count; i++) {
+      Facts each = Facts.of(prefix + i, i);
+      commit(store, each.start());
+      commit(store, each.end(0, Status.COMPLETED, 100));
+    }
   }
 
   @Test
@@ -197,6 +228,7 @@ class GrowthFactsTest extends StoreFixture {
     assertThat(served).isEqualTo(new Descent(1, 2, List.of()));
   }
 
+<<<<<<< HEAD
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aWorkflowThatBeginsDuringTheCopyBringsAProgramThatHadBeenSwept(boolean fails) {
@@ -407,68 +439,62 @@ class GrowthFactsTest extends StoreFixture {
         .filter(it -> it.key().shard(2) == 1)
         .findFirst()
         .orElseThrow();
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  private static Facts moving(long startedAt) {
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> Facts.of("w" + i, startedAt))
+        .filter(it -> it.key().shard(2) == 1)
+        .findFirst()
+        .orElseThrow();
+=======
+  @Test
+  void aLargeResultMovesInItsPieces() throws IOException {
+    Facts moving = moving(0);
+    Json result = Facts.noise(random, 300_000);
+    commit(store, moving.start());
+    commit(store, endWith(moving, result));
+    store.restore(snapshot("before"));
+    grow();
+    child.snapshot(directory.resolve("child"));
+    child.restore(directory.resolve("child"));
+
+    Progress end =
+        new StoredValues(child, moving.key(), 0).load(requireNonNull(child.progress(moving.key())));
+    assertThat(((Phase.Ended) end.phase()).output()).isEqualTo(result);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
-  private void grow() {
-    reach(GrowthStage.COPYING);
-    reach(GrowthStage.SEALING);
-    assertThat(parentsSteward.headway().delivered()).isTrue();
-    reach(GrowthStage.DONE);
+  @Test
+  void aResultThatLacksAPieceIsDamageAndNoExpiry() {
+    Facts moving = moving(0);
+    commit(store, moving.start());
+    Batch end =
+        BatchPacker.pack(endWith(moving, Facts.noise(random, 70_000)), BatchPacker.INLINE_BYTES);
+    store.apply(
+        new Batch(end.facts().stream().filter(it -> !(it instanceof Fact.ValueLogged)).toList()));
+    assertCopyFailsAt(moving.key());
   }
 
-  private void reach(GrowthStage stage) {
-    var growth = new Growth(1, 1, 1, 2, stage, 0, 2, 0, null);
-    parentsSteward.heed(growth.shards(), growth);
-    childsSteward.heed(growth.shards(), growth);
-    for (int i = 0; i < 500 && !due.isEmpty(); i++) { // A copy that has caught up keeps looking.
-      due.remove().run();
-    }
+  @Test
+  void aHistoryThatLacksAStepIsDamageAndNoExpiry() {
+    Facts moving = moving(0);
+    commit(store, moving.start());
+    commit(store, moving.end(1, Status.COMPLETED, 5));
+    assertCopyFailsAt(moving.key());
   }
 
-  private void commit(ShardStore to, Batch batch) {
-    to.apply(BatchPacker.pack(batch, BatchPacker.INLINE_BYTES));
-    (to.equals(store) ? parentsSteward : childsSteward).applied(batch);
+  private void assertCopyFailsAt(WorkflowKey key) {
+    var reported = new ArrayList<CorruptStoreException>();
+    store.reportTo(reported::add);
+    assertThatThrownBy(this::grow)
+        .isInstanceOf(StoreFailedException.class)
+        .hasMessageContaining("lacks a part of " + key);
+    assertThat(reported).as("or each next leader would give up its files too").isEmpty();
+    assertThat(child.progress(key)).isNull();
   }
 
-  private final class Ports implements StewardPorts {
-    private final ShardStore own;
-
-    Ports(ShardStore own) {
-      this.own = own;
-    }
-
-    @Override
-    public long now() {
-      return clock.get();
-    }
-
-    @Override
-    public void after(long millis, Runnable then) {
-      due.add(then);
-    }
-
-    @Override
-    public void serve(int shards, @Nullable Descent descent) {
-      served = descent;
-    }
-
-    @Override
-    public void stopServing(Runnable then) {
-      due.add(then);
-    }
-
-    @Override
-    public void append(Batch batch, Runnable onCommit) {
-      commit(own, batch);
-      due.add(onCommit);
-    }
-
-    @Override
-    public void send(Consignment consignment, Consumer<Boolean> onAnswer) {
-      due.add(() -> childsSteward.take(consignment, () -> onAnswer.accept(true)));
-    }
-
-    @Override
-    public void renewTerm(long after) {}
+  private static Batch endWith(Facts workflow, Json result) {
+    var end = (Fact.Advanced) workflow.end(0, Status.COMPLETED, 5).facts().getFirst();
+    return workflow.enter(0, ((Phase.Ended) end.progress().phase()).withOutput(result));
   }
 }

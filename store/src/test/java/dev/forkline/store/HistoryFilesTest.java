@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Formats;
-import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Phase;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +30,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Files go, are thinned and are joined, and whatever is still needed stays. */
 class HistoryFilesTest extends StoreFixture {
   private final Random random = new Random(1);
-  private final Compressor leader = new Compressor();
   private final Map<Facts, List<Json>> outputs = new LinkedHashMap<>();
   private int format = Formats.NEWEST;
   private int snapshots;
@@ -195,6 +194,39 @@ class HistoryFilesTest extends StoreFixture {
   }
 
   @Test
+  void aValueOfAnySizeIsWholeBeforeWhileAndAfterItsBlockIsWritten() throws IOException {
+    Facts workflow = start("all", 0);
+    int block = GrowingFile.BLOCK_BYTES;
+    for (int bytes : new int[] {1, 200, 32_000, 33_000, block - 50, block, 3 * block, 5}) {
+      for (int i = 0; i < 5; i++) {
+        step(workflow, bytes + i);
+        assertWhole(workflow);
+      }
+    }
+    end(workflow, 1);
+    restart();
+    assertWhole(workflow);
+  }
+
+  @Test
+  void aReaderNeverMissesARecordThatIsLeavingForTheDisk() {
+    Facts workflow = start("long", 0);
+    Json output = Facts.noise(random, 30_000);
+    var writer =
+        CompletableFuture.runAsync(
+            () -> IntStream.range(0, 3_000).forEach(i -> apply(workflow.step(i, output))));
+    while (!writer.isDone()) {
+      int count = requireNonNull(store.progress(workflow.key())).committed();
+      if (count > 0) {
+        assertThat(store.steps(workflow.key(), count - 1, count))
+            .map(StepRecord::output)
+            .containsExactly(output);
+      }
+    }
+    writer.join();
+  }
+
+  @Test
   void aReaderNeverMissesARecordThatIsChangingFiles() {
     Facts read = start("read", 0);
     for (int i = 0; i < 300; i++) {
@@ -241,8 +273,7 @@ class HistoryFilesTest extends StoreFixture {
   }
 
   private void apply(Batch decided) {
-    Batch packed = BatchPacker.pack(decided, BatchPacker.INLINE_BYTES, format);
-    store.apply(format >= Formats.FOURTH ? leader.compressSteps(packed) : packed, format);
+    store.apply(Compressor.pack(decided, format), format);
   }
 
   private void restart() throws IOException {

@@ -32,21 +32,31 @@ public final class Cadence {
   private static final long MILLI = 1_000_000;
   private static final long WINDOW_NANOS = 500 * MILLI;
   private static final long SHORTEST_MILLIS = 2;
-  private static final long LONGEST_MILLIS = 8;
-  private static final int TICKS_IN_A_CALL = 64;
-  private static final double LEAST_CALLS_IN_A_TICK = 1.25;
+  private static final long LONGEST_MILLIS = 16;
 
-  /** A larger batch saves little more, and its work would overrun its slot. */
+  /** Each call of a chain waits for a tick and a half. */
+  private static final int TICKS_IN_A_CALL = 100;
+
+  /** By the harmonic mean, so that slow calls cannot buy a tick that harms many quick ones. */
+  private static final int TICKS_IN_A_QUICK_CALL = 32;
+
+  private static final double LEAST_CALLS_IN_A_TICK = 2;
+
+  /** For each second that a call takes. A larger batch saves too little for its delay. */
   private static final int MOST_CALLS_IN_A_TICK = 18;
 
   /** Or a single call that failed at once would outweigh a thousand others. */
-  private static final long QUICKEST_CALL_MILLIS = 50;
+  private static final long QUICKEST_CALL_MILLIS = 30;
+
+  /** Nor may a few that hang. */
+  private static final long SLOWEST_CALL_MILLIS = 10_000;
 
   private final LongSupplier nanos;
   private volatile long windowBegan;
   private volatile long tickNanos;
   private int calls;
   private double speeds;
+  private double millis;
 
   public Cadence(LongSupplier nanos) {
     this.nanos = nanos;
@@ -63,12 +73,15 @@ public final class Cadence {
 
   private synchronized void callEnded(long tookMillis) {
     calls++;
+    millis += Math.min(tookMillis, SLOWEST_CALL_MILLIS);
     speeds += 1.0 / Math.max(tookMillis, QUICKEST_CALL_MILLIS);
     long lasted = nanos.getAsLong() - windowBegan;
     if (lasted >= WINDOW_NANOS) {
-      // The harmonic mean, since a delay harms quick calls most.
-      long affordable = (long) (calls / speeds / TICKS_IN_A_CALL);
-      long enough = Math.max(SHORTEST_MILLIS, MOST_CALLS_IN_A_TICK * lasted / calls / MILLI);
+      double mean = millis / calls;
+      long affordable =
+          (long) Math.min(mean / TICKS_IN_A_CALL, calls / speeds / TICKS_IN_A_QUICK_CALL);
+      double batch = MOST_CALLS_IN_A_TICK * Math.max(1, mean / 1000);
+      long enough = Math.max(SHORTEST_MILLIS, (long) (batch * lasted / calls / MILLI));
       long tick =
           Math.min(Long.highestOneBit(Math.min(enough, affordable)), LONGEST_MILLIS) * MILLI;
       boolean gathers = (double) calls * tick / lasted >= LEAST_CALLS_IN_A_TICK;
@@ -76,6 +89,7 @@ public final class Cadence {
       windowBegan += lasted;
       calls = 0;
       speeds = 0;
+      millis = 0;
     }
   }
 

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,16 +21,22 @@ public final class Dialer implements AutoCloseable {
   private final Bootstrap bootstrap;
   private final EventLoop loop;
   private final Address address;
+<<<<<<< HEAD
   private final AddressTurns turns = new AddressTurns();
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  private final BooleanSupplier networkClosed;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private long pauseMillis = FIRST_PAUSE_MILLIS;
   private String lastTrouble = "";
   private volatile @Nullable Channel channel;
   private volatile boolean closed;
 
-  Dialer(Bootstrap bootstrap, EventLoop loop, Address address) {
+  Dialer(Bootstrap bootstrap, EventLoop loop, Address address, BooleanSupplier networkClosed) {
     this.bootstrap = bootstrap;
     this.loop = loop;
     this.address = address;
+    this.networkClosed = networkClosed;
   }
 
   /** Stops dialling, and closes the link if there is one. */
@@ -40,6 +47,12 @@ public final class Dialer implements AutoCloseable {
     if (current != null && current.isOpen()) {
       current.close();
     }
+  }
+
+  /** Whether it has a connection, which may still be in its handshake. */
+  public boolean isConnected() {
+    Channel current = channel;
+    return current != null && current.isActive();
   }
 
   void connect() {
@@ -83,7 +96,7 @@ public final class Dialer implements AutoCloseable {
   }
 
   private void redial(String trouble) {
-    if (closed || loop.isShuttingDown()) {
+    if (closed || networkClosed.getAsBoolean()) {
       return;
     }
     if (!trouble.equals(lastTrouble)) {

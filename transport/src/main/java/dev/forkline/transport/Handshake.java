@@ -8,10 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.AttributeKey;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +36,6 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
   private static final int MAX_FRAME_BYTES = 2_048;
   private static final long TIMEOUT_MILLIS = 10_000;
-
-  /** Hundreds of workers dial at once, and their signatures would hold up the beats of peers. */
-  private static final Executor SIGNER =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("link-signer", true));
 
   private static final String OLDER =
       "it runs a release that is too old to run beside this node, so upgrade it";
@@ -170,12 +163,14 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
         refuse(context, refused.reason);
       }
       case TokenStanding.Valid(String name, LinkKeys keys) ->
-          SIGNER.execute(() -> countersign(context, hello.peer().holding(name), keys, proof));
+          HandshakeThreads.SHARED
+              .of(context.channel())
+              .execute(() -> countersign(context, hello.peer().holding(name), keys, proof));
     }
   }
 
   private void countersign(ChannelHandlerContext context, Peer peer, LinkKeys keys, byte[] proof) {
-    boolean proved = context.channel().isOpen() && keys.accepts(challenge(Side.DIALER), proof);
+    boolean proved = keys.accepts(challenge(Side.DIALER), proof);
     byte[] answer = proved ? keys.prove(challenge(Side.LISTENER)) : null;
     try {
       context

@@ -11,6 +11,7 @@ import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.certs.CertificateAuthority;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -87,6 +88,28 @@ class NetworkTest {
         .isEqualTo(-1);
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(files.key())))
         .isEqualTo("rw-------");
+  }
+
+  @Test
+  void theLinksThreadDoesTheSmallerPartOfAStormOfHandshakes() throws Exception {
+    var authority = CertificateAuthority.in(directory);
+    Address address =
+        node("busy", TOKEN, authority.issue("c0", List.of())).listen(ANY_PORT, server);
+    TlsFiles files = authority.issue("w0", List.of());
+    node("first", TOKEN, files).dial(address, client); // It loads the classes.
+    next(server.opened);
+    long linksBefore = cpuNanosOf("net-busy");
+    long asideBefore = cpuNanosOf("handshakes");
+
+    for (int i = 0; i < 30; i++) {
+      node("w" + i, TOKEN, files).dial(address, client);
+    }
+    for (int i = 0; i < 30; i++) {
+      next(server.opened);
+    }
+
+    assertThat(cpuNanosOf("net-busy") - linksBefore)
+        .isLessThan(cpuNanosOf("handshakes") - asideBefore);
   }
 
   @Test
@@ -256,6 +279,14 @@ class NetworkTest {
     networks.add(
         new Network(new Peer(id, NodeRole.WORKER, "a", Incarnations.current()), token, tls, 1));
     return networks.getLast();
+  }
+
+  private static long cpuNanosOf(String threads) {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith(threads))
+        .mapToLong(
+            thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+        .sum();
   }
 
   private static void frame(Socket socket, byte[] bytes) throws IOException {

@@ -3,6 +3,7 @@ package dev.forkline.worker;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.forkline.core.worker.Uplink;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * How full a worker is, where 1 is as full as it should be while other workers are idle. That
@@ -15,29 +16,38 @@ final class Strain {
   private static final long BYTES_A_CALL = 64 << 10;
 
   /** Bounds what one lost worker takes with it, and the ports that it uses. */
-  private static final long MOST_CALLS = 8_192;
+  private static final long MOST_CALLS = 16_384;
 
-  private final double roomForCalls;
+  /**
+   * A process's workers share its files and heap. With an equal part each, a load would need many
+   * of them, and each would wake for a single call.
+   */
+  private static final AtomicInteger OPEN_IN_PROCESS = new AtomicInteger();
+
+  private final double roomInProcess;
+  private int open;
   private long lookedAt = -1;
   private long usedNanos;
   private float strain;
 
-  /** The process's files and heap are shared by {@code workers}. */
-  Strain(int workers) {
+  Strain() {
     long files =
         ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
             .getMaxFileDescriptorCount();
-    long fitting = Math.min(files, Runtime.getRuntime().maxMemory() / BYTES_A_CALL) / workers;
-    roomForCalls = CALLS_SHARE * Math.clamp(fitting, 1, MOST_CALLS);
+    long fitting = Math.min(files, Runtime.getRuntime().maxMemory() / BYTES_A_CALL);
+    roomInProcess = CALLS_SHARE * fitting;
   }
 
   /** Call it at each heartbeat. */
   void measure(int openCalls, long now) {
     long used = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     long millis = Math.max(now - lookedAt, Uplink.HEARTBEAT_MILLIS);
+    int inProcess = OPEN_IN_PROCESS.addAndGet(openCalls - open);
+    open = openCalls;
     if (lookedAt >= 0) {
       double busy = (used - usedNanos) / 1e6 / millis / CORE_SHARE;
-      strain = (float) Math.max(openCalls / roomForCalls, busy);
+      double full = Math.max(inProcess / roomInProcess, openCalls / (CALLS_SHARE * MOST_CALLS));
+      strain = (float) Math.max(full, busy);
     }
     lookedAt = now;
     usedNanos = used;
@@ -45,5 +55,11 @@ final class Strain {
 
   float get() {
     return strain;
+  }
+
+  /** Once its thread has ended. */
+  void close() {
+    OPEN_IN_PROCESS.addAndGet(-open);
+    open = 0;
   }
 }

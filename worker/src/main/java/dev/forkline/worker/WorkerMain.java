@@ -31,6 +31,7 @@ public final class WorkerMain {
           "-XX:FreqInlineSize=100", // Less inlining, since every worker compiles for itself.
           "-XX:InlineSmallCode=1000",
           "-XX:ActiveProcessorCount=1",
+          "-Dforkline.cores=" + Runtime.getRuntime().availableProcessors(),
           "-XX:-UsePerfData",
           "-XX:TrimNativeHeapInterval=10000",
           "-XX:+ExitOnOutOfMemoryError",

@@ -72,6 +72,17 @@ class HttpCallsTest extends Rig {
     assertThat(server.seen).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,", "4, UNPROCESSABLE"})
+  void a422IsMarkedOnceItsLinkCanCarryThat(int format, Outcome.Rejected.Grounds marked)
+      throws Exception {
+    leader.format = format;
+    server.script = request -> request.reply(422, "");
+
+    assertThat(leader.write(tool("write"), "{}"))
+        .isEqualTo(new Outcome.Rejected("HTTP 422", false, marked));
+  }
+
   @Test
   void aToolSaysWhichStatusesMeanNotApplied() throws Exception {
     Json tool = tool("write", "not_applied: [503]");

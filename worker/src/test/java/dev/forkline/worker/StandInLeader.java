@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
@@ -50,6 +51,7 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
 
   final Address address;
   final CompletableFuture<Link> link = new CompletableFuture<>();
+  int format = Formats.NEWEST;
   WorkflowKey workflow = WORKFLOW;
   Map<String, String> environment = Map.of();
   volatile ByteBudget room = ByteBudget.unlimited();
@@ -188,7 +190,7 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
   }
 
   void send(Downlink message) throws Exception {
-    link.get(60, SECONDS).send(Codec.encode(message));
+    link.get(60, SECONDS).send(Codec.encode(message, format));
   }
 
   <T extends FromWorker> T report(Class<T> type, Predicate<T> wanted) throws InterruptedException {

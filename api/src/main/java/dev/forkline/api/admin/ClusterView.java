@@ -72,7 +72,8 @@ record ClusterView(
       long diskFreeBytes,
       long diskTotalBytes,
       long storeBytes,
-      @Nullable Long dataBytes) {
+      @Nullable Long dataBytes,
+      @Nullable String api) {
 
     static Vitals of(NodeStatus status) {
       return new Vitals(
@@ -91,7 +92,8 @@ record ClusterView(
           status.diskFreeBytes(),
           status.diskTotalBytes(),
           status.replicas().stream().mapToLong(NodeStatus.Replica::storeBytes).sum(),
-          status.dataBytes());
+          status.dataBytes(),
+          status.api());
     }
   }
 

@@ -11,8 +11,10 @@ import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
 import dev.forkline.runbook.file.Reading;
+import dev.forkline.runbook.file.Surroundings;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -28,8 +30,7 @@ final class DefinitionBodies {
     byte[] body = apiRequest.bodyBytes();
     apiRequest.holdForTree(TreeCost.ofDefinition(body));
     List<Document> one =
-        read(
-            apiRequest, room -> Documents.readBody(kind, name, body, in.effects(), in::tool, room));
+        read(apiRequest, room -> Documents.readBody(kind, name, body, around(in), room));
     return PoolRoutes.requirePools(
         ProposedDefinitions.judge(apiRequest.namespace(), in, one), apiRequest);
   }
@@ -38,7 +39,17 @@ final class DefinitionBodies {
   static List<Document> readAll(ApiRequest apiRequest, Namespace in) {
     byte[] body = apiRequest.bodyBytes();
     apiRequest.holdForTree(TreeCost.ofDefinitions(body));
-    return read(apiRequest, room -> Documents.readList(body, in.effects(), in::tool, room));
+    return read(apiRequest, room -> Documents.readList(body, around(in), room));
+  }
+
+  private static Surroundings around(Namespace in) {
+    return new Surroundings(
+        in.effects(),
+        in::tool,
+        name ->
+            Optional.ofNullable(in.runbooks().get(name))
+                .map(it -> it.current().source())
+                .orElse(null));
   }
 
   private static List<Document> read(

@@ -1,12 +1,17 @@
 package dev.forkline.api.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.api.http.ApiJson;
 import dev.forkline.coordinator.catalog.Definition;
 import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.file.Document;
+import dev.forkline.runbook.file.YamlText;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +24,10 @@ record DefinitionView(
     Instant changedAt,
     @Nullable String effect,
     @Nullable List<String> tools,
-    @Nullable Json document) {
+    @Nullable Json document,
+    @Nullable Map<String, Json> included,
+    @Nullable String text,
+    @Nullable Integer oldestVersion) {
 
   /** Empty if it has been deleted. */
   static Optional<DefinitionView> current(Document.Kind kind, String name, Namespace in) {
@@ -41,6 +49,7 @@ record DefinitionView(
 
   private static DefinitionView of(
       String name, Definition version, @Nullable String effect, @Nullable List<String> tools) {
+    Map<String, Json> included = Includes.of(version.source());
     return new DefinitionView(
         name,
         version.version(),
@@ -49,10 +58,30 @@ record DefinitionView(
         Instant.ofEpochMilli(version.at()),
         effect,
         tools,
-        version.source());
+        Includes.written(version.source()),
+        included.isEmpty() ? null : included,
+        null,
+        null);
   }
 
   DefinitionView withoutDocument() {
-    return new DefinitionView(name, version, digest, changedBy, changedAt, effect, tools, null);
+    return new DefinitionView(
+        name, version, digest, changedBy, changedAt, effect, tools, null, null, null, null);
+  }
+
+  /** With what a person who reads a runbook wants too. */
+  DefinitionView withText(Namespace.RunbookEntry runbook) {
+    return new DefinitionView(
+        name,
+        version,
+        digest,
+        changedBy,
+        changedAt,
+        effect,
+        tools,
+        document,
+        included,
+        YamlText.of(requireNonNull(document)),
+        runbook.versions().getFirst().version());
   }
 }

@@ -6,17 +6,22 @@ import dev.forkline.api.alerts.AlertRoutes;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.KnownTools;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.LostParameters;
 import dev.forkline.runbook.Mistake;
+import dev.forkline.runbook.RequestShape;
 import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Settle;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.UnusedArgs;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -75,7 +80,9 @@ final class ProposedDefinitions {
   static Change.Define judge(String namespace, Namespace in, List<Document> documents) {
     var proposal = new ProposedDefinitions(namespace, in, documents);
     proposal.checkHosts();
+    proposal.callers.forEach(proposal::checkCopies);
     proposal.checkCallersArgs();
+    proposal.checkSettledWrites();
     proposal.checkSizes();
     proposal.runbooks.forEach((name, source) -> AlertRoutes.requireFit(name, source, in));
     proposal.callers.forEach(proposal::checkEffects);
@@ -93,6 +100,31 @@ final class ProposedDefinitions {
         throw new ProblemException(403, "The " + barred + ".");
       }
     }
+  }
+
+  /**
+   * A tool and a runbook that change together may rely on each other, and a copy of the old one
+   * must not meet the new tool.
+   */
+  private void checkCopies(String name, Namespace.RunbookEntry includer) {
+    var copies = new ArrayDeque<>(Includes.of(includer.current().source()).entrySet());
+    while (!copies.isEmpty()) {
+      Map.Entry<String, Json> copy = copies.remove();
+      copies.addAll(Includes.of(copy.getValue()).entrySet());
+      if (!runbooks.getOrDefault(copy.getKey(), copy.getValue()).equals(copy.getValue())
+          && Runbook.of(copy.getValue()).tools().stream().anyMatch(this::changesRequest)) {
+        throw new ProblemException(
+            409,
+            "Runbook %s includes runbook %s as it was before, which would call a tool that changes with it. Apply %s with them."
+                .formatted(name, copy.getKey(), name),
+            Map.of("runbooks", List.of(name)));
+      }
+    }
+  }
+
+  private boolean changesRequest(String tool) {
+    return replaced.contains(tool)
+        && RequestShape.differs(requireNonNull(in.tool(tool)), requireNonNull(tools.get(tool)));
   }
 
   /** Only a new mistake counts, so that a stored runbook never blocks a mended url. */
@@ -120,6 +152,29 @@ final class ProposedDefinitions {
               + lines,
           Map.of("runbooks", names));
     }
+  }
+
+  /** The stored write tools that stay must still fit the reads that they settle through. */
+  private void checkSettledWrites() {
+    var known = new KnownTools(effects, effects.keySet(), true);
+    in.tools()
+        .forEach(
+            (name, stored) -> {
+              if (replaced.isEmpty()
+                  || stored.effect() != ToolEffect.WRITE
+                  || tools.containsKey(name)) {
+                return;
+              }
+              Json source = stored.current().source();
+              List<Mistake> misfits = Settle.misfits(source, known, this::tool);
+              if (!misfits.isEmpty()
+                  && replaced.stream().anyMatch(it -> Settle.calls(source, it))) {
+                throw new ProblemException(
+                    409,
+                    "The settle of tool %s would be invalid: %s Change it first, or apply it with this."
+                        .formatted(name, misfits.getFirst().cause()));
+              }
+            });
   }
 
   /** A tool that does not grow is never refused, so that a runbook can be brought back within. */
@@ -156,9 +211,8 @@ final class ProposedDefinitions {
     if (runbook.tools().stream().noneMatch(this::changesEffect)) {
       return;
     }
-    byte[] source = runbook.current().source().bytes();
     List<Problem> problems =
-        Documents.readBody(Document.Kind.RUNBOOK, name, source, effects).problems();
+        Documents.recheck(name, runbook.current().source(), effects, _ -> null);
     if (!problems.isEmpty()) {
       throw DefinitionBodies.refusal(
           409,

@@ -1,5 +1,7 @@
 package dev.forkline.api.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
@@ -12,6 +14,9 @@ import java.util.TreeMap;
 
 /** Defines, shows and deletes runbooks. */
 public final class RunbookRoutes {
+  /** For its tree, and the nodes and events of its YAML. */
+  private static final long HEAP_PER_BYTE_AS_TEXT = 100;
+
   private RunbookRoutes() {}
 
   public static ApiAnswer list(ApiRequest apiRequest) {
@@ -34,9 +39,19 @@ public final class RunbookRoutes {
             : runbook.current().version();
     return runbook.versions().stream()
         .filter(version -> version.version() == wanted)
-        .map(version -> ApiAnswer.ok(DefinitionView.ofRunbook(name, runbook, version)))
+        .map(version -> DefinitionView.ofRunbook(name, runbook, version))
+        .map(
+            view ->
+                ApiAnswer.ok(
+                    query.flag("text", false) ? withText(apiRequest, view, runbook) : view))
         .findFirst()
         .orElseThrow(() -> ProblemException.missing("version " + wanted + " of runbook " + name));
+  }
+
+  private static DefinitionView withText(
+      ApiRequest apiRequest, DefinitionView view, Namespace.RunbookEntry runbook) {
+    apiRequest.holdForTree(HEAP_PER_BYTE_AS_TEXT * requireNonNull(view.document()).size());
+    return view.withText(runbook);
   }
 
   public static ApiAnswer put(ApiRequest apiRequest) {

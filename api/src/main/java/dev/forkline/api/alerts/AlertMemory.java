@@ -100,9 +100,10 @@ final class AlertMemory {
         last.runbook(), last.workflow(), fate == null ? Status.FAILED : fate.status());
   }
 
-  void resolved() {
+  /** Returns its latest firing, which need not be the one that this notice ends. */
+  @Nullable Firing resolved() {
     Long endsAt = coordinator.format() >= Formats.FOURTH ? alert.endsAt() : null;
-    tell(new Request.AlertResolved(key, alert.startsAt(), endsAt));
+    return tell(new Request.AlertResolved(key, alert.startsAt(), endsAt));
   }
 
   /**

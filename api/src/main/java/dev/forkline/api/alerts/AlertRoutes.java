@@ -50,6 +50,12 @@ public final class AlertRoutes {
   /** Refuses a new version of a runbook that a route which works today could no longer start. */
   public static void requireFit(String name, Json source, Namespace definitions) {
     for (AlertRoute route : definitions.alertRoutes()) {
+      if (route.runbook().equals(name) && lacksSignal(route, Runbook.of(source))) {
+        throw new ProblemException(
+            409,
+            "An alert route's on_resolved names its signal %s. Change the route first."
+                .formatted(route.onResolved()));
+      }
       String misfit =
           route.runbook().equals(name) ? new RouteInput(route, Runbook.of(source)).misfit() : null;
       if (misfit != null
@@ -69,11 +75,19 @@ public final class AlertRoutes {
     return routes.stream()
         .map(AlertRoute::runbook)
         .distinct()
-        .filter(name -> runbook(name, definitions).filter(it -> it.onFailure() == null).isPresent())
+        .filter(
+            name ->
+                runbook(name, definitions)
+                    .filter(it -> it.onFailure() == null && it.onEnd() == null)
+                    .isPresent())
         .map(
             "Runbook %s has no on_failure. If an alert's workflow fails, nobody is told, and the firing is not run again."
                 ::formatted)
         .toList();
+  }
+
+  private static boolean lacksSignal(AlertRoute route, Runbook runbook) {
+    return route.onResolved() != null && runbook.signal(route.onResolved()) == null;
   }
 
   private static Optional<Runbook> runbook(String name, Namespace definitions) {
@@ -82,7 +96,7 @@ public final class AlertRoutes {
   }
 
   private static AlertRoute read(RequestFields route) {
-    route.only("match", "runbook", "input", "mode", "priority", "prepare");
+    route.only("match", "runbook", "input", "labels", "mode", "priority", "prepare", "on_resolved");
     Map<String, String> input = route.texts("input");
     input.forEach(
         (field, part) -> {
@@ -98,7 +112,9 @@ public final class AlertRoutes {
         route.has("input") ? input : null,
         route.choice("mode", Mode.SPECULATIVE),
         route.choice("priority", Priority.NORMAL).recorded(),
-        route.has("prepare") ? source(route.object("prepare")) : null);
+        route.has("prepare") ? source(route.object("prepare")) : null,
+        RouteLabels.read(route),
+        route.has("on_resolved") ? route.text("on_resolved") : null);
   }
 
   private static PendingSource source(RequestFields prepare) {
@@ -119,10 +135,14 @@ public final class AlertRoutes {
     if (runbook == null) {
       return route;
     }
+    RouteLabels.check(text, route, runbook);
     var filling = new RouteInput(route, runbook);
     String misfit = filling.misfit();
     if (misfit != null) {
       throw text.wrong("input", "does not fit: " + misfit);
+    }
+    if (lacksSignal(route, runbook)) {
+      throw text.wrong("on_resolved", "must name a signal step of runbook " + route.runbook());
     }
     if (route.prepare() == null) {
       return route;

@@ -5,7 +5,10 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BigIntegerNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -23,7 +26,8 @@ import java.util.function.Consumer;
 
 /**
  * Reads a delivery in batches. Alertmanager never retries a delivery that is refused as too large,
- * so there is no such size. Of each alert it keeps only the texts that {@link Alert} reads.
+ * so there is no such size. Of each alert it keeps only the texts that {@link Alert} reads, unless
+ * a signal may need it whole.
  */
 final class AlertStream {
   /** Stands for an alert that is past its limit. */
@@ -51,22 +55,25 @@ final class AlertStream {
       JsonFactory.builder().disable(JsonFactory.Feature.INTERN_FIELD_NAMES).build();
 
   private final Upload body;
+  private final boolean keepsAll;
   private final JsonParser parser;
   private final Consumer<List<JsonNode>> taker;
   private final List<JsonNode> alerts = new ArrayList<>();
 
   private long heldBefore;
 
-  private AlertStream(Upload body, JsonParser parser, Consumer<List<JsonNode>> taker) {
+  private AlertStream(
+      Upload body, boolean keepsAll, JsonParser parser, Consumer<List<JsonNode>> taker) {
+    this.keepsAll = keepsAll;
     this.body = body;
     this.parser = parser;
     this.taker = taker;
   }
 
   /** Returns how many alerts the sender says that it has left out. */
-  static long read(Upload body, Consumer<List<JsonNode>> taker) {
+  static long read(Upload body, boolean keepsAll, Consumer<List<JsonNode>> taker) {
     try (JsonParser parser = JSON.createParser(new ClippedStrings(body, MAX_STRING_BYTES))) {
-      return new AlertStream(body, parser, taker).readDelivery();
+      return new AlertStream(body, keepsAll, parser, taker).readDelivery();
     } catch (JsonProcessingException e) {
       throw ProblemException.invalid("The body cannot be read: " + e.getOriginalMessage());
     } catch (CharConversionException e) {
@@ -120,11 +127,43 @@ final class AlertStream {
         alert.set(field, readText());
       } else if (MAPS.contains(field)) {
         alert.set(field, readTexts());
+      } else if (keepsAll && !isTooLarge()) {
+        body.hold(field.length());
+        alert.set(field, readAny());
       } else {
         skip();
       }
     }
     return isTooLarge() ? TOO_LARGE : alert;
+  }
+
+  private JsonNode readAny() throws IOException {
+    body.hold(LABEL_BYTES);
+    if (parser.hasToken(JsonToken.VALUE_STRING)) {
+      return readText();
+    }
+    if (parser.currentToken().isScalarValue()) {
+      return switch (parser.currentToken()) {
+        case VALUE_NUMBER_INT -> BigIntegerNode.valueOf(parser.getBigIntegerValue());
+        case VALUE_NUMBER_FLOAT -> DoubleNode.valueOf(parser.getDoubleValue());
+        case VALUE_NULL -> NullNode.getInstance();
+        default -> BooleanNode.valueOf(parser.getBooleanValue());
+      };
+    }
+    boolean isObject = parser.hasToken(JsonToken.START_OBJECT);
+    ObjectNode members = JsonNodeFactory.instance.objectNode();
+    ArrayNode items = JsonNodeFactory.instance.arrayNode();
+    while (!parser.nextValue().isStructEnd()) {
+      if (isTooLarge()) {
+        skip();
+      } else if (isObject) {
+        body.hold(parser.currentName().length());
+        members.set(parser.currentName(), readAny());
+      } else {
+        items.add(readAny());
+      }
+    }
+    return isObject ? members : items;
   }
 
   private JsonNode readTexts() throws IOException {

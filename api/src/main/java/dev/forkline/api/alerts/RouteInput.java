@@ -114,7 +114,7 @@ final class RouteInput {
     return parts;
   }
 
-  private static @Nullable JsonNode valueOf(String part, Alert alert) {
+  static @Nullable JsonNode valueOf(String part, Alert alert) {
     String[] path = part.split("\\.", 2);
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     JsonNode value =

@@ -1,6 +1,10 @@
 package dev.forkline.api.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.vertx.core.buffer.Buffer;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** What a handler answers. */
 public sealed interface ApiAnswer {
@@ -10,7 +14,17 @@ public sealed interface ApiAnswer {
   record Document(int status, Object view) implements ApiAnswer {}
 
   /** A document that is already text. */
-  record Rendered(int status, Buffer json) implements ApiAnswer {}
+  record Rendered(int status, int bytes, AtomicReference<@Nullable Buffer> json)
+      implements ApiAnswer {
+    Rendered(int status, Buffer json) {
+      this(status, json.length(), new AtomicReference<@Nullable Buffer>(json));
+    }
+
+    /** The futures of a long wait are old, and the collector would copy all that they reach. */
+    Buffer take() {
+      return requireNonNull(json.getAndSet(null));
+    }
+  }
 
   /** A 200 that is not JSON. */
   record Content(String type, byte[] bytes) implements ApiAnswer {}

@@ -2,6 +2,7 @@ package dev.forkline.api.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -45,6 +46,11 @@ public final class ApiJson {
       throw new UncheckedIOException(e);
     }
     return text;
+  }
+
+  /** A small view, as a client would read it. */
+  public static JsonNode tree(Object view) {
+    return MAPPER.valueToTree(view);
   }
 
   /** How the API spells an enum's constant. */

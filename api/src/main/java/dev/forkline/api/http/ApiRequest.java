@@ -9,6 +9,7 @@ import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.catalog.Token;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Names;
 import dev.forkline.runbook.json.TreeSize;
 import io.vertx.core.buffer.Buffer;
@@ -20,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +116,7 @@ public final class ApiRequest {
     }
   }
 
+<<<<<<< HEAD
   void refuseRepeatedParameters() {
     for (String name : routing.queryParams().names()) {
       if (routing.queryParam(name).stream().distinct().count() > 1) {
@@ -122,6 +125,14 @@ public final class ApiRequest {
     }
   }
 
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  /** Each value of a parameter that may be repeated, in a {@link #query} that is well formed. */
+  public List<String> queryValues(String name) {
+    return routing.queryParam(name);
+  }
+
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   public RequestFields body() {
     return read(BodyTree.Value.NONE);
   }
@@ -134,6 +145,17 @@ public final class ApiRequest {
   /** The same, where that field holds values by their names, which are sorted. */
   public RequestFields bodyWithNamed(String largeField, int maxBytes) {
     return read(new BodyTree.Value(largeField, maxBytes, true));
+  }
+
+  /** What {@code reader} makes of a body that is any one value, within the same turn to parse. */
+  public <T> T bodyAsValue(int maxBytes, Function<Json, T> reader) {
+    T read =
+        ParsingTurns.take(
+            body, () -> reader.apply(BodyTree.valueOf(body, maxBytes, this::holdForTree)));
+    if (body.length > ParsingTurns.MAX_INLINE_BYTES) {
+      readmit();
+    }
+    return read;
   }
 
   private RequestFields read(BodyTree.Value large) {

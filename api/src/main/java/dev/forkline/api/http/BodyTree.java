@@ -59,13 +59,27 @@ final class BodyTree {
         : ParsingTurns.take(body, () -> parse(body, large, room));
   }
 
-  private static ObjectNode parse(byte[] body, Value large, LongConsumer room) {
-    Json text;
+  /** A body that is any one value. An empty one counts as null. */
+  static Json valueOf(byte[] body, int maxBytes, LongConsumer room) {
+    var limit = new Value("body", maxBytes, false);
+    Json text = body.length == 0 ? Json.NULL : text(body);
+    if (text.size() > maxBytes) {
+      throw limit.tooLarge();
+    }
+    room.accept(2 * TreeCost.ofJson(text.bytes())); // Its digest takes a second tree.
+    return limit.of(text.tree());
+  }
+
+  private static Json text(byte[] body) {
     try {
-      text = Json.parse(body);
+      return Json.parse(body);
     } catch (IllegalArgumentException e) {
       throw ProblemException.invalid("The body cannot be read: " + e.getMessage());
     }
+  }
+
+  private static ObjectNode parse(byte[] body, Value large, LongConsumer room) {
+    Json text = text(body);
     if (text.bytes()[0] != '{') {
       throw ProblemException.invalid("The body must be a JSON object.");
     }

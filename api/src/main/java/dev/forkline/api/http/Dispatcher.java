@@ -69,15 +69,24 @@ final class Dispatcher {
     var finished = new CompletableFuture<Boolean>();
     CompletableFuture<ApiAnswer> answer;
     try {
+<<<<<<< HEAD
       if (route.lacksAName(requireNonNullElse(request.path(), ""))) {
         throw new ProblemException(404, "A name in the path is empty, or only dots.");
       }
       String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
       Token token = tokenFor(route, authorization, namespace);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
+      Token token = tokenFor(route, authorization, namespace);
+=======
+      Gatekeeper.Presented secret =
+          route.access() == RouteAccess.NONE
+              ? null
+              : Gatekeeper.presented(request.getHeader(HttpHeaders.AUTHORIZATION));
+      Token token = secret == null ? null : tokenFor(route, secret, namespace);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       Runnable admission =
-          token == null
-              ? () -> {}
-              : () -> gatekeeper.admit(authorization, route.access(), namespace);
+          secret == null ? () -> {} : () -> gatekeeper.admit(secret, route.access(), namespace);
       OpenRequests.Seat seat = token == null ? null : open.seat(holder(token, namespace), request);
       if (seat != null) {
         answered.whenComplete((_, _) -> seat.leave());
@@ -128,15 +137,11 @@ final class Dispatcher {
         .whenComplete((_, _) -> finished.complete(true));
   }
 
-  private @Nullable Token tokenFor(
-      Route route, @Nullable String authorization, @Nullable String namespace) {
-    if (route.access() == RouteAccess.NONE) {
-      return null;
-    }
+  private Token tokenFor(Route route, Gatekeeper.Presented secret, @Nullable String namespace) {
     // A change is refused for its namespace only once it is read, so that this can be remembered.
     return route.isAdminsChange()
-        ? gatekeeper.permit(authorization, route.access(), namespace)
-        : gatekeeper.admit(authorization, route.access(), namespace);
+        ? gatekeeper.permit(secret, route.access(), namespace)
+        : gatekeeper.admit(secret, route.access(), namespace);
   }
 
   private CompletableFuture<ApiAnswer> inAnOutage(

@@ -26,8 +26,8 @@ public final class Gatekeeper {
   }
 
   /** Returns the token, or throws the refusal. {@code namespace} is the path's. */
-  Token admit(@Nullable String authorization, RouteAccess access, @Nullable String namespace) {
-    Token token = permit(authorization, access, namespace);
+  Token admit(Presented secret, RouteAccess access, @Nullable String namespace) {
+    Token token = permit(secret, access, namespace);
     if (access.isInNamespace()
         && !coordinator.catalog().state().namespaces().containsKey(namespace)) {
       if (!CatalogAccess.current(coordinator).namespaces().containsKey(namespace)) {
@@ -38,8 +38,8 @@ public final class Gatekeeper {
   }
 
   /** The same, whether or not the namespace exists. */
-  Token permit(@Nullable String authorization, RouteAccess access, @Nullable String namespace) {
-    Token token = identify(authorization);
+  Token permit(Presented secret, RouteAccess access, @Nullable String namespace) {
+    Token token = identify(secret);
     String own = token.namespace();
     if (own != null
         && access != RouteAccess.ANY
@@ -57,22 +57,27 @@ public final class Gatekeeper {
     return token;
   }
 
-  private Token identify(@Nullable String authorization) {
+  /** What a request's secret is judged by, each time. */
+  record Presented(String hash, boolean looksIssued) {}
+
+  static Presented presented(@Nullable String authorization) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new ProblemException(401, "Send the header \"Authorization: Bearer <token>\".");
     }
     String secret = authorization.substring(SCHEME.length()).strip();
+    return new Presented(Token.hash(secret), secret.startsWith(ISSUED_PREFIX));
+  }
+
+  private Token identify(Presented secret) {
     // Only hashes are compared, so the time that a comparison takes tells nothing of a secret.
-    String hash = Token.hash(secret);
+    String hash = secret.hash();
     if (rootHashes.contains(hash)) {
       return ROOT;
     }
     // A copy that is behind could hold a revoked token, or lack a new one.
     Token token =
-        secret.startsWith(ISSUED_PREFIX)
-            ? CatalogAccess.current(coordinator).tokens().get(hash)
-            : null;
+        secret.looksIssued() ? CatalogAccess.current(coordinator).tokens().get(hash) : null;
     if (token == null) {
       throw new ProblemException(401, "This token is unknown or revoked.");
     }

@@ -174,7 +174,7 @@ final class Responder {
   void finish(@Nullable ApiAnswer answer, @Nullable Throwable failure, IntConsumer done) {
     Runnable giveBack =
         holdWhileQueued(
-            answer instanceof ApiAnswer.Rendered(_, var json) && !isOnLoop() ? json.length() : 0);
+            answer instanceof ApiAnswer.Rendered text && !isOnLoop() ? text.bytes() : 0);
     if (giveBack == null) {
       return;
     }
@@ -259,7 +259,7 @@ final class Responder {
     switch (answer) {
       case ApiAnswer.Document(var status, var view) ->
           end(request, status, JSON, ApiJson.render(view));
-      case ApiAnswer.Rendered(var status, var json) -> end(request, status, JSON, json);
+      case ApiAnswer.Rendered text -> end(request, text.status(), JSON, text.take());
       case ApiAnswer.Content(var type, var bytes) -> {
         response
             .putHeader("content-security-policy", POLICY)

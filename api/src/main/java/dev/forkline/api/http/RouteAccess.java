@@ -10,6 +10,7 @@ public enum RouteAccess {
   /** Any valid token. The handler shows only what that token may see. */
   ANY(Role.READ, false),
   READ(Role.READ, true),
+  SIGNAL(Role.SIGNAL, true),
   RUN(Role.RUN, true),
   APPROVE(Role.APPROVE, true),
   ADMIN(Role.ADMIN, true),

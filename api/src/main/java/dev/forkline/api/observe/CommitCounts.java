@@ -136,7 +136,9 @@ public final class CommitCounts implements Observer {
   AtomicLongArray of(Level level) {
     AtomicLongArray known = tallies.get(level);
     if (known != null) {
-      used.add(level);
+      if (!used.contains(level)) { // Adding takes a lock that all leaders share.
+        used.add(level);
+      }
       return known;
     }
     if (tallies.size() >= maxNames && clock.getAsLong() - sweptAt >= IDLE_MILLIS) {

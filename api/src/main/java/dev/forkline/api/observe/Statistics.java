@@ -2,7 +2,9 @@ package dev.forkline.api.observe;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.forkline.api.http.ApiAnswer;
+import dev.forkline.api.http.ApiJson;
 import dev.forkline.api.http.ApiRequest;
+import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.observe.CommitCounts.Tally;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Level;
@@ -10,8 +12,10 @@ import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.explain.Explanation;
 import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.speculation.StepStatistics;
+import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Tool;
 import java.util.Collection;
 import java.util.List;
@@ -36,7 +40,11 @@ public final class Statistics {
       List<ToolStatistics> guarded,
       @Since(Formats.SECOND) @Nullable List<RepeatedSteps.Total> repeated) {}
 
-  private record View(List<String> coordinators, List<RunbookRow> runbooks, List<ToolRow> tools) {}
+  private record View(
+      List<String> coordinators,
+      List<String> silent,
+      List<RunbookRow> runbooks,
+      List<ToolRow> tools) {}
 
   private record RunbookRow(
       String name,
@@ -104,6 +112,21 @@ public final class Statistics {
   }
 
   public ApiAnswer show(ApiRequest apiRequest) {
+    return ApiAnswer.ok(view(apiRequest));
+  }
+
+  /** What {@code forkline explain} says of the path's runbook. */
+  public ApiAnswer explain(ApiRequest apiRequest) {
+    String name = apiRequest.path("name");
+    View view = view(apiRequest);
+    Program program = coordinator.catalog().program(apiRequest.namespace(), name);
+    if (program == null) {
+      throw ProblemException.missing("runbook " + name);
+    }
+    return ApiAnswer.ok(Explanation.of(program, ApiJson.tree(view)));
+  }
+
+  private View view(ApiRequest apiRequest) {
     String namespace = apiRequest.namespace();
     Namespace defined = apiRequest.definitions();
     Map<String, Report> reports =
@@ -132,27 +155,27 @@ public final class Statistics {
                         total -> total,
                         RepeatedSteps.Total::plus,
                         TreeMap::new)));
-    return ApiAnswer.ok(
-        new View(
-            reports.keySet().stream().sorted().toList(),
-            defined.runbooks().keySet().stream()
-                .sorted()
+    return new View(
+        reports.keySet().stream().sorted().toList(),
+        coordinator.members().stream().filter(id -> !reports.containsKey(id)).sorted().toList(),
+        defined.runbooks().keySet().stream()
+            .sorted()
+            .map(
+                name ->
+                    runbook(
+                        sum.apply(Level.runbook(namespace, name)),
+                        learned.getOrDefault(name, List.of()),
+                        repeated.getOrDefault(name, Map.of()).values()))
+            .toList(),
+        new TreeMap<>(defined.tools())
+            .entrySet().stream()
                 .map(
-                    name ->
-                        runbook(
-                            sum.apply(Level.runbook(namespace, name)),
-                            learned.getOrDefault(name, List.of()),
-                            repeated.getOrDefault(name, Map.of()).values()))
-                .toList(),
-            new TreeMap<>(defined.tools())
-                .entrySet().stream()
-                    .map(
-                        tool ->
-                            tool(
-                                sum.apply(Level.tool(namespace, tool.getKey())),
-                                Tool.of(tool.getValue().current().source()),
-                                guarded.getOrDefault(tool.getKey(), List.of())))
-                    .toList()));
+                    tool ->
+                        tool(
+                            sum.apply(Level.tool(namespace, tool.getKey())),
+                            Tool.of(tool.getValue().current().source()),
+                            guarded.getOrDefault(tool.getKey(), List.of())))
+                .toList());
   }
 
   private static RunbookRow runbook(

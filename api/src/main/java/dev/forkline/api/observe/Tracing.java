@@ -28,7 +28,11 @@ public interface Tracing extends Observer, AutoCloseable {
         public void close() {}
       };
 
-  /** Exports spans if OpenTelemetry's usual variables name an endpoint. */
+  /**
+   * Exports spans, which show where a workflow's time went, if OpenTelemetry's usual variables name
+   * an endpoint. Set them once you have a collector. Tracing every workflow took 4% of a
+   * coordinator's Java time. See journal/api.md.
+   */
   static Tracing fromEnvironment(String node) {
     boolean wanted =
         Stream.of("OTEL_EXPORTER_OTLP_ENDPOINT", "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT")

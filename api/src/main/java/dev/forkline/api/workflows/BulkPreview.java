@@ -64,7 +64,7 @@ final class BulkPreview {
     Restore restore = apiRequest.coordinator().catalog().restore();
     // A new incident can share a key with a workflow of the backup.
     boolean isNew = restore != null && restore.id().equals(progress.clearedFor());
-    return (progress.stop() == null || progress.stop().by() == null) && !(onlyRestored && isNew);
+    return !progress.wasCancelledPlainly() && !(onlyRestored && isNew);
   }
 
   /** A word on a sharer is one on its sender's write, so it is listed only with its sender. */
@@ -131,10 +131,12 @@ final class BulkPreview {
       Set<Status> allowed,
       Predicate<Summary> fits,
       Predicate<List<BulkItem>> taker) {
-    String step = body.has("step") ? body.text("step", Names.STEP_ID) : null;
+    String step = body.has("step") ? body.text("step", Names.FULL_STEP_ID) : null;
     boolean onlyRestored = body.flag("restored", false);
     apiRequest.hold(SCAN_BYTES);
-    Span span = WorkflowFilter.read(apiRequest, body, allowed).span(false, MOST + 1);
+    Span span =
+        WorkflowFilter.read(apiRequest, body, allowed, LabelFields.ofFilter(body))
+            .span(false, MOST + 1);
     while (true) {
       List<Summary> rows = apiRequest.coordinator().list(span).join();
       List<BulkItem> page =

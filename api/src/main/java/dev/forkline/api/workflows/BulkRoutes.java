@@ -37,7 +37,7 @@ public final class BulkRoutes {
   public static ApiAnswer cancel(ApiRequest apiRequest) {
     RequestFields body = apiRequest.body();
     if (!body.has("workflows")) {
-      body.only("status", "runbook", "since", "until", "restored", "workflows");
+      body.only("status", "runbook", "labels", "since", "until", "restored", "workflows");
       return ApiAnswer.ok(BulkPreview.ofCancel(apiRequest, body));
     }
     List<Request.Cancel> requests =
@@ -69,6 +69,7 @@ public final class BulkRoutes {
     if (!body.has("workflows")) {
       body.only(
           "runbook",
+          "labels",
           "step",
           "since",
           "until",

@@ -5,6 +5,7 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
@@ -112,7 +113,16 @@ record DoubtView(
       return List.of();
     }
     Doubt left = found.remarks().notice();
+<<<<<<< HEAD
     boolean halted = left == null ? found.progress().stop() != null : isHalted(left, found);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    boolean halted =
+        left == null
+            ? found.progress().stop() != null
+            : !left.write().isNotice() || found.progress().wasCancelled();
+=======
+    boolean halted = isHalted(found.progress(), left);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     NextStep next = found.remarks().next();
     boolean toldByNext = next != null && next.doubts() == null;
     return shownBy(found).stream()
@@ -127,6 +137,7 @@ record DoubtView(
         .toList();
   }
 
+<<<<<<< HEAD
   /** From the answer to {@link Request.Get#leftDoubts}. */
   static List<DoubtView> allLeft(
       Reply.Found left, Function<ShownDoubt, List<String>> neededBySharers) {
@@ -151,6 +162,18 @@ record DoubtView(
     return !left.write().isNotice() || found.progress().wasCancelled();
   }
 
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  private static boolean isHalted(Progress progress, @Nullable Doubt left) {
+    if (left == null ? progress.undoing() != null : left.write().servesUndoing()) {
+      return progress.wasCancelledPlainly();
+    }
+    return left == null
+        ? progress.stop() != null
+        : !left.write().isNotice() || progress.wasCancelled();
+  }
+
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   /** Null unless the state shows the very doubt that this word is about. */
   static @Nullable ShownDoubt named(Reply.Found found, Request.Resolve word) {
     return shownBy(found).stream()

@@ -6,8 +6,10 @@ import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.coordinator.routing.Abridging;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Names;
+import dev.forkline.store.Caption;
 import dev.forkline.store.Cursor;
 import dev.forkline.store.Span;
 import dev.forkline.store.Summary;
@@ -15,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,10 @@ public final class ListingRoutes {
       String id,
       String namespace,
       String runbook,
+      @Nullable Integer runbookVersion,
+      @Nullable Map<String, String> labels,
       Status status,
+      @Nullable Boolean dryRun,
       Instant startedAt,
       @Nullable Instant endedAt,
       int committedSteps,
@@ -42,11 +48,15 @@ public final class ListingRoutes {
       @Nullable DoubtView inDoubt) {
 
     static Row of(Summary row, Lead lead) {
+      Caption caption = row.caption();
       return new Row(
           row.key().id(),
           row.key().namespace(),
           row.runbook(),
+          caption == null ? null : caption.version(),
+          caption == null ? null : row.labels(),
           row.status(),
+          (caption != null && caption.dryRun()) ? true : null,
           Instant.ofEpochMilli(lead.timeOfDay(row.startedAt())),
           row.status().isEnded() ? Instant.ofEpochMilli(lead.timeOfDay(row.endedAt())) : null,
           row.committed(),
@@ -55,11 +65,26 @@ public final class ListingRoutes {
     }
   }
 
+  /** What a person may be asked for. */
+  private enum Awaited {
+    APPROVAL(Phase.Approving.class),
+    HOLD(Phase.Held.class);
+
+    final Class<? extends Phase> phase;
+
+    Awaited(Class<? extends Phase> phase) {
+      this.phase = phase;
+    }
+  }
+
   private record Page(List<Row> workflows, @Nullable String next) {}
 
   public static ApiAnswer list(ApiRequest apiRequest) {
     RequestFields query = apiRequest.query();
-    var filter = WorkflowFilter.read(apiRequest, query, EnumSet.allOf(Status.class));
+    var filter =
+        WorkflowFilter.read(
+            apiRequest, query, EnumSet.allOf(Status.class), LabelFields.ofQuery(apiRequest));
+    Awaited awaited = query.has("waiting_for") ? query.choice("waiting_for", Awaited.class) : null;
     int size = query.pageSize();
     String cursor = query.has("cursor") ? query.text("cursor", CURSOR) : null;
     var shown = new ShownRows(cursor);
@@ -72,9 +97,9 @@ public final class ListingRoutes {
       List<Summary> found =
           apiRequest.coordinator().list(from(after, filter.span(people, limit))).join();
       for (Summary row : found) {
-        if (people ? row.needsPerson() : !row.needsPerson() || shown.lacks(row.key())) {
-          if (rows.size() == size
-              || (Abridging.lacksMessage(row) && !row.equals(found.getFirst()))) {
+        boolean isDue = people ? row.needsPerson() : !row.needsPerson() || shown.lacks(row.key());
+        if (isDue && (awaited == null || awaited.phase.isInstance(row.phase()))) {
+          if (rows.size() == size || (Abridging.isAbridged(row) && !row.equals(found.getFirst()))) {
             return ApiAnswer.ok(new Page(rows, shown.before(cursor)));
           }
           rows.add(Row.of(row, apiRequest.coordinator().lead()));
@@ -86,7 +111,7 @@ public final class ListingRoutes {
         cursor = (people ? "p" : "r") + after;
       }
       if (found.size() < limit) {
-        if (!people) {
+        if (!people || awaited != null) {
           return ApiAnswer.ok(new Page(rows, null));
         }
         people = false;

@@ -18,7 +18,13 @@ public final class RefusalProblems {
               "This workflow has ended, and its history has been dropped. Its id is still taken.",
               Map.of("workflow_status", status));
       case Reply.Refused refused -> throw problem(refused);
-      case Reply.Elsewhere _, Reply.Heard _, Reply.Prepared _, Reply.Looked _, Reply.Usable _ ->
+      case Reply.Elsewhere _,
+          Reply.Heard _,
+          Reply.Prepared _,
+          Reply.Looked _,
+          Reply.Usable _,
+          Reply.Signalled _,
+          Reply.Lineup _ ->
           throw new IllegalStateException("the coordinator follows these itself");
     };
   }
@@ -33,6 +39,7 @@ public final class RefusalProblems {
       case INVALID -> 400;
       case CONFLICT -> 409;
       case OVERLOADED -> 429;
+      case FORBIDDEN -> 403;
     };
   }
 }

@@ -10,6 +10,7 @@ import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
+import dev.forkline.runbook.Undo;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
   static final Pattern STEP =
-      Pattern.compile(Names.STEP_ID + "|" + WriteId.NOTICE_PREFIX + "[0-9a-z-]{1,64}");
+      Pattern.compile(
+          "("
+              + Undo.PREFIX
+              + ")?"
+              + Names.FULL_STEP_ID
+              + "|"
+              + WriteId.NOTICE_PREFIX
+              + "[0-9a-z-]{1,64}");
 
   enum Outcome {
     APPLIED,

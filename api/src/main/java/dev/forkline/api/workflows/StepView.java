@@ -1,15 +1,18 @@
 package dev.forkline.api.workflows;
 
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Undo;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A committed step, as clients see it. */
+/** A committed step or undo, as clients see it. */
 record StepView(
     String id,
+    @Nullable Integer index,
     StepRecord.Result status,
     @Nullable Json args,
     @Nullable Json output,
@@ -17,6 +20,7 @@ record StepView(
     @Nullable Boolean shared,
     @Nullable String sharedFrom,
     @Nullable Resolved resolved,
+    @Nullable String settledBy,
     @Nullable Boolean carriedOn) {
 
   record Resolved(
@@ -51,9 +55,23 @@ record StepView(
     return applied ? Settlement.Outcome.APPLIED : Settlement.Outcome.NOT_APPLIED;
   }
 
+  /** Null unless the workflow has begun to undo its writes, or a cancel has asked it to. */
+  static @Nullable List<StepView> undone(Progress progress) {
+    return progress.undoing() == null && !progress.asksUndo()
+        ? null
+        : progress.undone().stream()
+            .map(undo -> of(undo, undo.id().substring(Undo.PREFIX.length()), undo.item()))
+            .toList();
+  }
+
   static StepView of(StepRecord step) {
+    return of(step, step.id(), null);
+  }
+
+  private static StepView of(StepRecord step, String id, @Nullable Integer index) {
     return new StepView(
-        step.id(),
+        id,
+        index,
         step.result(),
         step.args(),
         step.output(),
@@ -61,6 +79,7 @@ record StepView(
         step.timing().isShared() ? true : null,
         step.sharedFrom(),
         step.resolved() == null ? null : Resolved.of(step.resolved()),
+        step.settledBy(),
         step.carriedOn() ? true : null);
   }
 }

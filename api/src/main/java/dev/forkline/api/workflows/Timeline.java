@@ -2,6 +2,7 @@ package dev.forkline.api.workflows;
 
 import dev.forkline.api.observe.Timings;
 import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
@@ -55,7 +56,8 @@ record Timeline(
       long sentAtMs,
       @Nullable Long repliedAtMs,
       boolean prepared,
-      @Nullable String refutedBy) {}
+      @Nullable String refutedBy,
+      @Nullable Glimpse kind) {}
 
   /** {@code load} gives the text of a stand-in. */
   static Timeline of(Reply.Found found, UnaryOperator<Json> load) {
@@ -163,7 +165,8 @@ record Timeline(
         call.sentAt() - start,
         call.repliedAt() == 0 ? null : call.repliedAt() - start,
         workflow.isPrepared(call.sentAt()),
-        idOf(call.refutedBy(), steps));
+        idOf(call.refutedBy(), steps),
+        call.glimpse());
   }
 
   private static @Nullable String idOf(@Nullable Integer step, List<StepRecord> reached) {

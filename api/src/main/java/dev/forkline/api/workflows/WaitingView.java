@@ -9,12 +9,13 @@ import org.jspecify.annotations.Nullable;
 /** What a workflow with the status {@code waiting} waits for. */
 record WaitingView(
     @JsonProperty("for") String cause,
-    String step,
+    @Nullable String step,
     @Nullable String message,
     @Nullable String tool,
     @Nullable Instant since,
     @Nullable Instant until,
-    @Nullable Instant deadline) {
+    @Nullable Instant deadline,
+    @Nullable String key) {
 
   static @Nullable WaitingView of(@Nullable Phase phase, Lead lead) {
     return switch (phase) {
@@ -26,7 +27,8 @@ record WaitingView(
               null,
               time(since, lead),
               time(until, lead),
-              time(deadline, lead));
+              time(deadline, lead),
+              null);
       case Phase.Approving(var step, var message, var since, var until, var deadline) ->
           new WaitingView(
               "approval",
@@ -35,9 +37,22 @@ record WaitingView(
               null,
               time(since, lead),
               time(until, lead),
-              time(deadline, lead));
+              time(deadline, lead),
+              null);
+      case Phase.Listening(var step, var since, var until, var deadline) ->
+          new WaitingView(
+              "signal",
+              step,
+              null,
+              null,
+              time(since, lead),
+              time(until, lead),
+              time(deadline, lead),
+              null);
       case Phase.Held(var step, var tool) ->
-          new WaitingView("hold", step, null, tool, null, null, null);
+          new WaitingView("hold", step, null, tool, null, null, null, null);
+      case Phase.Locking(var key) ->
+          new WaitingView("lock", null, null, null, null, null, null, key);
       case Phase.Running _, Phase.Doubting _, Phase.Ended _ -> null;
       case null -> null;
     };

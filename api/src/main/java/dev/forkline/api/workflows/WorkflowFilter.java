@@ -6,16 +6,27 @@ import dev.forkline.api.http.RequestFields;
 import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Names;
+import dev.forkline.store.Label;
 import dev.forkline.store.Query;
 import dev.forkline.store.Span;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Which workflows a listing or a preview is about. */
 record WorkflowFilter(
-    String namespace, Set<Status> statuses, @Nullable String runbook, long since, long until) {
+    String namespace,
+    Set<Status> statuses,
+    @Nullable String runbook,
+    long since,
+    long until,
+    List<Label> labels) {
   /** Without a status among the fields, it takes all of {@code allowed}. */
-  static WorkflowFilter read(ApiRequest apiRequest, RequestFields fields, Set<Status> allowed) {
+  static WorkflowFilter read(
+      ApiRequest apiRequest, RequestFields fields, Set<Status> allowed, List<Label> labels) {
+    if (!labels.isEmpty()) {
+      LabelFields.requireUpgraded(apiRequest, "A search by label");
+    }
     Set<Status> statuses =
         fields.has("status") ? Set.of(fields.choice("status", Status.class)) : allowed;
     if (!allowed.containsAll(statuses)) {
@@ -30,11 +41,22 @@ record WorkflowFilter(
         fields.has("since") ? Math.max(0, lead.clusterTime(fields.epochMillis("since"))) : 0,
         fields.has("until")
             ? Math.max(0, lead.clusterTime(fields.epochMillis("until")))
-            : Long.MAX_VALUE);
+            : Long.MAX_VALUE,
+        labels);
   }
 
   /** The first page. */
   Span span(boolean needsPerson, int limit) {
-    return Span.of(new Query(namespace, statuses, runbook, needsPerson, since, until, null, limit));
+    return Span.of(
+        new Query(
+            namespace,
+            statuses,
+            runbook,
+            needsPerson,
+            since,
+            until,
+            null,
+            limit,
+            labels.isEmpty() ? null : labels));
   }
 }

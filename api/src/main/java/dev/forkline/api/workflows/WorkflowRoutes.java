@@ -1,7 +1,5 @@
 package dev.forkline.api.workflows;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.ApiRequest;
@@ -9,7 +7,14 @@ import dev.forkline.api.http.PieceSource;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.api.observe.Tracing;
+<<<<<<< HEAD
 import dev.forkline.coordinator.clock.ClusterClock;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+import dev.forkline.coordinator.catalog.Role;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.protocol.Particulars;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
@@ -19,6 +24,8 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -47,6 +54,26 @@ public final class WorkflowRoutes {
 
   public static CompletableFuture<ApiAnswer> prepare(ApiRequest apiRequest) {
     Request.Submit submit = submission(apiRequest, null);
+    Integer version = submit.particulars() == null ? null : submit.particulars().version();
+    return version == null
+        ? prepare(apiRequest, submit)
+        : CompletableFuture.runAsync(
+                () -> requireLatest(apiRequest, submit.runbook(), version),
+                Thread::startVirtualThread)
+            .thenCompose(_ -> prepare(apiRequest, submit));
+  }
+
+  private static void requireLatest(ApiRequest apiRequest, String runbook, int version) {
+    var defined = apiRequest.definitions().runbooks().get(runbook);
+    if (defined != null && defined.current().version() != version) {
+      throw new ProblemException(
+          apiRequest.token().role().includes(Role.ADMIN) ? 400 : 403,
+          "Only the latest version, %d, can be prepared.".formatted(defined.current().version()));
+    }
+  }
+
+  private static CompletableFuture<ApiAnswer> prepare(
+      ApiRequest apiRequest, Request.Submit submit) {
 
     var prepare =
         new Request.Prepare(
@@ -68,7 +95,16 @@ public final class WorkflowRoutes {
     RequestFields body =
         apiRequest
             .bodyWithNamed("input", Limits.MAX_INPUT_BYTES)
-            .only("runbook", "input", "mode", "dry_run", "priority");
+            .only("runbook", "input", "mode", "dry_run", "priority", "labels", "version");
+    var particulars =
+        new Particulars(
+            LabelFields.read(body),
+            false,
+            body.has("version") ? body.integer("version", 1, Integer.MAX_VALUE) : null,
+            apiRequest.token().role().includes(Role.ADMIN));
+    if (!particulars.labels().isEmpty() || particulars.version() != null) {
+      LabelFields.requireUpgraded(apiRequest, "A submission with \"labels\" or \"version\"");
+    }
     Priority priority = body.choice("priority", Priority.NORMAL);
 
     return new Request.Submit(
@@ -79,7 +115,8 @@ public final class WorkflowRoutes {
             body.flag("dry_run", false),
             apiRequest.token().name(),
             traceParent)
-        .withPriority(priority);
+        .withPriority(priority)
+        .with(particulars);
   }
 
   public static CompletableFuture<ApiAnswer> get(ApiRequest apiRequest) {
@@ -103,6 +140,7 @@ public final class WorkflowRoutes {
         .thenCompose(
             reply -> {
               apiRequest.readmit(); // Even a refusal tells something of the workflow.
+<<<<<<< HEAD
               long left = until - ClusterClock.monotonicMillis();
               // A leader also answers when a group's doubts change, as event streams need.
               return left > 0
@@ -111,7 +149,19 @@ public final class WorkflowRoutes {
                       && !get.isMetBy(found.progress())
                   ? poll(apiRequest, get.waiting(left))
                   : show(apiRequest, reply);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+              return show(apiRequest, reply);
+=======
+              return show(apiRequest, reply).whenComplete((_, _) -> letGoOfSteps(reply));
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
             });
+  }
+
+  /** The futures of a long wait are old, and the collector would copy all that they reach. */
+  private static void letGoOfSteps(Reply shown) {
+    if (shown instanceof Reply.Found found && found.steps() instanceof ArrayList<?> steps) {
+      steps.clear();
+    }
   }
 
   public static CompletableFuture<ApiAnswer> timeline(ApiRequest apiRequest) {
@@ -128,12 +178,28 @@ public final class WorkflowRoutes {
   }
 
   public static CompletableFuture<ApiAnswer> cancel(ApiRequest apiRequest) {
+<<<<<<< HEAD
     // An emergency stop takes any body, but must not pass for a rehearsal.
     if (DRY_RUN.matcher(new String(apiRequest.bodyBytes(), UTF_8)).find()) {
       throw ProblemException.invalid(
           "A cancel has no \"dry_run\". POST /bulk/cancel gives a preview.");
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    // An emergency stop takes any body, but must not pass for a rehearsal.
+    if (new String(apiRequest.bodyBytes(), UTF_8).contains("\"dry_run\"")) {
+      throw ProblemException.invalid(
+          "A cancel has no \"dry_run\". POST /bulk/cancel gives a preview.");
+=======
+    // A mistyped "undo" must not pass for a plain cancel, after which nothing can be undone.
+    boolean undo =
+        !Arrays.equals(apiRequest.bodyBytes(), Json.NULL.bytes())
+            && apiRequest.body().only("undo").flag("undo", false);
+    if (undo && apiRequest.coordinator().catalog().format() < Formats.FOURTH) {
+      throw new ProblemException(503, "\"undo\" needs every node to be upgraded.");
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     }
-    return ask(apiRequest, new Request.Cancel(key(apiRequest), apiRequest.token().name()));
+    return ask(
+        apiRequest,
+        new Request.Cancel(key(apiRequest), apiRequest.token().name(), undo ? true : null));
   }
 
   public static CompletableFuture<ApiAnswer> resolve(ApiRequest apiRequest) {
@@ -164,14 +230,18 @@ public final class WorkflowRoutes {
 
   public static CompletableFuture<ApiAnswer> decide(ApiRequest apiRequest, boolean approved) {
     RequestFields body = apiRequest.body().only("step", "comment");
-    return ask(
-        apiRequest,
+    var decide =
         new Request.Decide(
             key(apiRequest),
-            body.text("step", Names.STEP_ID),
+            body.text("step", Names.FULL_STEP_ID),
             approved,
             body.comment("comment"),
-            apiRequest.token().name()));
+            apiRequest.token().name());
+    return apiRequest
+        .coordinator()
+        .ask(decide)
+        .thenCompose(reply -> EarlierDecision.explain(reply, decide, apiRequest.coordinator()))
+        .thenCompose(reply -> show(apiRequest, reply));
   }
 
   public static CompletableFuture<ApiAnswer> resume(ApiRequest apiRequest) {

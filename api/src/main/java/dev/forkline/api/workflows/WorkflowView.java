@@ -1,11 +1,18 @@
 package dev.forkline.api.workflows;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.observe.TraceParent;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.core.protocol.Reply;
+<<<<<<< HEAD
 import dev.forkline.core.protocol.Request;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+import dev.forkline.core.shard.progress.ResumeIds;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
@@ -13,9 +20,11 @@ import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.Undoing;
 import dev.forkline.runbook.Json;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +34,8 @@ record WorkflowView(
     String id,
     String namespace,
     String runbook,
+    @Nullable Integer runbookVersion,
+    @Nullable Map<String, String> labels,
     Status status,
     Mode mode,
     @Nullable Priority priority,
@@ -33,9 +44,12 @@ record WorkflowView(
     @Nullable Instant preparedAt,
     String startedBy,
     @Nullable String resumedFrom,
+    @Nullable String resumeId,
     @Nullable String traceId,
     @Nullable NextStepView nextStep,
     Reply.@Nullable Retrying retrying,
+    @Nullable String lock,
+    @Nullable String skippedFor,
     @Nullable WaitingView waiting,
     @Nullable DoubtView inDoubt,
     @Nullable List<DoubtView> doubts,
@@ -49,14 +63,30 @@ record WorkflowView(
     Json input,
     @Nullable Integer stepsFrom,
     @Nullable List<StepView> steps,
+    @Nullable UndoingView undoing,
+    @Nullable List<StepView> undone,
     @Nullable Json output,
     @Nullable Json wouldWrite) {
 
-  record Cancelled(String by, Instant at) {
+  /** Of a workflow that is taking back its writes. {@code error} is null if a cancel began that. */
+  record UndoingView(@Nullable String error) {
+    static @Nullable UndoingView of(Progress progress) {
+      Undoing undoing = progress.undoing();
+      if (undoing == null || progress.status().isEnded()) {
+        return null;
+      }
+      return new UndoingView(undoing.cause() == null ? null : undoing.cause().reason());
+    }
+  }
+
+  record Cancelled(String by, Instant at, @Nullable Boolean undo) {
     static @Nullable Cancelled of(Progress.@Nullable Stop stop) {
       return stop == null || stop.by() == null
           ? null
-          : new Cancelled(stop.by(), Instant.ofEpochMilli(stop.at()));
+          : new Cancelled(
+              stop.by(),
+              Instant.ofEpochMilli(stop.at()),
+              stop.undo() == Progress.UndoWish.STANDS ? true : null);
     }
   }
 
@@ -121,14 +151,24 @@ record WorkflowView(
     Json output = ended == null ? null : ended.output();
     int leftOut = steps == null ? 0 : progress.committed() - steps.size();
     long lead = submission.leadMillis();
+<<<<<<< HEAD
     List<DoubtView> doubts =
         left == null
             ? DoubtView.all(found, neededBySharers)
             : DoubtView.allLeft(left, neededBySharers);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    List<DoubtView> doubts = DoubtView.all(found, neededBySharers);
+=======
+    // An ended state never changes, and a node of release 0.2 may have shown this one.
+    boolean isOlder = submission.version() == null;
+    List<DoubtView> doubts = DoubtView.all(found, neededBySharers);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     return new WorkflowView(
         submission.key().id(),
         submission.key().namespace(),
         submission.runbook(),
+        submission.version(),
+        isOlder ? null : requireNonNullElse(submission.labels(), Map.of()),
         status,
         submission.mode(),
         submission.priority(),
@@ -139,9 +179,12 @@ record WorkflowView(
             : Instant.ofEpochMilli(submission.preparedAt() - lead),
         submission.by(),
         submission.resumedFrom(),
+        status == Status.FAILED && !isOlder ? ResumeIds.next(submission) : null,
         submission.traceParent() == null ? null : TraceParent.traceIdOf(submission.traceParent()),
         NextStepView.of(found, neededBySharers),
         found.remarks().retrying(),
+        progress.lock() == null ? null : progress.lock().key(),
+        progress.lock() == null ? null : progress.lock().skippedFor(),
         WaitingView.of(progress.phase(), clock),
         doubts.isEmpty() ? null : doubts.getFirst(),
         doubts.isEmpty() ? null : doubts,
@@ -155,6 +198,8 @@ record WorkflowView(
         submission.input(),
         leftOut == 0 ? null : Integer.valueOf(leftOut),
         steps,
+        UndoingView.of(progress),
+        StepView.undone(progress),
         status == Status.COMPLETED ? output : null,
         status == Status.CANCELLED ? output : null);
   }

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class PendingSourcesTest {
   private static CatalogState watching(String tool) {
     var source = new PendingSource(tool, "10s", Map.of());
-    var route = new AlertRoute(Map.of(), "triage", null, Mode.SERIAL, null, source);
+    var route = new AlertRoute(Map.of(), "triage", null, Mode.SERIAL, null, source, null, null);
     CatalogState catalog = CatalogState.initial();
     for (Change change :
         List.of(

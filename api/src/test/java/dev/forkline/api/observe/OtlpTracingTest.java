@@ -81,6 +81,8 @@ class OtlpTracingTest {
               null,
               null,
               null,
+              null,
+              null,
               null);
       var timing = new StepRecord.Timing(1_500, 1_100, 1_700, 1_700, 1, true);
       var step =

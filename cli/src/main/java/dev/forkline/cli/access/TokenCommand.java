@@ -47,7 +47,7 @@ public final class TokenCommand {
         required = true,
         paramLabel = "ROLE",
         description =
-            "read, run, approve or admin, each of which includes those before it. Or worker, with --cluster.")
+            "read, run, approve or admin, each of which includes those before it. Or signal, which only sends signals. Or worker, with --cluster.")
     String role;
 
     @Override

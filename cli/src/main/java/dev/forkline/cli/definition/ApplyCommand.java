@@ -10,6 +10,7 @@ import dev.forkline.cli.terminal.Exit;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.client.Request;
+import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
@@ -35,7 +36,7 @@ public final class ApplyCommand extends NamespaceCommand {
   protected int run(Cluster cluster) throws IOException, InterruptedException {
     List<SourceFile> files = DefinitionFiles.read(paths, terminal::note);
     var stored = new StoredDefinitions(cluster, route());
-    Reading reading = Documents.read(files, stored.effects());
+    Reading reading = Documents.read(files, stored.effects(), stored::runbook);
     List<Problem> problems =
         reading.ok() ? stored.objections(reading.documents()) : reading.problems();
     boolean together = stored.takesDocumentsTogether();
@@ -57,7 +58,7 @@ public final class ApplyCommand extends NamespaceCommand {
   private void sendTogether(Cluster cluster, List<Document> documents) throws InterruptedException {
     ObjectNode body = object();
     ArrayNode list = body.putArray("documents");
-    documents.forEach(document -> list.add(document.source().tree()));
+    documents.forEach(document -> list.add(Includes.written(document.source()).tree()));
     JsonNode answer = cluster.send(route("apply").post(body).safeToRepeat());
     for (Document.Kind kind : Document.Kind.values()) {
       answer.path(kind.word() + "s").forEach(applied -> showApplied(kind, applied));
@@ -65,12 +66,20 @@ public final class ApplyCommand extends NamespaceCommand {
     new OlderWorkflows(cluster, route(), terminal).tell(answer.path("older"));
   }
 
-  /** Tools go first. No document waits for a later one, so it is safe to stop at any. */
+  /**
+   * Tools go first, and then what others include. No document waits for a later one, so it is safe
+   * to stop at any.
+   */
   private void sendSingly(Cluster cluster, List<Document> documents) throws InterruptedException {
-    for (Document document : documents.stream().sorted(comparing(Document::kind)).toList()) {
+    for (Document document :
+        documents.stream()
+            .sorted(
+                comparing(Document::kind).thenComparing(it -> Includes.depthOf(it.source().tree())))
+            .toList()) {
       Request place = route(document.kind().word() + "s", document.name());
       try {
-        showApplied(document.kind(), cluster.send(place.put(document.source().tree())));
+        showApplied(
+            document.kind(), cluster.send(place.put(Includes.written(document.source()).tree())));
       } catch (ForklineException e) {
         terminal.note(
             "%s:%d: stopped at %s. Those before it stay applied."

@@ -1,9 +1,13 @@
 package dev.forkline.cli.definition;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.cli.remote.CommandInputs;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Settle;
+import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.InvalidFileException;
@@ -13,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +33,7 @@ public final class DefinitionFiles {
   private DefinitionFiles() {}
 
   /**
-   * A runbook that these files define, with its tools.
+   * A runbook that these files define, with its tools and their checks.
    *
    * @throws IllegalArgumentException if they have a mistake, or no such runbook
    */
@@ -45,7 +50,14 @@ public final class DefinitionFiles {
               .formatted(runbook, paths, String.join(", ", runbooks.keySet())));
     }
     Map<String, Json> tools = sources(reading, Document.Kind.TOOL);
-    tools.keySet().retainAll(Runbook.of(source).tools());
+    var needed = new HashSet<>(Runbook.of(source).tools());
+    for (String name : Runbook.of(source).tools()) {
+      Settle settle = Tool.of(requireNonNull(tools.get(name))).settle();
+      if (settle != null) {
+        needed.add(settle.tool());
+      }
+    }
+    tools.keySet().retainAll(needed);
     return Program.of(source, tools);
   }
 

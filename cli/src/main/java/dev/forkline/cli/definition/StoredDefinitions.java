@@ -7,6 +7,7 @@ import dev.forkline.client.Cluster;
 import dev.forkline.client.Request;
 import dev.forkline.coordinator.catalog.HostLimit;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Tool;
@@ -20,10 +21,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a namespace has defined when an {@code apply} begins. */
-final class StoredDefinitions {
+public final class StoredDefinitions {
   private final Cluster cluster;
   private final Request namespace;
   private final Map<String, ToolEffect> effects = new HashMap<>();
@@ -88,6 +90,27 @@ final class StoredDefinitions {
     return effects;
   }
 
+  /** Null if it has none of this name. */
+  @Nullable Json runbook(String name) {
+    try {
+      return digests.containsKey(label(Document.Kind.RUNBOOK, name))
+          ? sourceIn(cluster.send(namespace.under("runbooks", name)))
+          : null;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return null;
+    }
+  }
+
+  /** The stored source of a definition that the API has shown. */
+  public static Json sourceIn(JsonNode shown) {
+    var included = new TreeMap<String, Json>();
+    shown
+        .path(Includes.FIELD)
+        .forEachEntry((name, source) -> included.put(name, Json.parse(source.toString())));
+    return Includes.joined(Json.parse(shown.path("document").toString()), included);
+  }
+
   private boolean replaces(Document document) {
     String stored = digests.get(label(document));
     return stored != null && !stored.equals(document.source().digest());
@@ -119,9 +142,7 @@ final class StoredDefinitions {
             tools.put(name, Tool.of(Json.of(source)));
           }
         }
-        Documents.readBody(
-                document.kind(), document.name(), document.source().bytes(), allEffects, tools::get)
-            .problems()
+        Documents.recheck(document.name(), document.source(), allEffects, tools::get)
             .forEach(problem -> problems.add(placed(problem, document)));
       }
     }

@@ -47,7 +47,7 @@ public final class ValidateCommand implements Callable<Integer> {
         terminal.note("These files define no tool, so the tools' names were not checked.");
       }
     }
-    List<Problem> suspects = reading.ok() ? Documents.suspects(files) : List.of();
+    List<Problem> suspects = reading.ok() ? Documents.suspects(files, reading) : List.of();
     if (json) {
       terminal.json(new ObjectMapper().valueToTree(new Report(reading.problems(), suspects)));
     } else if (reading.ok()) {

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.forkline.cli.definition.DefinitionFiles;
+import dev.forkline.cli.definition.StoredDefinitions;
 import dev.forkline.cli.remote.NamespaceCommand;
 import dev.forkline.client.Cluster;
+import dev.forkline.core.explain.Explanation;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Names;
@@ -60,11 +62,13 @@ public final class ExplainCommand extends NamespaceCommand {
   }
 
   private Json document(Cluster cluster, String kind, String name) throws InterruptedException {
-    return Json.parse(cluster.send(route(kind, name)).path("document").toString());
+    return StoredDefinitions.sourceIn(cluster.send(route(kind, name)));
   }
 
   private int explain(Program program, JsonNode statistics) {
-    var explanation = Explanation.of(new Graph(program), new Learned(statistics, runbook));
-    return show(new ObjectMapper().valueToTree(explanation), () -> explanation.print(terminal));
+    var explanation = Explanation.of(program, statistics);
+    return show(
+        new ObjectMapper().valueToTree(explanation),
+        () -> ExplanationPrinter.print(explanation, terminal));
   }
 }

@@ -1,4 +1,4 @@
-/** {@code forkline explain}: what each step waits for, and so how fast a runbook can go. */
+/** {@code forkline explain}: finds a runbook, and prints its explanation. */
 @NullMarked
 package dev.forkline.cli.explain;
 

@@ -19,14 +19,20 @@ public final class NodeJvm {
           "-Xms128m",
           "-XX:MaxRAMPercentage=50",
           "-XX:+UseG1GC",
-          "-XX:MaxGCPauseMillis=50",
+          "-XX:MaxGCPauseMillis=40",
+          // Or a twentieth of a large heap would be young, however long it took to collect.
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:G1NewSizePercent=2",
           "-XX:+ExplicitGCInvokesConcurrent", // Admission asks for one when the heap looks full.
           // Left to itself, G1 lets garbage fill the heap to where admission stops guessing.
           "-XX:-G1UseAdaptiveIHOP",
           // What outlives one young collection belongs to a call, and would outlive the next too.
           "-XX:MaxTenuringThreshold=0",
-          // A larger heap makes that no cheaper, and G1 would grow it to the limit in the attempt.
-          "-XX:GCTimeRatio=4",
+          // The more calls begin and end between two collections, the fewer are copied.
+          "-XX:GCTimeRatio=19",
+          // A workflow dirties the same cards at each step. One scan, in the pause, is enough.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-G1UseConcRefinement",
           "-XX:+UseCompactObjectHeaders",
           // The work is spread over much code. Less inlining gets it compiled in half the time.
           "-XX:FreqInlineSize=100",
@@ -43,6 +49,15 @@ public final class NodeJvm {
           ? List.of("-XX:+UseTransparentHugePages")
           : List.of();
 
+  /**
+   * Much runs only once a round or a workflow, and would wait minutes to be optimised. On few
+   * cores, the added compiling delays calls, and so holds guessing back.
+   */
+  private static final List<String> ROOMY_FLAGS =
+      Runtime.getRuntime().availableProcessors() >= 8
+          ? List.of("-XX:CompileThresholdScaling=0.25")
+          : List.of();
+
   private NodeJvm() {}
 
   /**
@@ -56,7 +71,8 @@ public final class NodeJvm {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(mark(config));
     command.addAll(role == NodeRole.WORKER ? WorkerMain.JVM_FLAGS : COORDINATOR_FLAGS);
-    command.addAll(role == NodeRole.WORKER ? List.of() : LINUX_FLAGS);
+    command.addAll(LINUX_FLAGS);
+    command.addAll(role == NodeRole.WORKER ? List.of() : ROOMY_FLAGS);
     command.add("-Djava.library.path=" + libraries());
     command.addAll(flags);
     Arrays.stream(System.getenv().getOrDefault("FORKLINE_JAVA_OPTS", "").split("\\s+"))

@@ -1,6 +1,8 @@
 package dev.forkline.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.file.SourceFile;
@@ -8,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Reads what a user hands to a command. */
 public final class CommandInputs {
@@ -34,5 +37,22 @@ public final class CommandInputs {
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(option + " is not JSON: " + e.getMessage(), e);
     }
+  }
+
+  /** The values of a repeated {@code --label}, as an object. */
+  public static ObjectNode labels(List<String> given) {
+    ObjectNode labels = JsonNodeFactory.instance.objectNode();
+    for (String label : given) {
+      String[] parts = label.split("=", 2);
+      if (parts.length < 2) {
+        throw new IllegalArgumentException(
+            "Write a label as NAME=VALUE, such as service=" + label + ".");
+      }
+      if (labels.has(parts[0])) {
+        throw new IllegalArgumentException("The label " + parts[0] + " is given twice.");
+      }
+      labels.put(parts[0], parts[1]);
+    }
+    return labels;
   }
 }

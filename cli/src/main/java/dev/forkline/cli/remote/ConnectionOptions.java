@@ -7,6 +7,7 @@ import dev.forkline.client.Cluster;
 import dev.forkline.transport.ClusterTokens;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,12 +61,19 @@ public final class ConnectionOptions {
   Duration patience;
 
   /**
-   * Sets up HTTP and JSON on another core while the command line is read. It connects to nothing.
+   * Sets up HTTP and JSON on other cores while the command line is read. It connects to nothing.
    */
   public static void preload() {
     Thread.ofPlatform()
         .daemon()
         .start(() -> Cluster.at(List.of(URI.create("http://localhost")), "unused").close());
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              var _ = System.getLogger("forkline"); // The HTTP client's first one opens every jar.
+              var _ = BigDecimal.valueOf(0); // Any JSON parser needs its tables.
+            });
   }
 
   /** Whether an option, and not only a variable, names a cluster. */

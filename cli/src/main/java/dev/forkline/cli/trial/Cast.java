@@ -1,5 +1,6 @@
 package dev.forkline.cli.trial;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.protocol.Outcome;
@@ -25,6 +26,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Plays the tools and the approver, from a test's replies. */
@@ -45,7 +47,12 @@ final class Cast {
   private static final String JOB_KEY = "00000000-0000-4000-8000-000000000000";
 
   private final Scenario scenario;
+
+  /** By step, the key of its latest write. Any read for such a step is that write's check. */
+  private final Map<String, String> keys = new HashMap<>();
+
   private final Map<String, BitSet> used = new HashMap<>();
+  private final BitSet checksUsed = new BitSet();
 
   Cast(Scenario scenario) {
     this.scenario = scenario;
@@ -53,6 +60,9 @@ final class Cast {
 
   /** What a worker would report of this call. Each page of a list takes a reply. */
   Outcome answer(ToolCall call) {
+    if (call.idempotencyKey() != null) {
+      keys.put(call.step(), call.idempotencyKey());
+    }
     Tool tool = Tool.of(call.tool());
     Dialect dialect = Dialect.of(call.rules());
     Job job = tool.endpoint().job();
@@ -75,7 +85,8 @@ final class Cast {
       } catch (RequestException e) {
         return new Outcome.Rejected(String.valueOf(e.getMessage()), false);
       }
-      Cue.Answer reply = reply(call.step(), args);
+      String sought = write ? null : keys.get(call.step());
+      Cue.Answer reply = sought == null ? reply(call.step(), args) : checkReply(args, sought);
       Outcome ended = reply instanceof Cue.Http http ? paging.endedBy(http.status()) : null;
       if (ended != null) {
         return ended;
@@ -121,7 +132,7 @@ final class Cast {
     }
   }
 
-  /** The reply to an approval; null if the test gives none. */
+  /** The reply to an approval or a signal; null if the test gives none. */
   Cue.@Nullable Answer decision(String step) {
     return next(step, Json.NULL);
   }
@@ -137,10 +148,25 @@ final class Cast {
     return answer;
   }
 
-  /** Those that fit are given in order, and the last one for ever. */
+  /** A test cannot know the write's key, so its reply may name that. */
+  private Cue.Answer checkReply(Json args, String key) {
+    UnaryOperator<String> keyed = text -> text.replace("${{ idempotency_key }}", key);
+    return switch (next(scenario.checks(), checksUsed, args)) {
+      case null -> new Cue.Failure("the test has no reply under \"checks\"");
+      case Cue.Output(var value) -> new Cue.Output(Json.parse(keyed.apply(value.toString())));
+      case Cue.Http(int status, byte[] body) ->
+          new Cue.Http(status, keyed.apply(new String(body, UTF_8)).getBytes(UTF_8));
+      case Cue.Answer other -> other;
+    };
+  }
+
   private Cue.@Nullable Answer next(String step, Json args) {
     List<Cue> cues = scenario.replies().getOrDefault(step, scenario.notices());
-    BitSet given = used.computeIfAbsent(step, _ -> new BitSet());
+    return next(cues, used.computeIfAbsent(step, _ -> new BitSet()), args);
+  }
+
+  /** Those that fit are given in order, and the last one for ever. */
+  private static Cue.@Nullable Answer next(List<Cue> cues, BitSet given, Json args) {
     Cue.Answer last = null;
     for (int i = 0; i < cues.size(); i++) {
       if (Cue.fit(cues.get(i).args(), args)) {

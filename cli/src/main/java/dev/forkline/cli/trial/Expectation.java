@@ -3,6 +3,7 @@ package dev.forkline.cli.trial;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.StepRecord;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param writes every attempt at a write, in order
  */
-record Expectation(Part workflow, Map<String, Part> steps, @Nullable List<Sent> writes) {
+record Expectation(
+    Part workflow, @Nullable Json labels, Map<String, Part> steps, @Nullable List<Sent> writes) {
   /**
    * What is asked of the workflow, or of a step.
    *
@@ -74,6 +76,11 @@ record Expectation(Part workflow, Map<String, Part> steps, @Nullable List<Sent> 
                 ? doubting.doubt().reason()
                 : end == null ? null : end.error());
     var lines = new ArrayList<>(workflow.unmet("", real).toList());
+    var own = JsonNodeFactory.instance.objectNode();
+    requireNonNullElse(state.submission().labels(), Map.<String, String>of()).forEach(own::put);
+    if (labels != null && !labels.sameValue(Json.of(own))) {
+      lines.add(differs("labels", labels, own));
+    }
     steps.forEach((id, wanted) -> lines.addAll(unmet(id, wanted, state.steps()).toList()));
     if (writes != null && !writesFit(writes, sent)) {
       lines.add(differs("writes", writes, sent));

@@ -11,10 +11,14 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Undo;
 import dev.forkline.runbook.WriteGroup;
 import dev.forkline.runbook.json.JsonText;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -58,9 +62,30 @@ final class Recording {
         }
       }
     }
+<<<<<<< HEAD
     int committed = state.path("steps").size();
     if (committed < runbook.steps().size() && !failedAtAStep() && !state.has("output")) {
       Step open = runbook.steps().get(committed);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    // What it stopped at, in doubt or at its deadline, never gave a reply.
+    int committed = state.path("steps").size();
+    if (committed < runbook.steps().size() && !failedAtAStep() && !state.has("output")) {
+      Step open = runbook.steps().get(committed);
+=======
+    for (JsonNode undo : state.path("undone")) {
+      replies
+          .computeIfAbsent(Undo.PREFIX + undo.path("id").asText(), _ -> new ArrayList<>())
+          .add(reply(undo));
+    }
+    String doubted = state.path("in_doubt").path("step").asText();
+    if (doubted.startsWith(Undo.PREFIX)) {
+      replies.computeIfAbsent(doubted, _ -> new ArrayList<>()).add(silence());
+    }
+    // What it stopped at, in doubt or at its deadline, never gave a reply.
+    int next = nextStep();
+    if (next < runbook.steps().size() && !failedAtAStep() && !state.has("output")) {
+      Step open = runbook.steps().get(next);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       WriteGroup group = runbook.groupOf(open);
       for (Step step : group == null ? List.of(open) : group.steps()) {
         replies.putIfAbsent(step.id(), takesNoReply(step) ? List.of() : repliesSoFar(step));
@@ -75,6 +100,7 @@ final class Recording {
         });
   }
 
+<<<<<<< HEAD
   /** What it stopped at, in doubt or at its deadline, never gave a reply. */
   private List<JsonNode> repliesSoFar(Step step) {
     Stream<JsonNode> settled =
@@ -87,6 +113,22 @@ final class Recording {
   }
 
   private List<JsonNode> replies(Step step, JsonNode entry) {
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  private static List<JsonNode> replies(Step step, JsonNode entry) {
+=======
+  /** Rounds that did not run may lie between it and the last entry. */
+  private int nextStep() {
+    JsonNode entries = state.path("steps");
+    Matcher late =
+        Pattern.compile("deadline passed at step ([\\w.]+)").matcher(state.path("error").asText());
+    String named = late.find() ? late.group(1) : state.path("in_doubt").path("step").asText();
+    return Math.max(
+        runbook.indexOf(named),
+        runbook.indexOf(entries.path(entries.size() - 1).path("id").asText()) + 1);
+  }
+
+  private static List<JsonNode> replies(Step step, JsonNode entry) {
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     String status = entry.path("status").asText();
     JsonNode output = entry.has("output") ? entry.get("output") : NullNode.getInstance();
     if (status.equals("skipped") || takesNoReply(step)) {
@@ -101,19 +143,21 @@ final class Recording {
     if (status.equals("in_doubt") || step.isApproval()) {
       return List.of(output.has("approved") ? output : silence());
     }
-    if (status.equals("failed")) {
-      return List.of(object().set("fails", entry.path("error")));
+    if (step.isSignal() && status.equals("failed")) {
+      return List.of(silence());
     }
+    Stream<JsonNode> failure = status.equals("failed") ? Stream.of(reply(entry)) : Stream.empty();
     if (!step.isForEach()) {
-      return List.of(object().set("output", output));
+      return List.of(failure.findAny().orElse(object().set("output", output)));
     }
-    return IntStream.range(0, output.size())
-        .<JsonNode>mapToObj(
-            i ->
-                object()
-                    .<ObjectNode>set("args", entry.path("args").path(i))
-                    .set("output", output.get(i)))
-        .toList();
+    Stream<JsonNode> applied =
+        IntStream.range(0, output.size())
+            .<JsonNode>mapToObj(
+                i ->
+                    object()
+                        .<ObjectNode>set("args", entry.path("args").path(i))
+                        .set("output", output.get(i)));
+    return Stream.concat(applied, failure).toList();
   }
 
   private static List<JsonNode> replies(List<JsonNode> rows, JsonNode entry) {
@@ -147,7 +191,7 @@ final class Recording {
   }
 
   private static boolean takesNoReply(Step step) {
-    return step.tool() == null && !step.isApproval();
+    return step.tool() == null && !step.isApproval() && !step.isSignal();
   }
 
   private void expectation() {
@@ -173,7 +217,7 @@ final class Recording {
   }
 
   private static String key(String stepId) {
-    return (stepId.matches("(?i)null|true|false") ? '"' + stepId + '"' : stepId) + ":";
+    return (stepId.matches("(?i)null|true|false|.*:.*") ? '"' + stepId + '"' : stepId) + ":";
   }
 
   /** A value on one line, with numbers spelt in the one way that the YAML reader takes. */

@@ -17,4 +17,5 @@ record Scenario(
     Json input,
     Map<String, List<Cue>> replies,
     List<Cue> notices,
+    List<Cue> checks,
     Expectation expectation) {}

@@ -36,7 +36,8 @@ final class ScenarioReader {
   }
 
   Scenario read(Field test) {
-    test.object(List.of("name", "id", "started_at", "input", "replies", "notices", "expect"));
+    test.object(
+        List.of("name", "id", "started_at", "input", "replies", "notices", "checks", "expect"));
     return new Scenario(
         requireNonNullElse(test.required("name", "Say what the test shows.").text(), ""),
         requireNonNullElse(test.get("id").matching(Names.WORKFLOW_ID), "test"),
@@ -44,17 +45,27 @@ final class ScenarioReader {
         requireNonNullElse(value(test.get("input")), EMPTY),
         replies(test.get("replies")),
         test.get("notices").present() ? cues(test.get("notices"), false) : List.of(),
+        test.get("checks").present() ? cues(test.get("checks"), false) : List.of(),
         expectation(test.get("expect")));
   }
 
   private Map<String, List<Cue>> replies(Field field) {
     List<Step> answered =
-        runbook.steps().stream().filter(step -> step.tool() != null || step.isApproval()).toList();
+        runbook.steps().stream()
+            .filter(step -> step.tool() != null || step.isApproval() || step.isSignal())
+            .flatMap(Step::withUndo)
+            .toList();
     field.object(answered.stream().map(Step::id).toList());
     var replies = new HashMap<String, List<Cue>>();
     for (Step step : answered) {
       Field given = field.get(step.id());
-      replies.put(step.id(), given.present() ? cues(given, step.isApproval()) : List.of());
+      List<Cue> otherwise =
+          step.isUndo() ? List.of(new Cue(Map.of(), new Cue.Output(Json.NULL))) : List.of();
+      if (step.isSignal() && given.present()) {
+        (given.node().isArray() ? given.items() : List.of(given))
+            .forEach(it -> it.forbid("is not for a signal", "args", "status", "fails"));
+      }
+      replies.put(step.id(), given.present() ? cues(given, step.isApproval()) : otherwise);
     }
     return replies;
   }
@@ -111,7 +122,7 @@ final class ScenarioReader {
   }
 
   private Expectation expectation(Field expect) {
-    expect.object(List.of("status", "output", "error", "steps", "writes"));
+    expect.object(List.of("status", "output", "error", "labels", "steps", "writes"));
     var ofSteps = new LinkedHashMap<String, Part>();
     Field listed = expect.get("steps");
     if (listed.object(runbook.steps().stream().map(Step::id).toList())) {
@@ -126,6 +137,7 @@ final class ScenarioReader {
     Field writes = expect.get("writes");
     return new Expectation(
         part(expect, Status.values()),
+        value(expect.get("labels")),
         ofSteps,
         writes.present() ? writes.items().stream().map(this::write).toList() : null);
   }

@@ -75,7 +75,7 @@ final class BulkOptions {
       ObjectNode change,
       @Nullable String seen)
       throws InterruptedException {
-    filter.fields().forEach(selection::put);
+    selection.setAll(filter.fields());
     if (restored) {
       selection.put("restored", true);
     }

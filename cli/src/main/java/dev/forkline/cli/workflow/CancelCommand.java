@@ -2,6 +2,7 @@ package dev.forkline.cli.workflow;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.client.Cluster;
+import dev.forkline.client.Workflows;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +19,11 @@ public final class CancelCommand extends WorkflowCommand {
   @Parameters(arity = "0..1", paramLabel = "ID", description = "The workflow.")
   @Nullable String id;
 
+  @Option(
+      names = "--undo",
+      description = "Also undo the writes that have an undo, last first. Only for one workflow.")
+  boolean undo;
+
   @Mixin BulkOptions bulk;
 
   @Option(
@@ -33,7 +39,11 @@ public final class CancelCommand extends WorkflowCommand {
       if (status != null) {
         throw terminal.misuse("--status is a filter for --all.");
       }
-      return showState(cluster.workflows(namespace).cancel(id));
+      Workflows workflows = cluster.workflows(namespace);
+      return showState(undo ? workflows.cancelAndUndo(id) : workflows.cancel(id));
+    }
+    if (undo) {
+      throw terminal.misuse("--undo is for one workflow.");
     }
     ObjectNode selection = status == null ? object() : object().put("status", status);
     return bulk.report(

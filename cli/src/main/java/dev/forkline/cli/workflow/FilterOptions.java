@@ -1,18 +1,27 @@
 package dev.forkline.cli.workflow;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.cli.remote.CommandInputs;
+import dev.forkline.client.Request;
 import dev.forkline.runbook.Durations;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that pick workflows by runbook and by when they started. */
+/** The options that pick workflows by runbook, by label and by when they started. */
 final class FilterOptions {
   @Option(names = "--runbook", paramLabel = "NAME", description = "Only those of this runbook.")
   @Nullable String runbook;
+
+  @Option(
+      names = {"-l", "--label"},
+      paramLabel = "NAME=VALUE",
+      description = "Only those with this label. It may be repeated.")
+  List<String> labels = List.of();
 
   @Option(
       names = "--since",
@@ -23,9 +32,12 @@ final class FilterOptions {
   @Option(names = "--until", paramLabel = "TIME", description = "Only those started before then.")
   @Nullable String until;
 
-  /** The options that were given, under the API's names. */
-  Map<String, String> fields() {
-    var fields = new LinkedHashMap<String, String>();
+  /** The options that were given, as a bulk request has them. */
+  ObjectNode fields() {
+    ObjectNode fields = JsonNodeFactory.instance.objectNode();
+    if (!labels.isEmpty()) {
+      fields.set("labels", CommandInputs.labels(labels));
+    }
     if (runbook != null) {
       fields.put("runbook", runbook);
     }
@@ -36,6 +48,18 @@ final class FilterOptions {
       fields.put("until", moment(until));
     }
     return fields;
+  }
+
+  /** A listing, narrowed by them. */
+  Request narrow(Request listing) {
+    Request query = listing;
+    for (var field : fields().<ObjectNode>without("labels").properties()) {
+      query = query.with(field.getKey(), field.getValue().asText());
+    }
+    for (String label : labels) {
+      query = query.with("label", label);
+    }
+    return query;
   }
 
   private static String moment(String text) {

@@ -2,6 +2,7 @@ package dev.forkline.cli.workflow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.client.Cluster;
+import dev.forkline.client.Workflows;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -22,7 +23,16 @@ public final class GetCommand extends WorkflowCommand {
   @Override
   protected int run(Cluster cluster) throws InterruptedException {
     if (!timeline) {
-      return showState(cluster.workflows(namespace).get(id));
+      Workflows workflows = cluster.workflows(namespace);
+      JsonNode state = workflows.get(id);
+      int exit = showState(state);
+      if (!json && state.path("waiting").has("key")) {
+        JsonNode line = workflows.lock(state.path("lock").asText());
+        terminal.line(
+            "Its holder is %s, and %s wait for it."
+                .formatted(line.path("holder").asText("gone"), line.path("waiting")));
+      }
+      return exit;
     }
     JsonNode times = cluster.send(route("workflows", id, "timeline"));
     return show(
@@ -55,6 +65,7 @@ public final class GetCommand extends WorkflowCommand {
                 "sent_at_ms",
                 "replied_at_ms",
                 "prepared",
+                "kind",
                 "refuted_by");
           }
         });

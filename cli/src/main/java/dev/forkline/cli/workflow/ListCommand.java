@@ -53,10 +53,7 @@ public final class ListCommand extends NamespaceCommand {
   }
 
   private int list(Cluster cluster) throws InterruptedException {
-    Request query = reach.root(namespace).under("workflows").with("status", status);
-    for (var field : filter.fields().entrySet()) {
-      query = query.with(field.getKey(), field.getValue());
-    }
+    Request query = filter.narrow(reach.root(namespace).under("workflows").with("status", status));
     ObjectNode all = object();
     ArrayNode rows = all.putArray("workflows");
     String next = null;
@@ -74,8 +71,10 @@ public final class ListCommand extends NamespaceCommand {
       rows.forEach(
           row ->
               ((ObjectNode) row)
+                  .put("labels", WorkflowPrinter.shorten(WorkflowPrinter.labels(row)))
                   .put("note", WorkflowPrinter.shorten(WorkflowPrinter.waitsFor(row))));
     }
-    return showList(all, "workflows", "id", "runbook", "status", "started_at", "namespace", "note");
+    return showList(
+        all, "workflows", "id", "runbook", "status", "started_at", "namespace", "labels", "note");
   }
 }

@@ -71,6 +71,18 @@ public final class RunCommand extends WorkflowCommand {
       description = "high, normal (the default) or low.")
   Priority priority = Priority.NORMAL;
 
+  @Option(
+      names = {"-l", "--label"},
+      paramLabel = "NAME=VALUE",
+      description = "A label to find it by, beside the runbook's.")
+  List<String> labels = List.of();
+
+  @Option(
+      names = "--version",
+      paramLabel = "N",
+      description = "Of the runbook. Only an admin may name another than the latest.")
+  @Nullable Integer version;
+
   @Option(names = "--dry-run", description = "Make the reads, and stop at the first write.")
   boolean dryRun;
 
@@ -95,6 +107,12 @@ public final class RunCommand extends WorkflowCommand {
     }
     if (dryRun) {
       submission.put("dry_run", true);
+    }
+    if (!labels.isEmpty()) {
+      submission.set("labels", CommandInputs.labels(labels));
+    }
+    if (version != null) {
+      submission.put("version", version);
     }
     String workflow =
         id != null

@@ -6,6 +6,7 @@ import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.client.Workflows;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.OutputCheck;
+import dev.forkline.runbook.Undo;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ final class WorkflowPrinter {
   private final Terminal terminal;
   private final Set<String> postscriptsShown = new HashSet<>();
   private int stepsShown = -1;
+  private int undosShown;
   private String statusShown = "";
 
   WorkflowPrinter(Terminal terminal) {
@@ -30,7 +32,7 @@ final class WorkflowPrinter {
 
   static boolean needsPerson(JsonNode state) {
     return state.has("in_doubt")
-        || !state.path("waiting").path("for").asText("timer").equals("timer");
+        || !state.path("waiting").path("for").asText("timer").matches("timer|lock|signal");
   }
 
   /** A dry run that stopped at a write has done what was asked. */
@@ -61,9 +63,18 @@ final class WorkflowPrinter {
               : " waits for its shared key, which another workflow may hold");
     }
     JsonNode retrying = state.path("retrying");
+<<<<<<< HEAD
     if (retrying.isObject() && retrying.path("attempts").asInt() == 0) {
       return "it cannot go on: " + text(retrying, "reason");
     }
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+    if (retrying.has("checking_with")) {
+      return "%s is looking for the write of %s, whose outcome is unknown: %s"
+          .formatted(
+              text(retrying, "checking_with"), text(retrying, "step"), text(retrying, "reason"));
+    }
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     if (retrying.isObject()) {
       return "attempt %s of %s failed, and it is tried again: %s"
           .formatted(text(retrying, "attempts"), text(retrying, "step"), text(retrying, "reason"));
@@ -72,6 +83,11 @@ final class WorkflowPrinter {
     String step = text(waiting, "step");
     return switch (text(waiting, "for")) {
       case "approval" -> step + " needs approval: " + text(waiting, "message");
+      case "lock" -> "another workflow holds the lock " + text(waiting, "key");
+      case "signal" ->
+          step
+              + " waits for its signal"
+              + (waiting.has("until") ? " until " + text(waiting, "until") : "");
       case "timer" -> step + " waits until " + text(waiting, "until");
       case "hold" ->
           step + " is held, before a write to " + text(waiting, "tool") + sentSoFar(next);
@@ -124,6 +140,14 @@ final class WorkflowPrinter {
         .toList();
   }
 
+  static String labels(JsonNode state) {
+    return state
+        .path("labels")
+        .propertyStream()
+        .map(label -> label.getKey() + "=" + label.getValue().asText())
+        .collect(Collectors.joining(", "));
+  }
+
   static String shorten(String text) {
     return text.codePointCount(0, text.length()) <= DETAIL_CHARS
         ? text
@@ -136,13 +160,22 @@ final class WorkflowPrinter {
           "%s (%s), started %s by %s"
               .formatted(
                   text(state, "id"),
-                  text(state, "runbook"),
+                  text(state, "runbook")
+                      + (state.has("runbook_version")
+                          ? ", version " + text(state, "runbook_version")
+                          : ""),
                   text(state, "started_at"),
                   text(state, "started_by")));
+      if (!state.path("labels").isEmpty()) {
+        terminal.line("Labels: " + labels(state));
+      }
       stepsShown = 0;
     }
     for (JsonNode steps = state.path("steps"); stepsShown < steps.size(); stepsShown++) {
-      showStep(steps.path(stepsShown));
+      showStep(steps.path(stepsShown), "");
+    }
+    for (JsonNode undone = state.path("undone"); undosShown < undone.size(); undosShown++) {
+      showStep(undone.path(undosShown), Undo.PREFIX);
     }
     String status = status(state);
     if (!status.equals(statusShown)) {
@@ -187,7 +220,9 @@ final class WorkflowPrinter {
             notice.has("error") ? ": " + text(notice, "error") : ".");
   }
 
-  private void showStep(JsonNode step) {
+  private void showStep(JsonNode step, String prefix) {
+    String name =
+        prefix + text(step, "id") + (step.has("index") ? "[" + text(step, "index") + "]" : "");
     String detail =
         step.has("error")
             ? text(step, "error")
@@ -199,15 +234,22 @@ final class WorkflowPrinter {
         step.path("resolved").findValuesAsText("by").stream()
             .distinct()
             .collect(Collectors.joining(", "));
-    String resolving = resolvers.isEmpty() ? "" : " (resolved by " + resolvers + ")";
+    String finding = step.has("settled_by") ? " (found by " + text(step, "settled_by") + ")" : "";
+    String resolving = finding + (resolvers.isEmpty() ? "" : " (resolved by " + resolvers + ")");
     terminal.line(
         "  %-9s  %-16s  %s%s%s"
-            .formatted(text(step, "status"), text(step, "id"), detail, sharing, resolving)
+            .formatted(text(step, "status"), name, detail, sharing, resolving)
             .stripTrailing());
   }
 
   private static String status(JsonNode state) {
     String status = text(state, "status");
+    if (state.has("skipped_for")) {
+      return "completed with no steps, since "
+          + text(state, "skipped_for")
+          + " held the lock "
+          + text(state, "lock");
+    }
     if (state.has("would_write")) {
       return "The dry run stopped before this write: " + state.path("would_write");
     }
@@ -215,6 +257,7 @@ final class WorkflowPrinter {
       String reason = waitsFor(state);
       return status
           + (state.has("cancelled") ? ", and being cancelled" : "")
+          + (state.has("undoing") ? ", and undoing its writes" : "")
           + (reason.isEmpty() ? "" : ": " + reason);
     }
     long millis =

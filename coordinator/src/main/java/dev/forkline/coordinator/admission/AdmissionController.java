@@ -36,11 +36,16 @@ public final class AdmissionController implements Admission {
 
   private static final double RESUMED_PER_SECOND = 0.15;
 
+  /** A failover's backlog, or cold code, has passed by then if it is going to. */
+  private static final long EXCUSED_MILLIS = 15_000;
+
   record Reading(
       double latestMillis,
       double lastingMillis,
       boolean guessing,
       boolean passing,
+      boolean hasLasted,
+      double leeway,
       double seconds) {}
 
   public final LeftWrites leftWrites = new LeftWrites(Runtime.getRuntime().maxMemory() / 4);
@@ -50,6 +55,11 @@ public final class AdmissionController implements Admission {
   private final Map<String, TenantUsage> tabs = new ConcurrentHashMap<>();
   private final Median delay = new Median();
   private long readAt;
+
+  /** When it stopped all guessing, unless that has wholly resumed since. */
+  private long overloadedAt = Long.MAX_VALUE;
+
+  private volatile double leeway = 1;
   private volatile Load load = Load.NONE;
   private volatile ToLongFunction<String> bulkQueuedMillis = _ -> 0;
   private volatile double guessing = 1;
@@ -84,7 +94,15 @@ public final class AdmissionController implements Admission {
     }
     readAt = now;
     fairLive = next.liveWorkflows() / (active + 1);
-    var reading = new Reading(next.pressureMillis(), delayMillis, guessing > 0, passing, seconds);
+    var reading =
+        new Reading(
+            next.pressureMillis(),
+            delayMillis,
+            guessing > 0,
+            passing,
+            hasLasted(),
+            leeway,
+            seconds);
     int few = FEW_WORKFLOWS / (next.isLight() ? 1 : Math.max(1, active));
     boolean holding = false;
     for (Map.Entry<String, TenantUsage> each : tabs.entrySet()) {
@@ -100,8 +118,23 @@ public final class AdmissionController implements Admission {
         holding || next.lacksRoomForTheBiggest()
             ? 0
             : ease(guessing, error(delayMillis, BEARABLE_MILLIS), seconds);
+    if (guessing == 0) {
+      overloadedAt = Math.min(overloadedAt, now);
+    } else if (guessing == 1) {
+      overloadedAt = Long.MAX_VALUE;
+    }
     double lingerAbove = next.isLight() ? BEARABLE_MILLIS : LINGER_ABOVE_MILLIS;
     lingering = holding ? 1 : 1 - ease(1 - lingering, error(delayMillis, lingerAbove), seconds);
+  }
+
+  /** Whether an overload has outlasted every excuse. For the thread that reads. */
+  public boolean hasLasted() {
+    return readAt - EXCUSED_MILLIS > overloadedAt;
+  }
+
+  /** Sets the {@link Leeway} of the next readings. The thread that reads calls it. */
+  public void bear(double timesTheUsualDelay) {
+    leeway = timesTheUsualDelay;
   }
 
   /** Moves the share that is allowed of something that the node can do without. */
@@ -250,6 +283,11 @@ public final class AdmissionController implements Admission {
   /** Whether the node is short of something, and so saves where it can. */
   public boolean isStrained() {
     return guessing < 1;
+  }
+
+  /** Whether work that can wait should give way, while workflows meet this delay. */
+  public boolean isPressedBy(long delayMillis) {
+    return isStrained() || delayMillis >= leeway * BEARABLE_MILLIS / 4;
   }
 
   /** Why the node refuses some new workflows for want of room, or null. */

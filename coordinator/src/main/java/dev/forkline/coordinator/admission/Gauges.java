@@ -30,6 +30,11 @@ public final class Gauges {
           .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
           .toList();
 
+  private final List<GarbageCollectorMXBean> collectors =
+      ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class);
+
+  private long collections;
+  private double shareAfterLast;
   private long collectedAt = ClusterClock.monotonicMillis();
 
   private final HeapTrend trend = new HeapTrend(collectedAt);
@@ -57,7 +62,19 @@ public final class Gauges {
 
   /** Any collection frees the large arrays that have died. */
   private double collectedShare() {
-    return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+    long count = 0;
+    for (GarbageCollectorMXBean collector : collectors) {
+      count += collector.getCollectionCount();
+    }
+    if (count != collections) { // The JVM takes a third of a millisecond to describe one.
+      collections = count;
+      shareAfterLast = shareAfterLastCollection();
+    }
+    return shareAfterLast;
+  }
+
+  private double shareAfterLastCollection() {
+    return collectors.stream()
         .map(GarbageCollectorMXBean::getLastGcInfo)
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(GcInfo::getEndTime))

@@ -32,6 +32,7 @@ final class TenantUsage {
   private static final double QUICK_CALL_MILLIS = 300;
 
   private static final double MOST_TIMES_FEW = 5;
+  private static final double DELAYS_IN_A_CALL = 3;
 
   /** Without a surge, a limit begins above the count, so that a passing stall refuses nobody. */
   private static final double SLACK = 1.25;
@@ -68,6 +69,8 @@ final class TenantUsage {
   private double usedNanos;
   private double calls;
   private double callMillis;
+  private double delayMillis;
+  private double delayOfCallsMillis;
   private double passedOn;
   private double inherited;
   private double turnedAway;
@@ -94,6 +97,7 @@ final class TenantUsage {
     usedNanos *= kept;
     calls *= kept;
     callMillis *= kept;
+    delayOfCallsMillis *= kept;
     passedOn *= kept;
     inherited *= kept;
     turnedAway *= kept;
@@ -117,18 +121,24 @@ final class TenantUsage {
     standingMillis = 0;
     waitedMillis = 0;
     moves = 0;
+    // Beside quick calls, a longer delay would be most of what a workflow waits.
+    delayMillis = Math.max(own, node.latestMillis());
+    double slowness = Math.clamp(meanToolMillis() / QUICK_CALL_MILLIS - 1, 0, 1);
+    double leeway = Math.pow(node.leeway(), slowness);
     double ownLasting = ownWait.with(own);
-    double latest = Math.max(own, blame * node.latestMillis());
-    double lasting = Math.max(ownLasting, blame * node.lastingMillis());
+    double latest = Math.max(own, blame * node.latestMillis()) / leeway;
+    double lasting = Math.max(ownLasting, blame * node.lastingMillis()) / leeway;
     nodesSake = blame * node.lastingMillis() >= ownLasting / 2;
     double count = Math.max(1, count());
     quietSeconds += node.seconds();
     if (limit != NONE) {
       follow(count, Math.sqrt(Math.max(1, latest) * Math.max(1, lasting)), node.seconds());
-    } else if (!isSmall() && !node.passing() && inherited < SETTLED_SHARE * count) {
+    } else if (!isSmall()
+        && (node.hasLasted() || (!node.passing() && inherited < SETTLED_SHARE * count))) {
       if (Math.min(latest, previous) > surgeMillis() && count > SURGE * calmCount) {
         limit = Math.sqrt(Math.max(1, calmCount) * count);
-      } else if ((node.guessing() ? ownLasting : lasting) > AdmissionController.BEARABLE_MILLIS) {
+      } else if ((node.guessing() ? ownLasting / leeway : lasting)
+          > AdmissionController.BEARABLE_MILLIS) {
         limit = SLACK * count;
       }
     }
@@ -149,6 +159,11 @@ final class TenantUsage {
     return calls == 0 ? Double.MAX_VALUE : callMillis / calls;
   }
 
+  /** Without this node's own queues, or a delay would make calls look slow and so excuse itself. */
+  private double meanToolMillis() {
+    return meanCallMillis() - (calls == 0 ? 0 : delayOfCallsMillis / calls);
+  }
+
   private double aimMillis() {
     return Math.clamp(AIM_PER_CALL * meanCallMillis(), LEAST_AIM_MILLIS, MOST_AIM_MILLIS);
   }
@@ -163,8 +178,8 @@ final class TenantUsage {
         AdmissionController.BEARABLE_MILLIS);
   }
 
-  private void follow(double count, double delayMillis, double seconds) {
-    double error = AdmissionController.error(delayMillis, aimMillis());
+  private void follow(double count, double blamedMillis, double seconds) {
+    double error = AdmissionController.error(blamedMillis, aimMillis());
     // Far below the aim the delay hardly follows the load, so larger steps are safe.
     double factor = Math.exp(GAIN * seconds * error * Math.max(1, error));
     // A calm far below the limit says nothing of a higher one.
@@ -210,6 +225,7 @@ final class TenantUsage {
   synchronized void called(long millis) {
     calls++;
     callMillis += millis;
+    delayOfCallsMillis += DELAYS_IN_A_CALL * delayMillis;
   }
 
   synchronized void standing(long millis) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param input the workflow's input fields, each with the part of the alert that fills it; null to
  *     fill them by their names
  * @param prepare null unless its workflows are prepared while their alerts are pending
+ * @param labels its workflows' own, each with the part of the alert that fills it; null if none
+ * @param onResolved the signal of its runbook that gets the resolved alert
  */
 public record AlertRoute(
     Map<String, String> match,
@@ -21,7 +23,9 @@ public record AlertRoute(
     @Nullable Map<String, String> input,
     Mode mode,
     @Since(Formats.SECOND) @Nullable Priority priority,
-    @Since(Formats.SECOND) @Nullable PendingSource prepare) {
+    @Since(Formats.SECOND) @Nullable PendingSource prepare,
+    @Since(Formats.FOURTH) @Nullable Map<String, String> labels,
+    @Since(Formats.FOURTH) @Nullable String onResolved) {
 
   /** As in Alertmanager, a missing label equals an empty one. */
   public boolean matches(Map<String, String> labels) {

@@ -72,7 +72,7 @@ final class Definitions {
     newTools.forEach(put -> tools.compute(put.name(), (_, old) -> next(old, put, command)));
     requireRoom(tools, "tools");
     var runbooks = new LinkedHashMap<>(in.runbooks());
-    newRunbooks.forEach(put -> runbooks.compute(put.name(), (_, old) -> next(old, put, command)));
+    newRunbooks.forEach(put -> runbooks.put(put.name(), next(in, put, command)));
     requireRoom(runbooks, "runbooks");
     return in.withDefinitions(unmodifiableMap(tools), unmodifiableMap(runbooks));
   }
@@ -85,6 +85,12 @@ final class Definitions {
     if (!callers.isEmpty()) {
       throw Refusal.conflict(
           "Runbooks %s call tool %s. Change or delete them first.".formatted(callers, name));
+    }
+    List<String> writes = in.settledBy(name);
+    if (!writes.isEmpty()) {
+      throw Refusal.conflict(
+          "Tools %s settle their doubts through tool %s. Change or delete them first."
+              .formatted(writes, name));
     }
     return in.withDefinitions(Copies.with(in.tools(), name, null), in.runbooks());
   }
@@ -117,15 +123,16 @@ final class Definitions {
             next(old == null ? null : old.current(), put.source(), command), put.effect());
   }
 
-  private static RunbookEntry next(
-      @Nullable RunbookEntry old, Change.PutRunbook put, Command command) {
+  private static RunbookEntry next(Namespace in, Change.PutRunbook put, Command command) {
+    RunbookEntry old = in.runbooks().get(put.name());
     if (old != null && old.current().source().equals(put.source())) {
       return old;
     }
     return new RunbookEntry(
         Copies.appended(
             old == null ? List.of() : old.versions(),
-            next(old == null ? null : old.current(), put.source(), command),
+            new Definition(
+                in.lastVersionOf(put.name()) + 1, put.source(), command.by(), command.at()),
             CatalogLimits.KEPT_VERSIONS),
         put.tools().keySet().stream().sorted().toList());
   }

@@ -191,7 +191,11 @@ final class Edit {
       return;
     }
     boolean retires = command.follows(Formats.FOURTH) || in.retired() != null;
-    var volume = new Volume(retires ? after.withRetired(RetiredRunbooks.across(in, after)) : after);
+    var volume =
+        new Volume(
+            retires
+                ? after.withRetired(RetiredRunbooks.across(in, after)).notingDeletionsSince(in)
+                : after);
     namespaces = namespaces.with(name, volume);
     if (volume.size.bytes() > CatalogLimits.MAX_NAMESPACE_BYTES) {
       throw Refusal.conflict(

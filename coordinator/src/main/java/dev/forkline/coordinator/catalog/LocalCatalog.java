@@ -3,7 +3,12 @@ package dev.forkline.coordinator.catalog;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.port.Catalog;
+<<<<<<< HEAD
 import dev.forkline.core.state.PoolId;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+import dev.forkline.core.port.RunbookVersion;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Json;
@@ -112,6 +117,19 @@ public final class LocalCatalog implements Catalog {
         .findFirst()
         .or(() -> storedPrograms.apply(digest))
         .orElse(null);
+  }
+
+  @Override
+  public RunbookVersion.@Nullable Fit latestVersion(String namespace, String runbook) {
+    OpenNamespace in = state().volumes().open(namespace);
+    return in == null ? null : in.latestVersion(runbook);
+  }
+
+  @Override
+  public RunbookVersion olderVersion(String namespace, String runbook, int number) {
+    OpenNamespace in = state().volumes().open(namespace);
+    RunbookVersion found = in == null ? null : in.olderVersion(runbook, number);
+    return found != null ? found : Catalog.super.olderVersion(namespace, runbook, number);
   }
 
   @Override

@@ -6,10 +6,13 @@ import static java.util.stream.Collectors.toSet;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Settle;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param hosts null if its tools may call any
  * @param quota null if it has none
  * @param retired null if none is kept
+ * @param deleted the last version of each deleted runbook, the latest last; null if there is none
  */
 public record Namespace(
     Map<String, ToolEntry> tools,
@@ -32,9 +36,11 @@ public record Namespace(
     List<AlertRoute> alertRoutes,
     @Since(Formats.SECOND) @Nullable HostLimit hosts,
     @Since(Formats.SECOND) @Nullable NamespaceQuota quota,
-    @Since(Formats.FOURTH) @Nullable RetiredRunbooks retired) {
+    @Since(Formats.FOURTH) @Nullable RetiredRunbooks retired,
+    @Since(Formats.FOURTH) @Nullable Map<String, Integer> deleted) {
   public static final String DEFAULT = "default";
-  static final Namespace EMPTY = new Namespace(Map.of(), Map.of(), List.of(), null, null, null);
+  static final Namespace EMPTY =
+      new Namespace(Map.of(), Map.of(), List.of(), null, null, null, null);
 
   /**
    * What is known of a namespace without reading it.
@@ -81,7 +87,7 @@ public record Namespace(
   }
 
   Namespace limitedTo(@Nullable HostLimit limit) {
-    return new Namespace(tools, runbooks, alertRoutes, limit, quota, retired);
+    return new Namespace(tools, runbooks, alertRoutes, limit, quota, retired, deleted);
   }
 
   Namespace withQuota(NamespaceQuota next) {
@@ -91,20 +97,47 @@ public record Namespace(
         alertRoutes,
         hosts,
         next.equals(NamespaceQuota.NONE) ? null : next,
-        retired);
+        retired,
+        deleted);
   }
 
   Namespace withDefinitions(
       Map<String, ToolEntry> newTools, Map<String, RunbookEntry> newRunbooks) {
-    return new Namespace(newTools, newRunbooks, alertRoutes, hosts, quota, retired);
+    return new Namespace(newTools, newRunbooks, alertRoutes, hosts, quota, retired, deleted);
   }
 
   Namespace withAlertRoutes(List<AlertRoute> routes) {
-    return new Namespace(tools, runbooks, routes, hosts, quota, retired);
+    return new Namespace(tools, runbooks, routes, hosts, quota, retired, deleted);
   }
 
   Namespace withRetired(@Nullable RetiredRunbooks kept) {
-    return new Namespace(tools, runbooks, alertRoutes, hosts, quota, kept);
+    return new Namespace(tools, runbooks, alertRoutes, hosts, quota, kept, deleted);
+  }
+
+  /** A submission may name a version, so a number must not come to mean another text. */
+  Namespace notingDeletionsSince(Namespace before) {
+    var last = new LinkedHashMap<String, Integer>(deleted == null ? Map.of() : deleted);
+    before.runbooks.forEach((name, runbook) -> last.put(name, runbook.current().version()));
+    last.keySet().removeAll(runbooks.keySet());
+    if (last.size() > CatalogLimits.MAX_DEFINITIONS) {
+      last.pollFirstEntry();
+    }
+    return new Namespace(
+        tools,
+        runbooks,
+        alertRoutes,
+        hosts,
+        quota,
+        retired,
+        last.isEmpty() ? null : Collections.unmodifiableMap(last));
+  }
+
+  /** 0 if no runbook is known to have had this name. */
+  int lastVersionOf(String runbook) {
+    RunbookEntry entry = runbooks.get(runbook);
+    return entry != null
+        ? entry.current().version()
+        : deleted == null ? 0 : deleted.getOrDefault(runbook, 0);
   }
 
   RetiredRunbooks retiredSoFar() {
@@ -171,6 +204,15 @@ public record Namespace(
             .flatMap(tool -> Stream.ofNullable(sourceOfTool(tool)));
     return Token.hash(
         Stream.concat(callers, called).map(Json::digest).distinct().sorted().collect(joining(" ")));
+  }
+
+  /** The write tools whose {@code settle} calls this one. */
+  public List<String> settledBy(String readTool) {
+    return tools.entrySet().stream()
+        .filter(tool -> tool.getValue().effect() == ToolEffect.WRITE)
+        .filter(tool -> Settle.calls(tool.getValue().current().source(), readTool))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   Size size() {

@@ -2,6 +2,7 @@ package dev.forkline.coordinator.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.port.RunbookVersion;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class OpenNamespace {
   final Namespace namespace;
   private final Map<String, Program> programs = new ConcurrentHashMap<>();
+  private final Map<String, RunbookVersion> olderVersions = new ConcurrentHashMap<>();
   private final Map<Json, Optional<String>> objections = new ConcurrentHashMap<>();
 
   /** By the digest of their sources. */
@@ -29,6 +31,33 @@ final class OpenNamespace {
   @Nullable Program program(String name) {
     Namespace.RunbookEntry runbook = namespace.runbooks().get(name);
     return runbook == null ? null : programs.computeIfAbsent(name, _ -> link(runbook));
+  }
+
+  RunbookVersion.@Nullable Fit latestVersion(String name) {
+    Namespace.RunbookEntry runbook = namespace.runbooks().get(name);
+    return runbook == null
+        ? null
+        : new RunbookVersion.Fit(runbook.current().version(), requireNonNull(program(name)));
+  }
+
+  /** Null if there is no such runbook. */
+  @Nullable RunbookVersion olderVersion(String name, int number) {
+    Namespace.RunbookEntry runbook = namespace.runbooks().get(name);
+    if (runbook == null) {
+      return null;
+    }
+    for (Definition kept : runbook.versions()) {
+      if (kept.version() == number) {
+        return olderVersions.computeIfAbsent(
+            name + "/" + number,
+            _ ->
+                OlderVersions.link(
+                    kept, namespace, tool -> toolBeside(name, kept.source().digest(), tool)));
+      }
+    }
+    return new RunbookVersion.Unfit(
+        "is not kept. Versions %d to %d are."
+            .formatted(runbook.versions().getFirst().version(), runbook.current().version()));
   }
 
   private Program link(Namespace.RunbookEntry runbook) {

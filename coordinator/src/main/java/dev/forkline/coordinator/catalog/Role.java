@@ -12,9 +12,15 @@ public enum Role {
 
   /** Opens a worker's links, and no route of the API. */
   @Since(Formats.FOURTH)
-  WORKER;
+  WORKER,
+
+  /** May send signals, as {@link #RUN} may, and do nothing else. */
+  @Since(Formats.FOURTH)
+  SIGNAL;
 
   public boolean includes(Role other) {
-    return this == WORKER ? other == WORKER : compareTo(other) >= 0;
+    return (this == WORKER || this == SIGNAL)
+        ? other == this
+        : compareTo(other == SIGNAL ? RUN : other) >= 0;
   }
 }

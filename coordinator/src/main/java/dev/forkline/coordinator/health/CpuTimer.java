@@ -30,6 +30,7 @@ final class CpuTimer implements AutoCloseable {
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final ScheduledExecutorService thread = Threads.pool("cpu-timer", 1);
+  private final IdleCores idle = new IdleCores();
   private final long[] recentNanos = new long[3];
   private int next;
   private volatile long dueAt;
@@ -59,8 +60,10 @@ final class CpuTimer implements AutoCloseable {
   }
 
   private void sample() {
+    // On a full machine too, or a peer that does the work would take this node for a quicker one.
     boolean hinted =
         isSuspect.getAsBoolean()
+            || machineShare >= Vitals.CROWDED_SHARE
             || System.nanoTime() - dueAt > LATE_WAKE_NANOS
             || Arrays.stream(recentNanos).anyMatch(wait -> wait > 2 * WORK_NANOS);
     long worked = hinted ? work() : 0;
@@ -68,8 +71,7 @@ final class CpuTimer implements AutoCloseable {
     next = (next + 1) % recentNanos.length;
     waitMillis =
         NANOSECONDS.toMillis(Arrays.stream(recentNanos).sorted().toArray()[recentNanos.length / 2]);
-    double load = system.getCpuLoad();
-    machineShare = load >= 0 ? (machineShare + load) / 2 : 0;
+    machineShare = (machineShare + Math.max(system.getCpuLoad(), 1 - idle.share())) / 2;
     schedule();
   }
 

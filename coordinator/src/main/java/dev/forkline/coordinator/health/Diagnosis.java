@@ -20,6 +20,8 @@ record Diagnosis(Vitals own, Collection<Vitals> peers) {
   private static final long HARMFUL_DELAY_MILLIS = 100;
 
   private static final long HARMFUL_SYNC_MILLIS = 100;
+
+  /** Unless real work shows that it keeps up, as it does while a host steals a core or two. */
   private static final long HARMFUL_CPU_WAIT_MILLIS = 60;
 
   /** Less is enough to explain a delay, or to show that a node that was sick is not yet well. */
@@ -38,15 +40,24 @@ record Diagnosis(Vitals own, Collection<Vitals> peers) {
         && own.syncMillis() > WAITS_PER_SYNC * own.cpuWaitMillis()) {
       return Ailment.SLOW_DISK;
     }
+    long harmfulWait = suspect || own.light() ? HARMFUL_CPU_WAIT_MILLIS : HARMFUL_DELAY_MILLIS;
     if (own.busyShare() < STARVED_SHARE
-        && (isSlower(Vitals::cpuWaitMillis, HARMFUL_CPU_WAIT_MILLIS)
-            || (suspect && isCrowdedOut()))) {
+        && (isSlower(Vitals::cpuWaitMillis, harmfulWait) || (suspect && isCrowdedOut()))) {
       return Ailment.STARVED_CPU;
     }
     if (own.heapFull() && most(Vitals::hasRoom)) {
       return Ailment.FULL_HEAP;
     }
     return behind && !own.light() && anyHasRoom() ? Ailment.BEHIND : null;
+  }
+
+  /**
+   * The same, unless the next leader would only fall behind in its turn: it has to load the shard,
+   * and may be as cold.
+   */
+  @Nullable Ailment curable(boolean wasSick, long shardsLed, boolean warmingUp) {
+    Ailment found = ailment(wasSick);
+    return found == Ailment.BEHIND && (warmingUp || shardsLed < 2) ? null : found;
   }
 
   boolean anyHasRoom() {

@@ -60,10 +60,17 @@ public final class HealthMonitor implements AutoCloseable {
   private final CpuTimer cpu = new CpuTimer(this::isSuspect);
   private final Headroom headroom = new Headroom();
   private final HealthVerdict illness = new HealthVerdict(ClusterClock.monotonicMillis());
+<<<<<<< HEAD
   private final LeaseLapse lapse = new LeaseLapse();
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  private final LastingDelay lastingDelay = new LastingDelay();
+  private final LeaseLapse lapse = new LeaseLapse();
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private final Map<String, Vitals> others = new ConcurrentHashMap<>();
   private volatile Shedding shedding = Shedding.NONE;
   private volatile Load load = Load.NONE;
+  private volatile boolean cold;
   private volatile boolean excusesDelay;
   private long shardsLed;
   private long warmAt = Long.MIN_VALUE;
@@ -91,8 +98,9 @@ public final class HealthMonitor implements AutoCloseable {
         Halt.onFailure("the health check", check), 0, CHECK_EVERY_MILLIS, MILLISECONDS);
   }
 
-  /** Takes the node's load. */
-  public void take(Load next) {
+  /** Takes the node's load, and whether its code is still being compiled. */
+  public void take(Load next, boolean isCold) {
+    cold = isCold;
     load = next;
   }
 
@@ -123,15 +131,24 @@ public final class HealthMonitor implements AutoCloseable {
             admission.refusing() != null,
             metadata.isCurrent());
     var diagnosis = new Diagnosis(own, known);
-    Ailment found = diagnosis.ailment(illness.isUnproven());
     long now = ClusterClock.monotonicMillis();
+    boolean warming = hasJustGainedAShard(now);
+    Ailment seen = diagnosis.curable(illness.isUnproven(), shardsLed, cold);
+    boolean behind = seen == Ailment.BEHIND;
+    Ailment found = lastingDelay.isProven(behind, shardsLed, now) || !behind ? seen : null;
     illness.read(found, now);
     if (own.leased()) {
       leaseExpectedAt = Math.min(leaseExpectedAt, now + FIRST_LEASE_MILLIS);
     }
     Ailment ailment = illness.ailment();
+<<<<<<< HEAD
     boolean lacksLease = now >= leaseExpectedAt && !own.leased();
     if (lapse.lasts(lacksLease && isAloneWithoutLease(live, known), now)) {
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    if (now >= leaseExpectedAt && !own.leased() && isAloneWithoutLease(live, known)) {
+=======
+    if (lapse.isOwnFault(own, known, now) && now >= leaseExpectedAt && isOneOfSeveral()) {
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       ailment = Ailment.NO_LEASE;
     } else if (deaf) {
       ailment = Ailment.NO_WORKERS;
@@ -142,8 +159,7 @@ public final class HealthMonitor implements AutoCloseable {
     // A trial is a luxury that a cluster which refuses work cannot afford.
     boolean excused = known.stream().anyMatch(Vitals::refusing);
     conclude(new Finding(own, ailment, ailment == null && (excused || !illness.isUnproven())));
-    boolean warming = hasJustGainedAShard(now);
-    excusesDelay = illness.isSettingIn() || (warming && diagnosis.anyHasRoom());
+    excusesDelay = behind || illness.isSettingIn() || (warming && diagnosis.anyHasRoom());
   }
 
   public void tell() {
@@ -156,6 +172,12 @@ public final class HealthMonitor implements AutoCloseable {
 
   public Shedding shedding() {
     return shedding;
+  }
+
+  /** Of its cores, as this node or a peer last read it; 0 if that is not known. */
+  public double busyShareOf(String node) {
+    Vitals vitals = node.equals(peers.self()) ? finding.vitals() : others.get(node);
+    return vitals == null ? 0 : vitals.busyShare();
   }
 
   /** Whether a peer last said that it could take more work. */
@@ -187,12 +209,9 @@ public final class HealthMonitor implements AutoCloseable {
     return now < warmAt;
   }
 
-  /** Without a metadata leader no node has a lease, and none would lead any better. */
-  private boolean isAloneWithoutLease(List<String> live, Collection<Vitals> known) {
+  private boolean isOneOfSeveral() {
     Topology topology = metadata.requireTopology();
-    return topology.coordinators().size() > 1
-        && topology.coordinators().containsKey(peers.self())
-        && (live.size() == 1 || known.stream().anyMatch(Vitals::leased));
+    return topology.coordinators().size() > 1 && topology.coordinators().containsKey(peers.self());
   }
 
   private void conclude(Finding next) {

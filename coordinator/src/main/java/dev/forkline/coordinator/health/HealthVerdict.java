@@ -22,13 +22,14 @@ final class HealthVerdict {
   static final long FORGOTTEN_MILLIS = 300_000;
 
   /** So that the one reading after a pause does not stand for the whole pause. */
-  private static final long MAX_READING_MILLIS = 400;
+  static final long MAX_READING_MILLIS = 400;
 
   /** If its work has not left by then, nobody is going to take it. */
   private static final long HAND_OVER_MILLIS = 10_000;
 
   private long readAt;
   private long badMillis;
+  private long worseMillis;
   private long beganAt;
   private long sickAt;
   private long trialMillis;
@@ -48,7 +49,14 @@ final class HealthVerdict {
       boolean relapse = trialMillis > 0 && now - sickAt < FORGOTTEN_MILLIS;
       trialMillis = relapse ? Math.min(2 * trialMillis, LONGEST_TRIAL_MILLIS) : FIRST_TRIAL_MILLIS;
     }
-    if (badMillis == ONSET_MILLIS) {
+    // A node that gives some shards away needs as much proof again to give them all.
+    boolean worse =
+        ailment != null
+            && found != null
+            && ailment.shedding() == Shedding.SOME
+            && found.shedding() == Shedding.ALL;
+    worseMillis = worse ? worseMillis + weight : 0;
+    if (badMillis == ONSET_MILLIS && (!worse || worseMillis >= ONSET_MILLIS)) {
       ailment = found;
     } else if (badMillis == 0) {
       ailment = null;

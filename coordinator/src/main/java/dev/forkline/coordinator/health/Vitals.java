@@ -31,7 +31,7 @@ public record Vitals(
     boolean refusing,
     boolean leased) {
 
-  private static final double CROWDED_SHARE = 0.9;
+  static final double CROWDED_SHARE = 0.9;
 
   /** Leaves enough for one more shard, where the kernel and other programs take their part. */
   private static final double ROOMY_SHARE = 0.8;

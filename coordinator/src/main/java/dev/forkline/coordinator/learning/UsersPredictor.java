@@ -35,7 +35,7 @@ public final class UsersPredictor implements Predictor {
     return ServiceLoader.load(Predictor.class)
         .findFirst()
         .<Predictor>map(UsersPredictor::new)
-        .orElseGet(() -> new TablePredictor(TablePredictor.DEFAULT_MAX_BYTES));
+        .orElseGet(() -> TablePredictor.forHeap(Runtime.getRuntime().maxMemory()));
   }
 
   @Override

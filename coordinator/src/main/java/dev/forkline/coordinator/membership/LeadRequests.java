@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.membership;
 
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.health.HealthMonitor;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.PeerTopic;
 import dev.forkline.coordinator.peers.Peers;
@@ -33,11 +34,13 @@ public final class LeadRequests {
   private final Peers peers;
   private final MetadataCopy metadata;
   private final Shards shards;
+  private final HealthMonitor health;
   private final LeadRamp ramp = new LeadRamp();
   private final Headroom headroom = new Headroom();
   private final Map<Integer, Long> validUntil = new ConcurrentHashMap<>();
 
-  public LeadRequests(Peers peers, MetadataCopy metadata, Shards shards) {
+  public LeadRequests(Peers peers, MetadataCopy metadata, Shards shards, HealthMonitor health) {
+    this.health = health;
     this.peers = peers;
     this.metadata = metadata;
     this.shards = shards;
@@ -53,8 +56,7 @@ public final class LeadRequests {
     if (!caughtUp) {
       return;
     }
-    List<Integer> missing =
-        due().filter(shard -> !peers.self().equals(peers.leader(shard))).boxed().toList();
+    List<Integer> missing = due().filter(this::isWantedBack).boxed().toList();
     Integer next = ramp.next(missing, hasRoom, ClusterClock.monotonicMillis());
     if (next != null) {
       peers.sendToLeader(next, INVITE, new Invitation(next));
@@ -70,6 +72,16 @@ public final class LeadRequests {
 
   boolean isInvited(int shard) {
     return ClusterClock.monotonicMillis() < validUntil.getOrDefault(shard, Long.MIN_VALUE);
+  }
+
+  private boolean isWantedBack(int shard) {
+    String leader = peers.leader(shard);
+    if (leader == null || leader.equals(peers.self())) {
+      return leader == null;
+    }
+    Topology topology = metadata.requireTopology();
+    return LeadLoad.of(peers.self(), topology, peers, health)
+        .canTakeFrom(LeadLoad.of(leader, topology, peers, health));
   }
 
   private IntStream due() {

@@ -166,8 +166,8 @@ public final class Mover implements AutoCloseable {
   }
 
   /**
-   * Gives a group away if this node is sick, has to leave it, or has more than its share of an
-   * absent node's shards. Returns whether the group is on its way.
+   * Gives a group away if this node is sick or much the fullest, has to leave it, or has more than
+   * its share of an absent node's shards. Returns whether the group is on its way.
    */
   private boolean shed(Log log, GroupStatus status, Topology topology) {
     Assignment wanted = topology.group(log.group());
@@ -181,6 +181,10 @@ public final class Mover implements AutoCloseable {
     } else if (isBusy(log) && standsIn(wanted)) {
       long here = shardsOf(mesh.self(), topology);
       suits = id -> health.hasRoom(id) && shardsOf(id, topology) + 1 < here;
+    } else if (isBusy(log) && health.finding().vitals().strained()) {
+      var here = LeadLoad.of(mesh.self(), topology, mesh, health);
+      suits =
+          id -> health.hasRoom(id) && here.isRelievedBy(LeadLoad.of(id, topology, mesh, health));
     } else {
       return false;
     }

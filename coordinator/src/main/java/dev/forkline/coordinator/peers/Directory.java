@@ -1,11 +1,13 @@
 package dev.forkline.coordinator.peers;
 
+import dev.forkline.coordinator.process.Threads;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class Directory {
   record Claim(String leader, long term) {}
 
+  /**
+   * A shard has thousands of open requests. To move them on the thread that brought the news would
+   * hold up this node's beats, whose silence changes more leaders.
+   */
+  private static final Executor REROUTING = Threads.pool("rerouting", 1);
+
   private final Map<String, Map<Integer, Long>> claims = new HashMap<>();
   private final Map<Integer, Set<Runnable>> watchers = new ConcurrentHashMap<>();
   private volatile Map<Integer, Claim> leaders = Map.of();
@@ -25,7 +33,7 @@ final class Directory {
     return leaders.get(group);
   }
 
-  /** Those to run whenever the group's leader or term changes. */
+  /** Those to run soon after the group's leader or term has changed, and at times without that. */
   Set<Runnable> watchers(int group) {
     return watchers.computeIfAbsent(group, _ -> ConcurrentHashMap.newKeySet());
   }
@@ -33,7 +41,7 @@ final class Directory {
   /** Takes a coordinator's claims, which are read under this lock so that the latest win. */
   void update(String coordinator, Supplier<Map<Integer, Long>> leads) {
     for (int group : replace(coordinator, leads)) {
-      List.copyOf(watchers(group)).forEach(Runnable::run);
+      REROUTING.execute(() -> watchers(group).forEach(Runnable::run));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.replication.GroupStatus;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** One question, which follows a group's leadership until it is answered or time is up. */
 final class LeaderCall<A> {
   private static final long RETRY_MILLIS = 100;
+
+  /** News of a leader ends this wait, which is only for finding that it is time to give up. */
+  private static final long LEADERLESS_MILLIS = 500;
 
   /** A try that stayed open this long had found a leader, so its end starts a new spell. */
   private static final long SETTLED_MILLIS = 1_000;
@@ -28,6 +32,7 @@ final class LeaderCall<A> {
   private final long patienceMillis;
   private final CompletableFuture<A> result = new CompletableFuture<>();
   private final AtomicInteger tries = new AtomicInteger();
+  private Directory.@Nullable Claim tried;
   private volatile @Nullable CompletableFuture<A> open;
   private volatile long triedAt = ClusterClock.monotonicMillis();
   private volatile long troubledSince = triedAt;
@@ -49,9 +54,10 @@ final class LeaderCall<A> {
   }
 
   CompletableFuture<A> start(long waitMillis) {
-    Runnable onChange = () -> retry(tries.get());
+    Runnable onChange = this::followLeader;
     directory.watchers(group).add(onChange);
-    result.whenComplete(
+    LinkedFutures.onEnd(
+        result,
         (_, _) -> {
           directory.watchers(group).remove(onChange);
           cancelOpenTry();
@@ -60,10 +66,26 @@ final class LeaderCall<A> {
     return LinkedFutures.expire(result, waitMillis + patienceMillis, this::describe);
   }
 
+  private void followLeader() {
+    int last;
+    synchronized (this) {
+      if (Objects.equals(tried, directory.leader(group))) {
+        return;
+      }
+      last = tries.get();
+    }
+    retry(last);
+  }
+
   /** Replaces try number {@code last}, unless a timer or a change of leader already has. */
   private void retry(int last) {
-    if (result.isDone() || !tries.compareAndSet(last, last + 1)) {
-      return;
+    Directory.Claim claim;
+    synchronized (this) {
+      if (result.isDone() || !tries.compareAndSet(last, last + 1)) {
+        return;
+      }
+      claim = directory.leader(group);
+      tried = claim;
     }
     cancelOpenTry();
     long now = ClusterClock.monotonicMillis();
@@ -71,7 +93,6 @@ final class LeaderCall<A> {
       troubledSince = now;
     }
     triedAt = now;
-    Directory.Claim claim = directory.leader(group);
     if (now - troubledSince > patienceMillis) {
       result.completeExceptionally(new UnavailableException(describe()));
     } else if (claim == null && cutOff.getAsBoolean()) {
@@ -79,7 +100,7 @@ final class LeaderCall<A> {
       trouble = "This coordinator reaches too few of the others.";
       result.completeExceptionally(new UnavailableException(describe()));
     } else if (claim == null) {
-      retryLater(last + 1, leaderless());
+      retryLater(last + 1, leaderless(), LEADERLESS_MILLIS);
     } else {
       send(claim.leader(), last + 1);
     }
@@ -96,30 +117,31 @@ final class LeaderCall<A> {
   private void send(String leader, int number) {
     CompletableFuture<A> attempt = ask.apply(leader);
     open = attempt;
-    attempt.whenComplete(
+    LinkedFutures.onEnd(
+        attempt,
         (answer, failure) -> {
           if (failure == null) {
             result.complete(answer);
           } else if (!result.isDone()) {
-            retryLater(number, UnavailableException.reason(failure));
+            retryLater(number, UnavailableException.reason(failure), RETRY_MILLIS);
           }
         });
-    if ((result.isDone() || tries.get() != number) && !attempt.isDone()) {
-      attempt.cancel(false);
+    if (result.isDone() || tries.get() != number) {
+      LinkedFutures.cancel(attempt);
     }
   }
 
-  private void retryLater(int number, String why) {
+  private void retryLater(int number, String why, long millis) {
     if (tries.get() == number) {
       trouble = why;
-      LinkedFutures.TIMER.schedule(() -> retry(number), RETRY_MILLIS, MILLISECONDS);
+      LinkedFutures.TIMER.schedule(() -> retry(number), millis, MILLISECONDS);
     }
   }
 
   private void cancelOpenTry() {
     CompletableFuture<A> attempt = open;
-    if (attempt != null && !attempt.isDone()) {
-      attempt.cancel(false);
+    if (attempt != null) {
+      LinkedFutures.cancel(attempt);
     }
   }
 

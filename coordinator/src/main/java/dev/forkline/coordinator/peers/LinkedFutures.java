@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.coordinator.process.Threads;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** Joins futures so that giving up on the outer one also stops the work behind it. */
@@ -13,17 +15,29 @@ public final class LinkedFutures {
   /** Not the common pool, which on two cores is one thread that anyone may block. */
   static final ScheduledExecutorService TIMER = Threads.pool("timer", 1);
 
+  /** Thousands are given up at once, and a stack trace would be most of what each costs. */
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  private static final CancellationException GIVEN_UP = new CancellationException();
+
   private LinkedFutures() {}
+
+  static void cancel(CompletableFuture<?> future) {
+    future.completeExceptionally(GIVEN_UP);
+  }
+
+  /** Like {@code whenComplete}, which would wrap each failure with a new stack trace. */
+  static <T> void onEnd(CompletableFuture<T> future, BiConsumer<T, Throwable> action) {
+    future.handle(
+        (result, failure) -> {
+          action.accept(result, failure);
+          return true;
+        });
+  }
 
   /** Cancels {@code inner} once {@code outer} has ended, in whatever way. */
   public static <T> CompletableFuture<T> within(
       CompletableFuture<?> outer, CompletableFuture<T> inner) {
-    outer.whenComplete(
-        (_, _) -> {
-          if (!inner.isDone()) { // Cancelling fills in a stack trace even when it comes too late.
-            inner.cancel(false);
-          }
-        });
+    onEnd(outer, (_, _) -> cancel(inner));
     return inner;
   }
 
@@ -36,7 +50,7 @@ public final class LinkedFutures {
               () -> future.completeExceptionally(new UnavailableException(reason.get())),
               afterMillis,
               MILLISECONDS);
-      future.whenComplete((_, _) -> timer.cancel(false));
+      onEnd(future, (_, _) -> timer.cancel(false));
     }
     return future;
   }

@@ -118,7 +118,8 @@ public final class Mesh implements Peers, Link.Handler {
 
   /** Looks for a way round each broken link. */
   public void findDetours() {
-    detours.search(members.stream().filter(id -> !id.equals(self())).toList(), this::nextBeat);
+    detours.search(
+        members.stream().filter(id -> !id.equals(self())).toList(), () -> Codec.encode(nextBeat()));
   }
 
   /** Tells all that this node leads a group. */
@@ -361,7 +362,7 @@ public final class Mesh implements Peers, Link.Handler {
   @Override
   public void opened(Link link) {
     conversations.put(link, new Conversation(link));
-    link.send(nextBeat());
+    link.send(link.encode(nextBeat()));
   }
 
   @Override
@@ -451,14 +452,13 @@ public final class Mesh implements Peers, Link.Handler {
   }
 
   private void announce() {
-    byte[] beat = nextBeat();
-    conversations.keySet().forEach(link -> link.send(beat));
+    Frame beat = nextBeat();
+    conversations.keySet().forEach(link -> link.send(link.encode(beat)));
   }
 
-  private synchronized byte[] nextBeat() {
-    return Codec.encode(
-        new Frame.Beat(
-            self, clusterOnDisk, ++beats, clock.read(), Map.copyOf(leads), metadataLeader(), fit));
+  private synchronized Frame nextBeat() {
+    return new Frame.Beat(
+        self, clusterOnDisk, ++beats, clock.read(), Map.copyOf(leads), metadataLeader(), fit);
   }
 
   private @Nullable String metadataLeader() {

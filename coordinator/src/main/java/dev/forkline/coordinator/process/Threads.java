@@ -3,9 +3,13 @@ package dev.forkline.coordinator.process;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** Makes the node's thread pools. */
 public final class Threads {
+  /** Then a thread ends, unless it is its pool's last and a task is scheduled. */
+  private static final long IDLE_SECONDS = 20;
+
   private Threads() {}
 
   /** Once closed, the pool drops new tasks, since late callbacks are normal while a node stops. */
@@ -15,6 +19,8 @@ public final class Threads {
             size,
             Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
+    pool.setKeepAliveTime(IDLE_SECONDS, TimeUnit.SECONDS);
+    pool.allowCoreThreadTimeOut(true);
     pool.setRemoveOnCancelPolicy(true);
     pool.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     return pool;

@@ -4,10 +4,12 @@ import dev.forkline.core.state.Phase;
 import dev.forkline.store.Summary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
- * Bounds the approvals' messages in a shard's page, which could otherwise take 64 MiB. Every row
- * stays, since a short page means that there are no more. The first row is always whole.
+ * Bounds the approvals' messages and the labels in a shard's page, which could otherwise take 64
+ * MiB. Every row stays, since a short page means that there are no more. The first row is always
+ * whole.
  */
 public final class Abridging {
   /** For the pages of all shards together. */
@@ -18,33 +20,33 @@ public final class Abridging {
 
   private Abridging() {}
 
-  /** Whether its message was left out. A listing that begins with this row has it. */
-  public static boolean lacksMessage(Summary row) {
-    return row.phase() instanceof Phase.Approving asks && asks.message().equals(LEFT_OUT);
+  /** About what a label costs beside its text. */
+  private static final int CHARS_PER_LABEL = 64;
+
+  /** Whether its message and labels were left out. A listing that begins with this row has them. */
+  public static boolean isAbridged(Summary row) {
+    return row.labels().containsKey(LEFT_OUT)
+        || (row.phase() instanceof Phase.Approving asks && asks.message().equals(LEFT_OUT));
   }
 
   static List<Summary> of(List<Summary> page, int shards) {
     var rows = new ArrayList<Summary>();
     long room = MOST_CHARS / shards;
     for (Summary row : page) {
-      if (row.phase() instanceof Phase.Approving asks) {
-        rows.add(room < 0 ? withoutMessage(row, asks) : row);
-        room -= asks.message().length();
-      } else {
-        rows.add(row);
+      rows.add(room < 0 ? abridged(row) : row);
+      room -= row.phase() instanceof Phase.Approving asks ? asks.message().length() : 0;
+      for (var label : row.labels().entrySet()) {
+        room -= CHARS_PER_LABEL + label.getKey().length() + label.getValue().length();
       }
     }
     return rows;
   }
 
-  private static Summary withoutMessage(Summary row, Phase.Approving asks) {
-    return new Summary(
-        row.key(),
-        row.runbook(),
-        row.status(),
-        row.startedAt(),
-        row.endedAt(),
-        row.committed(),
-        new Phase.Approving(asks.step(), LEFT_OUT, asks.since(), asks.until(), asks.deadline()));
+  private static Summary abridged(Summary whole) {
+    Summary row = whole.labels().isEmpty() ? whole : whole.withLabels(Map.of(LEFT_OUT, ""));
+    return row.phase() instanceof Phase.Approving asks
+        ? row.withPhase(
+            new Phase.Approving(asks.step(), LEFT_OUT, asks.since(), asks.until(), asks.deadline()))
+        : row;
   }
 }

@@ -46,7 +46,8 @@ public final class ShardListing implements AutoCloseable {
   private final MetadataCopy metadata;
 
   /** Scans read the disk, so they stay off the leaders' threads. */
-  private final ExecutorService scans = Threads.pool("listing", 2);
+  private final ExecutorService scans =
+      Threads.pool("listing", Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
 
   public ShardListing(Peers peers, MetadataCopy metadata, Shards shards) {
     this.peers = peers;

@@ -25,6 +25,7 @@ final class LargeDefinitions {
 
   private final long maxBytes;
   private final Map<String, Definition> weighed = new ConcurrentHashMap<>();
+  private final Map<String, List<Definition>> largeByProgram = new ConcurrentHashMap<>();
   private final Map<Definition, Integer> holdsOfDefinition = new HashMap<>();
   private final Map<String, Integer> holdsOfNamespace = new HashMap<>();
   private long bytes;
@@ -114,6 +115,13 @@ final class LargeDefinitions {
   }
 
   private List<Definition> largeIn(Program program) {
+    if (largeByProgram.size() > MAX_WEIGHED) {
+      largeByProgram.clear();
+    }
+    return largeByProgram.computeIfAbsent(program.digest(), _ -> findLargeIn(program));
+  }
+
+  private List<Definition> findLargeIn(Program program) {
     return Stream.concat(Stream.of(program.runbook()), program.tools().values().stream())
         .map(this::weigh)
         .filter(definition -> definition.bytes() >= LARGE_BYTES)

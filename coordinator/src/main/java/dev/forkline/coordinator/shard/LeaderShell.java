@@ -9,9 +9,15 @@ import dev.forkline.coordinator.process.Halt;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Slice;
 import dev.forkline.core.history.AnswerPlan;
+<<<<<<< HEAD
 import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.protocol.FromWorker;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+import dev.forkline.core.history.BatchPacker;
+=======
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
@@ -46,9 +52,17 @@ import org.slf4j.LoggerFactory;
 /** The shell of one shard's {@link Leader}: feeds it events, and carries out its effects. */
 final class LeaderShell {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderShell.class);
+  private static final int FACTS_WORTH_A_THREAD = 400;
+  private static final int QUICKLY_COUNTED_WORKFLOWS = 50;
+  private static final long SLOW_CENSUS_MILLIS = 2_000;
 
   /** A batch on its way, which this node's replica need not decode again. */
-  record InFlight(byte[] entry, Batch batch) {}
+  record InFlight(byte[] entry, Batch batch) {
+    boolean is(Slice logged) {
+      return logged.length() == entry.length
+          && (logged.array() == entry || logged.equals(Slice.of(entry)));
+    }
+  }
 
   final ShardTerm seat;
   private final Log log;
@@ -62,7 +76,6 @@ final class LeaderShell {
   private final LargeDefinitions.Account definitions;
   private final Mailbox mailbox;
   private final BatchTimer batchTimer = new BatchTimer();
-  private final Compressor compressor = new Compressor();
   private final CommitTime commitTime = new CommitTime();
   private final AtomicLong requestIds = new AtomicLong();
   private final Map<Long, CompletableFuture<Reply>> requests = new ConcurrentHashMap<>();
@@ -71,11 +84,13 @@ final class LeaderShell {
 
   private @Nullable Leader leader;
   private long now;
+  private long censusAt;
   private long batches;
   private long batchBytes;
   private boolean failed;
   private volatile @Nullable InFlight inFlight;
   private volatile NodeStatus.@Nullable Work work;
+  private volatile long queueMillis;
   private volatile boolean over;
 
   LeaderShell(
@@ -209,12 +224,18 @@ final class LeaderShell {
     if (work == null) {
       return 0;
     }
-    mailbox.execute(this::takeCensus);
+    long askedAt = ClusterClock.monotonicMillis();
+    mailbox.execute(
+        () -> {
+          queueMillis = ClusterClock.monotonicMillis() - askedAt;
+          takeCensus();
+        });
     return mailbox.takeLagMillis();
   }
 
+  /** News of a commit passes the mailbox's queue, but the events that it is for have not. */
   long takeCommitDelayMillis() {
-    return commitTime.takeExcessMillis(ClusterClock.monotonicMillis());
+    return Math.max(queueMillis, commitTime.takeExcessMillis(ClusterClock.monotonicMillis()));
   }
 
   /** Waits for the present turn, after which the leader touches nothing. Askers try again. */
@@ -294,7 +315,11 @@ final class LeaderShell {
       handle(new Event.TimePassed());
     }
     long cutAt = batchTimer.dueAt(running.urgency(), now);
+    if (!running.hasFullBatch()) {
+      cutAt = Math.max(cutAt, batchTimer.gathersUntil(running.waiters()));
+    }
     if (cutAt <= now) {
+      batchTimer.noteWaiters(running.waiters(), now);
       append(running.cut());
       cutAt = BatchTimer.NEVER;
     }
@@ -302,27 +327,44 @@ final class LeaderShell {
   }
 
   private void append(Batch decided) {
+    batchTimer.note(decided);
+    batchTimer.cut(
+        decided.facts().size(), leadersHere.getAsInt(), node.admission().roundGapMillis(), now);
+    batches++;
+    commitTime.began(ClusterClock.monotonicMillis());
+    if (decided.facts().size() < FACTS_WORTH_A_THREAD) {
+      propose(decided);
+    } else {
+      threads.executeBeside(() -> besideTurns(() -> propose(decided)));
+    }
+  }
+
+  private void propose(Batch decided) {
     int format = node.format().get();
-    Batch packed = BatchPacker.pack(decided, BatchPacker.INLINE_BYTES, format);
-    Batch batch = format >= Formats.FOURTH ? compressor.compressSteps(packed) : packed;
+    Batch batch = Compressor.pack(decided, format);
     byte[] entry = batch.facts().isEmpty() ? new byte[0] : Codec.encode(batch, format);
     invariant(
         entry.length == 0 || Codec.formatOf(entry) <= node.format().get(),
         "every replica reads what is logged",
         seat);
 
-    batchTimer.note(decided);
-    batchTimer.cut(
-        decided.facts().size(), leadersHere.getAsInt(), node.admission().roundGapMillis(), now);
-    batches++;
-    batchBytes += entry.length;
+    // In this order, since whoever ends a leader then waits for the batch that it has in flight.
     inFlight = new InFlight(entry, batch);
-    commitTime.began(ClusterClock.monotonicMillis());
+    if (over) {
+      inFlight = null;
+      return;
+    }
+    int bytes = entry.length;
     log.append(seat.term(), entry)
-        .whenComplete((_, failure) -> mailbox.execute(() -> appended(failure)));
+        .whenComplete(
+            (_, failure) -> {
+              mailbox.executeFirst(() -> appended(bytes, failure));
+              threads.hurry(); // Rounds are few, and every write and answer waits for one.
+            });
   }
 
-  private void appended(@Nullable Throwable failure) {
+  private void appended(int bytes, @Nullable Throwable failure) {
+    batchBytes += bytes;
     inFlight = null;
     commitTime.ended(ClusterClock.monotonicMillis());
     if (failure == null) {
@@ -393,12 +435,20 @@ final class LeaderShell {
     if (open == null) {
       return;
     }
+    besideTurns(
+        () -> {
+          Reply reply = plan.read(store, AnswerPlan.INLINE_BYTES);
+          // After the term, the store may have been set back to a snapshot, and lack the steps.
+          if (!over) {
+            open.complete(reply);
+          }
+        });
+  }
+
+  /** A failure of work on another thread counts as if a turn had met it. */
+  private void besideTurns(Runnable work) {
     try {
-      Reply reply = plan.read(store, AnswerPlan.INLINE_BYTES);
-      // Once the term is over, the store may have been set back to a snapshot, and lack the steps.
-      if (!over) {
-        open.complete(reply);
-      }
+      work.run();
     } catch (RuntimeException e) {
       mailbox.execute(
           () -> {
@@ -418,8 +468,10 @@ final class LeaderShell {
   }
 
   private void takeCensus() {
-    if (leader != null) {
+    if (leader != null && now >= censusAt) {
       Census c = leader.census();
+      // It visits every workflow.
+      censusAt = c.workflows() > QUICKLY_COUNTED_WORKFLOWS ? now + SLOW_CENSUS_MILLIS : 0;
       work =
           new NodeStatus.Work(
               c.workflows(),

@@ -8,6 +8,7 @@ import dev.forkline.coordinator.process.Threads;
 import dev.forkline.transport.Cadence;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderThreads implements AutoCloseable {
   private static final long NEVER = Long.MAX_VALUE;
   private static final long ALONE_NANOS = MILLISECONDS.toNanos(3);
+
+  private static final long STUCK_NANOS = 2 * ALONE_NANOS;
+
+  /** While there are ticks, the timer only sees to it that they are kept. */
+  private static final long WATCH_NANOS = MILLISECONDS.toNanos(50);
 
   private final long bornAt = System.nanoTime();
   private final int most;
@@ -39,7 +46,13 @@ public final class LeaderThreads implements AutoCloseable {
   private final Deque<Runnable> turns = new ArrayDeque<>();
   private final IdentityHashMap<Runnable, Long> alarms = new IdentityHashMap<>();
   private int serving;
-  private boolean isTicking;
+
+  /** Counts the threads that have kept the ticks. Only the latest goes on. */
+  private long keepers;
+
+  /** When that one is due to wake, if there is one. */
+  private volatile long keeperDueAt = NEVER;
+
   private long wakeAt = NEVER;
   private @Nullable Future<?> wake;
 
@@ -59,12 +72,31 @@ public final class LeaderThreads implements AutoCloseable {
       return;
     }
     turns.add(turn);
-    long tick = cadence.tickNanos();
-    isTicking |= tick > 0;
-    if (tick == 0) {
+    if (cadence.tickNanos() == 0) {
       addThread();
-    } else if (wakeAt > now() + tick) {
-      wakeBy(now() + cadence.nanosUntil(Cadence.Slot.LEADERS));
+    } else {
+      findKeeper();
+    }
+  }
+
+  /** Runs a job at once, beside the turns. */
+  synchronized void executeBeside(Runnable job) {
+    if (!threads.isShutdown()) {
+      threads.execute(Halt.onFailure("a leader's thread", job));
+    }
+  }
+
+  /** Serves the turns that are queued without waiting for the tick. */
+  synchronized void hurry() {
+    if (serving == 0) {
+      addThread();
+    }
+  }
+
+  /** More work has come for a turn that is queued already, perhaps behind a long one. */
+  void remind() {
+    if (now() - keeperDueAt > STUCK_NANOS) {
+      findKeeper();
     }
   }
 
@@ -72,7 +104,7 @@ public final class LeaderThreads implements AutoCloseable {
   synchronized void setAlarm(Runnable ring, long inMillis) {
     long at = now() + MILLISECONDS.toNanos(inMillis);
     alarms.put(ring, at);
-    if (wakeAt > at + cadence.tickNanos()) {
+    if (keeperDueAt == NEVER) {
       wakeBy(at);
     }
   }
@@ -82,54 +114,101 @@ public final class LeaderThreads implements AutoCloseable {
   }
 
   private void wakeBy(long at) {
-    if (at < wakeAt) {
+    if (at < wakeAt && !threads.isShutdown()) {
       if (wake != null) {
         wake.cancel(false);
       }
       wakeAt = at;
       wake =
-          timer.schedule(Halt.onFailure("the leaders' timer", this::tick), at - now(), NANOSECONDS);
+          timer.schedule(
+              Halt.onFailure("the leaders' timer", this::onTimer), at - now(), NANOSECONDS);
     }
   }
 
-  private void tick() {
+  private void onTimer() {
     takeDueAlarms().forEach(Runnable::run);
     synchronized (this) {
-      // Not only while there is a tick: turns may be left from the last one.
-      if (isTicking) {
-        addThread();
+      wakeAt = NEVER;
+      if (keeperDueAt == NEVER) {
+        wakeForAlarms();
+      } else {
+        wakeBy(now() + WATCH_NANOS);
+        findKeeper();
       }
-      isTicking = cadence.tickNanos() > 0;
     }
+  }
+
+  private void wakeForAlarms() {
+    if (!alarms.isEmpty()) {
+      wakeBy(Collections.min(alarms.values()));
+    }
+  }
+
+  /** Another thread takes the ticks over from one that is stuck in a turn. */
+  private synchronized void findKeeper() {
+    if ((keeperDueAt == NEVER || now() - keeperDueAt > STUCK_NANOS) && !threads.isShutdown()) {
+      long number = ++keepers;
+      long dueAt = now() + cadence.nanosUntil(Cadence.Slot.LEADERS);
+      keeperDueAt = dueAt;
+      threads.execute(Halt.onFailure("a leader's thread", () -> keepTicks(number, dueAt)));
+      wakeBy(now() + WATCH_NANOS);
+    }
+  }
+
+  private void keepTicks(long number, long firstAt) {
+    for (long dueAt = firstAt; dueAt != NEVER; dueAt = nextTickOf(number)) {
+      while (now() < dueAt) {
+        LockSupport.parkNanos(dueAt - now());
+      }
+      takeDueAlarms().forEach(Runnable::run);
+      if (joinsIn()) {
+        serve();
+      }
+    }
+  }
+
+  private synchronized long nextTickOf(long keeper) {
+    if (keeper != keepers || threads.isShutdown()) {
+      return NEVER;
+    }
+    long untilTick = cadence.nanosUntil(Cadence.Slot.LEADERS);
+    keeperDueAt = untilTick == 0 ? NEVER : now() + untilTick;
+    if (untilTick == 0) {
+      addThread();
+      wakeForAlarms();
+    }
+    return keeperDueAt;
   }
 
   private synchronized List<Runnable> takeDueAlarms() {
-    long untilTick = cadence.nanosUntil(Cadence.Slot.LEADERS);
     long now = now();
-    long next = NEVER;
+
     var due = new ArrayList<Runnable>();
     for (var alarm : alarms.entrySet()) {
       if (alarm.getValue() <= now) {
         due.add(alarm.getKey());
-      } else {
-        next = Math.min(next, alarm.getValue());
       }
     }
     due.forEach(alarms::remove);
-    wakeAt = NEVER;
-    wakeBy(untilTick > 0 ? now + untilTick : next);
+
     return due;
   }
 
   private void addThread() {
-    if (!turns.isEmpty() && serving < most && !threads.isShutdown()) {
-      serving++;
+    if (joinsIn()) {
       threads.execute(Halt.onFailure("a leader's thread", this::serve));
     }
   }
 
+  private synchronized boolean joinsIn() {
+    boolean joins = !turns.isEmpty() && serving < most && !threads.isShutdown();
+    serving += joins ? 1 : 0;
+    return joins;
+  }
+
   private void serve() {
-    long helpAt = now() + ALONE_NANOS;
+    long alone = Math.max(ALONE_NANOS, cadence.tickNanos());
+    long helpAt = now() + alone;
     for (Runnable turn = next(false); turn != null; ) {
       turn.run();
       boolean isBehind = now() >= helpAt;

@@ -18,6 +18,7 @@ final class Mailbox {
   private final LeaderThreads threads;
   private final Runnable turn;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> pressing = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean queued = new AtomicBoolean();
   private final Lag lag = new Lag();
   private final BusyShare busy = new BusyShare(System.nanoTime());
@@ -35,7 +36,7 @@ final class Mailbox {
           around.accept(this::runTasks);
           busy.ran(began, System.nanoTime());
           queued.set(false);
-          if (!tasks.isEmpty()) {
+          if (!tasks.isEmpty() || !pressing.isEmpty()) {
             lag.arrived();
             queueTurn();
           }
@@ -44,6 +45,13 @@ final class Mailbox {
 
   void execute(Runnable task) {
     tasks.add(task);
+    lag.arrived();
+    queueTurn();
+  }
+
+  /** Runs it at the start of the next turn, however many tasks wait. */
+  void executeFirst(Runnable task) {
+    pressing.add(task);
     lag.arrived();
     queueTurn();
   }
@@ -83,11 +91,16 @@ final class Mailbox {
   private void queueTurn() {
     if (queued.compareAndSet(false, true)) {
       threads.execute(turn);
+    } else {
+      threads.remind();
     }
   }
 
   private void runTasks() {
     Runnable task;
+    while ((task = pressing.poll()) != null) {
+      task.run();
+    }
     for (int i = 0; i < TASKS_PER_TURN && (task = tasks.poll()) != null; i++) {
       task.run();
     }

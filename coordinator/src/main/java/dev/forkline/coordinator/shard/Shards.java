@@ -11,7 +11,6 @@ import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.workers.WorkerPool;
-import dev.forkline.core.codec.Codec;
 import dev.forkline.core.growth.Consignment;
 import dev.forkline.core.growth.Headway;
 import dev.forkline.core.protocol.FromWorker;
@@ -352,7 +351,8 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     if (!node.metadata().requireTopology().isInUse(log.group())) {
       node.mesh().claim(log.group(), term); // It does not serve yet, but its parent must find it.
     }
-    return new StewardShell(replica, log, term, store, node);
+    return new StewardShell(
+        replica, log, term, store, node, () -> Math.max(lagMillis, commitDelayMillis));
   }
 
   LeaderShell newTerm(Log log, ShardTerm seat, ShardStore store, LeaderCrashes crashes) {
@@ -371,8 +371,8 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   }
 
   /** An entry can tell of a new format before the metadata does, and this node may lead next. */
-  void applying(byte[] entry) {
-    node.format().reached(Codec.formatOf(entry));
+  void applying(int format) {
+    node.format().reached(format);
   }
 
   void began(ShardTerm seat) {

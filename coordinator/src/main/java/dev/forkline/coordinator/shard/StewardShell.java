@@ -23,6 +23,7 @@ import dev.forkline.store.StoreFailedException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,11 +46,19 @@ final class StewardShell implements StewardPorts {
   private final Log log;
   private final long term;
   private final NodeServices node;
+  private final LongSupplier delayMillis;
   private final Steward steward;
   private final Executor inTurn = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
   private volatile boolean over;
 
-  StewardShell(ShardReplica replica, Log log, long term, Store store, NodeServices node) {
+  StewardShell(
+      ShardReplica replica,
+      Log log,
+      long term,
+      Store store,
+      NodeServices node,
+      LongSupplier delayMillis) {
+    this.delayMillis = delayMillis;
     this.replica = replica;
     this.log = log;
     this.term = term;
@@ -107,9 +116,23 @@ final class StewardShell implements StewardPorts {
   /** The next leader would copy the same, and could fail the same way for ever. */
   private void giveUp(RuntimeException cause) {
     LOG.error("Shard {} met an error as it grew, and gives up its term", log.group(), cause);
+<<<<<<< HEAD
     String where = "shard " + log.group() + " met an error on " + node.mesh().self();
     String what = cause instanceof StoreFailedException ? " (" + cause.getMessage() + ")" : "";
     var _ = node.metadata().abandonGrowth(where + what);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    var _ =
+        node.metadata()
+            .abandonGrowth("shard " + log.group() + " met an error on " + node.mesh().self());
+=======
+    String where = "shard " + log.group() + " met an error on " + node.mesh().self();
+    var _ =
+        node.metadata()
+            .abandonGrowth(
+                cause instanceof StoreFailedException
+                    ? where + " (" + cause.getMessage() + ")"
+                    : where);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     after(PAUSE_AFTER_BUG_MILLIS, () -> log.resign(term));
   }
 
@@ -125,6 +148,11 @@ final class StewardShell implements StewardPorts {
     } else {
       delayedExecutor(millis, MILLISECONDS, this::run).execute(then);
     }
+  }
+
+  @Override
+  public boolean isPressed() {
+    return node.admission().isPressedBy(delayMillis.getAsLong());
   }
 
   @Override

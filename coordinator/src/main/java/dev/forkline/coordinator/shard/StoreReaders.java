@@ -1,6 +1,6 @@
 package dev.forkline.coordinator.shard;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.coordinator.process.Threads;
 import java.util.ArrayDeque;
@@ -9,7 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that read answers from the stores, so that no leader's turn does. Long reads have
@@ -38,22 +39,59 @@ final class StoreReaders implements AutoCloseable {
 
   /** Namespaces take turns, so a crowd of one's readers does not stand before another's. */
   private static final class ReadQueue {
-    private final ExecutorService threads;
+    private static final long ALONE_MILLIS = 3;
+
+    private final ScheduledExecutorService threads;
     private final SequencedMap<String, Deque<Runnable>> waiting = new LinkedHashMap<>();
+
+    private int serving;
+    private boolean helpIsCalled;
 
     ReadQueue(String name, int size) {
       threads = Threads.pool(name, size);
     }
 
-    void add(String namespace, Runnable read) {
-      synchronized (this) {
-        waiting.computeIfAbsent(namespace, _ -> new ArrayDeque<>(2)).add(read);
+    /** A commit frees several answers at once. One thread reads them all, while it keeps up. */
+    synchronized void add(String namespace, Runnable read) {
+      waiting.computeIfAbsent(namespace, _ -> new ArrayDeque<>(2)).add(read);
+      if (serving == 0) {
+        threads.execute(this::serve);
+        serving++;
+      } else {
+        callHelp();
       }
-      threads.execute(() -> next().run());
     }
 
-    private synchronized Runnable next() {
-      Map.Entry<String, Deque<Runnable>> first = requireNonNull(waiting.pollFirstEntry());
+    private void callHelp() {
+      if (!helpIsCalled) {
+        var _ = threads.schedule(this::help, ALONE_MILLIS, MILLISECONDS);
+        helpIsCalled = true;
+      }
+    }
+
+    private void help() {
+      synchronized (this) {
+        helpIsCalled = false;
+        if (!waiting.isEmpty()) {
+          callHelp();
+        }
+        serving++;
+      }
+      serve();
+    }
+
+    private void serve() {
+      for (Runnable read = next(); read != null; read = next()) {
+        read.run();
+      }
+    }
+
+    private synchronized @Nullable Runnable next() {
+      Map.Entry<String, Deque<Runnable>> first = waiting.pollFirstEntry();
+      if (first == null) {
+        serving--;
+        return null;
+      }
       Runnable read = first.getValue().remove();
       if (!first.getValue().isEmpty()) {
         waiting.put(first.getKey(), first.getValue());

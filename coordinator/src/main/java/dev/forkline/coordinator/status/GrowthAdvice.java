@@ -12,6 +12,9 @@ public final class GrowthAdvice {
   /** On a machine that is this busy, a leader mostly waits for a core. */
   private static final double FULL_MACHINE = 0.9;
 
+  /** With so many, one more, as from a coordinator that has died, adds only a quarter. */
+  private static final int SHARDS_EACH = 4;
+
   private GrowthAdvice() {}
 
   /** In words for an operator; null if more shards would not help. */
@@ -35,27 +38,37 @@ public final class GrowthAdvice {
                         && work.busyPercent() != null
                         && work.busyPercent() >= BUSY_PERCENT)
             .count();
-    return on(status.shards().size(), nodes.size(), busy);
+    int replicas =
+        status.shards().stream().mapToInt(shard -> shard.replicas().size()).min().orElse(0);
+    return on(status.shards().size(), replicas, nodes.size(), busy);
   }
 
   /** One busy shard among many has a hot key or a heavy workflow, which no split would share. */
-  static @Nullable String on(int shards, int coordinators, long busyShards) {
+  static @Nullable String on(int shards, int replicas, int coordinators, long busyShards) {
     if (shards == 0 || 2 * shards > NodeConfig.MAX_SHARDS) {
       return null;
     }
+    int most = Math.ceilDiv(shards, coordinators);
     String why;
     if (2 * busyShards >= shards) {
       why =
           "%d of the %d shards' leaders are busy over %d%% of the time"
               .formatted(busyShards, shards, BUSY_PERCENT);
-    } else if (coordinators > shards && coordinators > 5) { // Up to five may be there as replicas.
+    } else if (coordinators <= replicas) {
+      return null; // They are there as copies, and perhaps not for their cores.
+    } else if (coordinators > shards) {
       why =
           "%d of the %d coordinators can lead none".formatted(coordinators - shards, coordinators);
+    } else if (most * coordinators * SHARDS_EACH > shards * (SHARDS_EACH + 1)) {
+      why =
+          "some of the %d coordinators lead %d, and others only %d"
+              .formatted(coordinators, most, most - 1);
     } else {
       return null;
     }
     int times =
-        Math.clamp(Math.ceilDiv(2L * coordinators, shards), 2, NodeConfig.MAX_SHARDS / shards);
+        Math.clamp(
+            Math.ceilDiv(SHARDS_EACH * coordinators, shards), 2, NodeConfig.MAX_SHARDS / shards);
     return "More shards are due: %s. Run `forkline grow --shards %d`."
         .formatted(why, times * shards);
   }

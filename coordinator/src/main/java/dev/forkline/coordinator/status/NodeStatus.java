@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param loopLagMillis how long an event waits for a leader's thread
  * @param health null until the cluster has the format for it
  * @param dataBytes the size of its data directory, if that is known
+ * @param api the host and port of its API and console
  */
 public record NodeStatus(
     String id,
@@ -34,7 +35,8 @@ public record NodeStatus(
     List<Replica> replicas,
     List<Worker> workers,
     @Since(Formats.SECOND) HealthMonitor.@Nullable Finding health,
-    @Since(Formats.THIRD) @Nullable Long dataBytes) {
+    @Since(Formats.THIRD) @Nullable Long dataBytes,
+    @Since(Formats.FOURTH) @Nullable String api) {
 
   /**
    * A replica of a shard.

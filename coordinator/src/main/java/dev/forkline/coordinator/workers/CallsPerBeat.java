@@ -10,14 +10,28 @@ final class CallsPerBeat {
 
   private static final int MOST_GROWTH = 2;
 
+  /** Or after each lull, the usual load would spill onto cold workers. */
+  private static final double KEPT_OF_UNUSED = 0.9;
+
   /** A worker that is short of processor time shows it by this, however little it uses. */
   private static final double LATE_MILLIS = 200;
 
   private final AtomicInteger given = new AtomicInteger();
   private volatile int size = FIRST;
+  private volatile int lastGiven;
+  private long lastLateMillis;
 
   boolean hasRoom() {
     return given.get() < size;
+  }
+
+  boolean isUsed() {
+    return given.get() > 0;
+  }
+
+  /** Between the last two heartbeats. */
+  int lastGiven() {
+    return lastGiven;
   }
 
   void take() {
@@ -33,10 +47,15 @@ final class CallsPerBeat {
    */
   void renew(@Nullable Float reported, long lateMillis, long usualLateMillis) {
     int last = given.getAndSet(0);
+    lastGiven = last;
     if (reported != null) {
-      double strain = Math.max(reported, (lateMillis - 2 * usualLateMillis) / LATE_MILLIS);
+      // One late heartbeat is a collection's pause, which is over by now.
+      long late = lateMillis - 2 * usualLateMillis;
+      double strain = Math.max(reported, Math.min(late, lastLateMillis) / LATE_MILLIS);
+      lastLateMillis = late;
       int fitting = (int) (last / Math.max(strain, 1.0 / MOST_GROWTH));
-      size = strain < 1.0 / MOST_GROWTH ? Math.max(FIRST, fitting) : fitting;
+      int kept = strain < 1 ? Math.max(fitting, (int) (size * KEPT_OF_UNUSED)) : fitting;
+      size = strain < 1.0 / MOST_GROWTH ? Math.max(FIRST, kept) : kept;
     }
   }
 }

@@ -4,10 +4,12 @@ import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.ShardSet;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.Link;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One worker over one link, and what its heartbeats say. */
 final class WorkerLink {
@@ -17,6 +19,7 @@ final class WorkerLink {
   final WorkerId id;
   final LinkOrders orders;
   final CallsPerBeat callsPerBeat = new CallsPerBeat();
+  final RoundTrip roundTrip = new RoundTrip();
   private final AtomicInteger silentPulses = new AtomicInteger();
 
   /** The calls that it last reported open for all coordinators, plus those given to it since. */
@@ -28,6 +31,15 @@ final class WorkerLink {
   volatile Uplink.Heartbeat heartbeat = new Uplink.Heartbeat(0, false, 0, null);
   volatile long heartbeatAt;
   volatile boolean up;
+
+  /** Null while the worker dials every coordinator. */
+  volatile Uplink.@Nullable Ties ties;
+
+  /** Whether this node gives it new calls. A visitor only finishes what it has. */
+  volatile boolean picked;
+
+  /** Only the link's thread uses it. */
+  int heartbeats;
 
   /** Of its last heartbeat, on its own clock, so that a pause of this node does not count. */
   volatile long lateMillis;
@@ -54,5 +66,16 @@ final class WorkerLink {
 
   boolean takesCalls() {
     return up && !heartbeat.draining();
+  }
+
+  boolean isVisitor() {
+    Uplink.Ties told = ties;
+    return told != null && !told.home();
+  }
+
+  boolean isTiedTo(ShardSet wanted) {
+    Uplink.Ties told = ties;
+    return told != null
+        && wanted.shards().stream().anyMatch(it -> told.shards().meets(it, wanted.count()));
   }
 }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.SealKey;
 import dev.forkline.core.port.WorkerGroup;
@@ -26,15 +28,19 @@ import dev.forkline.transport.Link;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Picks workers for calls, carries messages both ways, and finds those that are dead or paused. */
 public final class WorkerPool implements Workers, Link.Handler {
@@ -76,11 +82,11 @@ public final class WorkerPool implements Workers, Link.Handler {
           .thenComparing(worker -> worker.id.incarnation());
 
   private final ReplyIntake intake = new ReplyIntake();
-  private final String self;
   private final List<SealKey> sealKeys;
 
   private final Listener listener;
   private final WorkerRelay workerRelay;
+  private final WorkerSubset subset;
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
   private final Map<WorkerId, WorkerLink> byId = new ConcurrentHashMap<>();
   private final UnloggedDigests unlogged = new UnloggedDigests();
@@ -92,16 +98,22 @@ public final class WorkerPool implements Workers, Link.Handler {
   private volatile @Nullable PoolReach pools;
   private volatile boolean usesKeys;
   private volatile boolean cutOff;
+<<<<<<< HEAD
   private volatile long usualLateMillis;
   private volatile long pulsedAt = ClusterClock.monotonicMillis();
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  private volatile long usualLateMillis;
+=======
+  private volatile LateBeats late = LateBeats.NONE;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
   public WorkerPool(Listener listener, Peers peers, ClusterTokens tokens) {
     sealKeys = tokens.keysFor("seals of calls").stream().map(SealKey::parse).toList();
     digestKeys = new Downlink.DigestKeys(tokens.keysFor("digests of writes"));
     this.listener = listener;
-    self = peers.self();
-    roster = new Roster(List.of(), new WorkerOrder(self, List.of()));
+    roster = new Roster(List.of(), new WorkerOrder(List.of()));
     workerRelay = new WorkerRelay(peers, this, listener);
+    subset = new WorkerSubset(peers, this, departed);
   }
 
   /** Called once, before this node leads. */
@@ -131,6 +143,23 @@ public final class WorkerPool implements Workers, Link.Handler {
     return workerRelay;
   }
 
+  public WorkerSubset subset() {
+    return subset;
+  }
+
+  @Override
+  public BooleanSupplier summon(int shard, int shards, List<WorkerId> named) {
+    return subset.summon(shard, shards, named);
+  }
+
+  Stream<WorkerLink> links() {
+    return byId.values().stream().filter(worker -> worker.up);
+  }
+
+  List<WorkerLink> picked() {
+    return roster.takingCalls().workers();
+  }
+
   boolean hears(WorkerId worker) {
     WorkerLink link = byId.get(worker);
     return link != null && link.up;
@@ -142,15 +171,15 @@ public final class WorkerPool implements Workers, Link.Handler {
     return order.workers().isEmpty() ? null : order.pick().id;
   }
 
-  /** How long work waits on the median worker: as long as its heartbeats are late. */
-  public long lateMillis() {
-    return usualLateMillis;
+  @Override
+  public @Nullable WorkerId pickForRetry() {
+    WorkerOrder order = roster.takingCalls();
+    return order.workers().isEmpty() ? null : order.pickInAnyRegion().id;
   }
 
-  private long medianLateMillis() {
-    long[] all =
-        roster.takingCalls().workers().stream().mapToLong(w -> w.lateMillis).sorted().toArray();
-    return all.length == 0 ? 0 : all[all.length / 2];
+  /** How long work waits on the workers: as long as their heartbeats are late. */
+  public long lateMillis() {
+    return late.millis();
   }
 
   @Override
@@ -161,6 +190,9 @@ public final class WorkerPool implements Workers, Link.Handler {
   @Override
   public boolean takesCalls(WorkerId worker) {
     WorkerLink link = byId.get(worker);
+    if (link == null) {
+      subset.miss(worker);
+    }
     return link != null && link.takesCalls();
   }
 
@@ -210,7 +242,7 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   @Override
   public boolean isCutOff() {
-    return cutOff;
+    return cutOff || subset.mayMissWorkers();
   }
 
   @Override
@@ -234,6 +266,7 @@ public final class WorkerPool implements Workers, Link.Handler {
       return;
     }
     if (!hears(worker)) {
+      subset.miss(worker);
       workerRelay.send(worker, message);
     }
     WorkerLink link = byId.get(worker);
@@ -272,10 +305,12 @@ public final class WorkerPool implements Workers, Link.Handler {
   }
 
   /** Tells every worker, now and when it connects, which coordinators to dial. */
-  public synchronized void advertise(long revision, List<String> addresses) {
-    var next = new Downlink.Coordinators(revision, addresses, listener.clusterId());
+  public synchronized void advertise(long revision, List<String> addresses, Topology topology) {
+    List<Downlink.Berth> berths = usesKeys ? subset.follow(topology) : null; // The fourth format.
+    var next = new Downlink.Coordinators(revision, addresses, listener.clusterId(), berths);
     if (coordinators == null
         || !coordinators.addresses().equals(addresses)
+        || !Objects.equals(coordinators.berths(), berths)
         || !Objects.equals(coordinators.cluster(), next.cluster())) {
       coordinators = next;
       byId.values().forEach(worker -> worker.send(next));
@@ -310,7 +345,10 @@ public final class WorkerPool implements Workers, Link.Handler {
         down(worker, "has fallen silent");
       }
     }
-    usualLateMillis = medianLateMillis();
+    late =
+        LateBeats.of(
+            picked().stream()
+                .map(it -> new LateBeats.Beat(it.lateMillis, it.callsPerBeat.lastGiven())));
     departed.takeToCheck().forEach(this::checkExit);
   }
 
@@ -338,6 +376,8 @@ public final class WorkerPool implements Workers, Link.Handler {
     switch (Codec.decode(message, Uplink.class)) {
       case Uplink.Report(var report) -> pass(worker.id, report);
       case Uplink.Heartbeat heartbeat -> onHeartbeat(worker, heartbeat);
+      case Uplink.Ties ties -> onTies(worker, ties);
+      case Uplink.Pong(long sentAt) -> onPong(worker, sentAt);
       case Uplink.Exited(var other) -> departed.exited(other);
       case Uplink.Fingerprint fingerprint -> {
         keepIfUnlogged(fingerprint);
@@ -397,13 +437,33 @@ public final class WorkerPool implements Workers, Link.Handler {
     worker.clockOffset = heartbeat.clockMillis() - ClusterClock.monotonicMillis();
     worker.heartbeat = heartbeat;
     worker.orders.reportDelays();
-    worker.callsPerBeat.renew(heartbeat.strain(), worker.lateMillis, usualLateMillis);
+    if (worker.link.format() >= Formats.FOURTH
+        && worker.roundTrip.isDue(worker.callsPerBeat.isUsed())) {
+      worker.send(new Downlink.Ping(worker.heartbeatAt));
+    }
+    worker.callsPerBeat.renew(heartbeat.strain(), worker.lateMillis, late.usualMillis());
     worker.load.set(heartbeat.openCalls());
     if (changed) {
       up(worker);
     }
+    subset.onHeartbeat(worker);
     if (heartbeat.draining()) {
       listener.clear(worker.id).thenAccept(worker::send);
+    }
+  }
+
+  private void onPong(WorkerLink worker, long sentAt) {
+    worker.roundTrip.took(Math.max(0, ClusterClock.monotonicMillis() - sentAt));
+    if (worker.picked && roster.takingCalls().misplaces(worker)) {
+      publishRoster();
+    }
+  }
+
+  private void onTies(WorkerLink worker, Uplink.Ties ties) {
+    boolean wasVisitor = worker.isVisitor();
+    worker.ties = ties;
+    if (worker.up && wasVisitor != worker.isVisitor()) {
+      publishRoster();
     }
   }
 
@@ -421,17 +481,25 @@ public final class WorkerPool implements Workers, Link.Handler {
       departed.lost(worker.id, worker.heartbeat.clockMillis());
       worker.up = false;
       publishRoster();
-      LOG.info("Worker {} {}", worker.id.name(), why);
+      LOG.atLevel(worker.isVisitor() ? Level.DEBUG : Level.INFO)
+          .log("Worker {} {}", worker.id.name(), why);
       listener.lost(worker.id);
     }
   }
 
-  private void publishRoster() {
-    List<WorkerLink> up = byId.values().stream().filter(w -> w.up).sorted(BY_NAME).toList();
-    roster =
-        new Roster(
-            up.stream().map(worker -> worker.id).toList(),
-            new WorkerOrder(self, up.stream().filter(WorkerLink::takesCalls).toList()));
+  private synchronized void publishRoster() {
+    List<WorkerLink> up = links().sorted(BY_NAME).toList();
+    var visiting =
+        up.stream()
+            .filter(WorkerLink::takesCalls)
+            .collect(Collectors.partitioningBy(WorkerLink::isVisitor));
+    var picked = new LinkedHashSet<>(requireNonNull(visiting.get(false)));
+    new WorkerOrder(requireNonNull(visiting.get(true)))
+        .workers().stream()
+            .limit(Math.max(0, WorkerSubset.FEWEST_WORKERS - picked.size()))
+            .forEach(picked::add);
+    up.forEach(worker -> worker.picked = picked.contains(worker));
+    roster = new Roster(up.stream().map(worker -> worker.id).toList(), new WorkerOrder(picked));
   }
 
   /** Only a process on the same machine can tell an exit from a pause or a partition. */

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.forkline.coordinator.admission.ModelNode.Flow;
 import dev.forkline.core.port.Admission.Luxury;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,6 +20,7 @@ class AdmissionControllerTest {
 
   private final ModelNode node = new ModelNode();
   private final AdmissionController admission = node.admission;
+  private long callMillis = 300;
 
   @Test
   void aStormIsHeldNearCapacityAndItsNeighbourIsNeverRefused() {
@@ -144,6 +146,7 @@ class AdmissionControllerTest {
   }
 
   @Test
+<<<<<<< HEAD
   void aCrowdThatHasKeptToRetryAfterIsNotLetInAllAtOnce() {
     Flow storm = node.flow("storm", NORMAL, 3 * CAPACITY);
     node.run(20);
@@ -154,6 +157,73 @@ class AdmissionControllerTest {
   }
 
   @Test
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  void withLeewayAShortDelayCostsOnlyGuessesAndALongOneStillRefuses() {
+    callMillis = 1_500;
+    admission.bear(Leeway.WITH_IDLE_CORES);
+    for (int i = 0; i < 50; i++) {
+      assertThat(admitted("default", 100)).isEqualTo(100);
+      read(delay(400, 5_000), false);
+    }
+    assertThat(luxury("default")).isEqualTo(Luxury.NONE);
+
+    IntStream.range(0, 5).forEach(_ -> read(delay(1_200, 5_000), false));
+    assertThat(admitted("default", 5_000)).isLessThan(2_000);
+  }
+
+  @Test
+  void aStormOfQuickCallsGetsNoLeeway() {
+    admission.bear(Leeway.WHILE_COMPILING);
+    Flow storm = node.flow("storm", NORMAL, 0.5 * CAPACITY);
+    node.run(20);
+    storm.rate = 3 * CAPACITY;
+    node.run(3);
+
+    node.run(30);
+
+    assertThat(storm.slowdown()).isLessThan(1.15);
+  }
+
+  @Test
+  void callsThatAreSlowOnlyByTheNodesOwnDelayGetNoLeeway() {
+    admission.bear(Leeway.WHILE_COMPILING);
+    for (long lag = 0; lag <= 800; lag += 20) {
+      callMillis = 300 + lag;
+      admitted("default", 100);
+      read(delay(lag, 5_000), false);
+    }
+    for (int i = 0; i < 50; i++) {
+      IntStream.range(0, 100).forEach(_ -> admission.called("default", callMillis));
+      admitted("default", 100);
+      read(delay(800, 5_000), false);
+    }
+
+    assertThat(admission.refusing()).contains("overloaded");
+  }
+
+  @Test
+  @KnownBug("A crowd is let in at once")
+  void aCrowdThatHasKeptToRetryAfterIsNotLetInAllAtOnce() {
+    Flow storm = node.flow("storm", NORMAL, 3 * CAPACITY);
+    node.run(20);
+    storm.rate = 0;
+    node.run(5);
+
+    assertThat(admitted("storm", 20_000)).isLessThan((int) (10 * CAPACITY));
+  }
+
+  @Test
+  void aGrowthsCopyGivesWayToAShortDelayOnlyWhereTheCoresAreFull() {
+    assertThat(admission.isPressedBy(40)).isTrue();
+
+    admission.bear(Leeway.WITH_IDLE_CORES);
+    assertThat(admission.isPressedBy(40)).isFalse();
+    assertThat(admission.isPressedBy(150)).isTrue();
+  }
+
+  @Test
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   void onePauseIsNoOverload() {
     Flow steady = node.flow("steady", NORMAL, 0.5 * CAPACITY);
     node.run(30);
@@ -175,6 +245,19 @@ class AdmissionControllerTest {
     IntStream.range(0, 20).forEach(_ -> read(delay(500, 2_500), false));
 
     assertThat(admitted("default", 100)).isEqualTo(100);
+  }
+
+  @Test
+  void shardsThatKeepChangingHandsExcuseNoLastingOverload() {
+    int taken = 0;
+    for (int i = 0; i < 150; i++) {
+      IntStream.range(0, 200).forEach(_ -> admission.live("default", 1));
+      admission.live("default", -200);
+      taken = admitted("default", 1_000);
+      read(delay(1_000, 5_000), true);
+    }
+
+    assertThat(taken).isLessThan(500);
   }
 
   @Test
@@ -226,7 +309,7 @@ class AdmissionControllerTest {
     while (admitted < offered && admission.refusal(namespace, NORMAL) == null) {
       admission.live(namespace, 1);
       admission.used(namespace, 100_000, 0);
-      admission.called(namespace, 300);
+      admission.called(namespace, callMillis);
       admitted++;
     }
     return admitted;

@@ -89,6 +89,8 @@ final class ModelNode {
         priority.recorded(),
         null,
         null,
+        null,
+        null,
         null);
   }
 

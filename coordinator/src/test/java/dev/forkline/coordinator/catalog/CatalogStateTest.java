@@ -161,7 +161,9 @@ class CatalogStateTest {
     make(new Change.SetGuessing(Level.CLUSTER, new Guessing(true, 0.5, false)));
     make(
         new Change.PutAlertRoutes(
-            NS, List.of(new AlertRoute(Map.of("a", "b"), "r", null, Mode.SERIAL, null, null))));
+            NS,
+            List.of(
+                new AlertRoute(Map.of("a", "b"), "r", null, Mode.SERIAL, null, null, null, null))));
     make(new Change.RememberAlerts(List.of(new WorkflowKey(NS, "w"))));
 
     assertThat(Codec.decode(Codec.encode(state), CatalogState.class)).isEqualTo(state);

@@ -13,13 +13,30 @@ class DiagnosisTest {
   @Test
   void aNodeThatIsMuchSlowerThanMostIsSickAndTheCauseIsNamed() {
     assertThat(among(vitals(300, 0, 0, false), WELL, WELL)).isEqualTo(Ailment.SLOW_DISK);
-    assertThat(among(vitals(110, 70, 0, false), WELL, WELL)).isEqualTo(Ailment.STARVED_CPU);
+    assertThat(among(vitals(110, 70, 120, false), WELL, WELL)).isEqualTo(Ailment.STARVED_CPU);
     assertThat(among(vitals(2, 0, 300, false), WELL, WELL)).isEqualTo(Ailment.BEHIND);
   }
 
   @Test
   void aNodeThatFillsItsOwnCoresIsNotStarvedButBehind() {
     assertThat(among(vitals(2, 70, 300, true), WELL, WELL)).isEqualTo(Ailment.BEHIND);
+  }
+
+  @Test
+  void aNodeWhoseWorkKeepsUpIsStarvedOnlyByALongWait() {
+    assertThat(among(vitals(7, 64, 66, false), WELL, WELL)).isNull();
+    assertThat(among(vitals(7, 190, 0, false), WELL, WELL)).isEqualTo(Ailment.STARVED_CPU);
+  }
+
+  @Test
+  void aShardIsNotPassedOnByANodeThatIsWarmingUpOrHasNoOther() {
+    var late = new Diagnosis(vitals(2, 0, 800, false), List.of(WELL, WELL));
+    var slowDisk = new Diagnosis(vitals(300, 0, 800, false), List.of(WELL, WELL));
+
+    assertThat(late.curable(false, 4, true)).isNull();
+    assertThat(late.curable(false, 1, false)).isNull();
+    assertThat(late.curable(false, 4, false)).isEqualTo(Ailment.BEHIND);
+    assertThat(slowDisk.curable(false, 1, true)).isEqualTo(Ailment.SLOW_DISK);
   }
 
   @Test

@@ -33,6 +33,17 @@ class HealthVerdictTest {
   }
 
   @Test
+  void oneWorseReadingDoesNotCostANodeThatIsBehindAllItsShards() {
+    read(Ailment.BEHIND, 2_000);
+
+    read(Ailment.STARVED_CPU, STEP_MILLIS);
+    assertThat(illness.ailment()).isEqualTo(Ailment.BEHIND);
+
+    read(Ailment.STARVED_CPU, HealthVerdict.ONSET_MILLIS);
+    assertThat(illness.ailment()).isEqualTo(Ailment.STARVED_CPU);
+  }
+
+  @Test
   void eachRelapseDoublesTheTrialUntilItIsForgotten() {
     for (long seconds : new long[] {10, 20, 40, 80, 80}) {
       assertThat(trialSeconds()).isEqualTo(seconds);

@@ -31,7 +31,7 @@ class AlikeNamesTest {
   private static Command routeBy(List<String> labels) {
     Map<String, String> match = new LinkedHashMap<>();
     labels.forEach(label -> match.put(label, "1"));
-    var route = new AlertRoute(match, "page", null, Mode.SERIAL, null, null);
+    var route = new AlertRoute(match, "page", null, Mode.SERIAL, null, null, null, null);
     return Command.of("root", 0, new Change.PutAlertRoutes("default", List.of(route)));
   }
 

@@ -3,6 +3,7 @@ package dev.forkline.coordinator.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.shard.Urgency;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class BatchTimerTest {
@@ -30,6 +31,48 @@ class BatchTimerTest {
   }
 
   @Test
+  void aShardWithAFloodOfFactsDoesNotLingerUntilABatchIsFull() {
+    long longest = 0;
+    for (long now = 0, cutAt = 0; now < 20_000; now++) {
+      if (batchTimer.dueAt(Urgency.URGENT, now) <= now) {
+        batchTimer.cut((int) (30 * (now - cutAt)), 8, 0, now);
+        longest = now < 10_000 ? 0 : Math.max(longest, now - cutAt);
+        cutAt = now;
+      }
+    }
+
+    assertThat(longest).isBetween(15L, 25L);
+  }
+
+  @Test
+  void countingWaitersSavesRoundsAndAddsNoWait() {
+    var random = new Random(1);
+    batchTimer.completed(10, 9_000);
+    int rounds = 0;
+    int waiters = 0;
+    long all = 0;
+    long waitedMillis = 0;
+    for (long now = 0, cutAt = 0; now < 200_000; now++) {
+      int arrived = random.nextInt(1_000) < 60 ? 1 : 0;
+      waiters += arrived;
+      all += arrived;
+      if (Math.max(batchTimer.dueAt(Urgency.URGENT, now), batchTimer.gathersUntil(waiters))
+          <= now) {
+        batchTimer.noteWaiters(waiters, now);
+        batchTimer.cut((int) (now - cutAt), 8, 0, now);
+        cutAt = now;
+        waiters = 0;
+        rounds++;
+      }
+      waitedMillis += waiters;
+    }
+
+    // By the clock alone it would be 1,667 rounds, and 59.5 ms.
+    assertThat(rounds).isLessThan(1_600);
+    assertThat((double) waitedMillis / (double) all).isLessThan(60.5);
+  }
+
+  @Test
   void aQuietShardLingersOnlyUnderStrain() {
     assertThat(roundsInTenSeconds(40, 0)).isEqualTo(250);
     assertThat(roundsInTenSeconds(40, 10)).isEqualTo(125);
@@ -39,13 +82,19 @@ class BatchTimerTest {
   @Test
   void aNodeWithFewLeadersMakesFewerRoundsOnlyWhileItsWorkflowsAreSlow() {
     batchTimer.completed(10, 9_000);
-    assertThat(roundsInTenSeconds(batchTimer, 2, 1, 0)).isEqualTo(125);
+    assertThat(roundsInTenSeconds(batchTimer, 2, 1, 0)).isBetween(83, 84);
 
     var mixed = new BatchTimer();
     for (int i = 0; i < 100; i++) {
       mixed.completed(10, i % 10 == 0 ? 100 : 9_000);
     }
     assertThat(roundsInTenSeconds(mixed, 2, 1, 0)).isEqualTo(500);
+  }
+
+  @Test
+  void slowWorkflowsWaitNoLongerForAShardThatIsOnlyJustBusy() {
+    batchTimer.completed(10, 9_000);
+    assertThat(roundsInTenSeconds(batchTimer, 2, 6, 0)).isGreaterThan(125);
   }
 
   private static int roundsInTenSeconds(int millisPerFact, double gapMillis) {

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class StoreReadersTest {
   @Test
@@ -28,6 +29,18 @@ class StoreReadersTest {
 
       assertThat(before.join()).isLessThanOrEqualTo(10);
       disk.release(1000);
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aReadThatWaitsForItsDiskHoldsUpNoOther() throws Exception {
+    try (var readers = new StoreReaders()) {
+      var other = new CompletableFuture<String>();
+      var slow = CompletableFuture.supplyAsync(other::join, readers.forSteps("a", 1));
+      readers.forSteps("a", 1).execute(() -> other.complete("read"));
+
+      assertThat(slow.get()).isEqualTo("read");
     }
   }
 }

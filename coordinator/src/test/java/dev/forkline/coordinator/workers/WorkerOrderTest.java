@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WorkerOrderTest {
@@ -18,7 +19,7 @@ class WorkerOrderTest {
           .mapToObj(i -> new Peer("w" + i, NodeRole.WORKER, "z", "1"))
           .map(peer -> new WorkerLink(new Trio.Wire(peer, _ -> {}), (_, _) -> {}))
           .toList();
-  private final WorkerOrder order = new WorkerOrder("c0", workers);
+  private final WorkerOrder order = new WorkerOrder(workers);
   private ToIntFunction<WorkerLink> lateness = _ -> 0;
   private int usualLateMillis;
 
@@ -40,6 +41,19 @@ class WorkerOrderTest {
     IntStream.range(0, 10).forEach(_ -> beat(4_000, _ -> 500));
 
     assertThat(beat(4_000, _ -> 500)).hasSizeBetween(8, 11);
+  }
+
+  @Test
+  void neitherAPauseNorALullWakesAFourthWorker() {
+    IntStream.range(0, 20).forEach(_ -> beat(1_200, _ -> 500));
+
+    lateness = worker -> worker.equals(order.workers().getFirst()) ? 600 : 0;
+    beat(1_200, _ -> 500);
+    lateness = _ -> 0;
+    assertThat(beat(1_200, _ -> 500)).hasSize(3);
+
+    beat(100, _ -> 500);
+    assertThat(beat(1_200, _ -> 500)).hasSize(3);
   }
 
   @Test
@@ -76,9 +90,52 @@ class WorkerOrderTest {
   }
 
   @Test
-  void coordinatorsFillDifferentWorkers() {
-    assertThat(new WorkerOrder("c1", workers).workers().subList(0, 3))
-        .doesNotContainAnyElementsOf(order.workers().subList(0, 3));
+  void anotherRegionGetsOnlyTheCallsThatThisOneHasNoRoomFor() {
+    WorkerLink near = order.workers().getLast();
+    workers.forEach(worker -> time(worker, worker.equals(near) ? 1 : 80, 0));
+    assertThat(order.misplaces(order.workers().getFirst())).isTrue();
+    var again = new WorkerOrder(workers);
+
+    assertThat(Stream.generate(again::pick).limit(CallsPerBeat.FIRST)).containsOnly(near);
+    assertThat(Stream.generate(again::pick).limit(CallsPerBeat.FIRST)).doesNotContain(near);
+  }
+
+  @Test
+  void retriesReachBothRegions() {
+    WorkerLink near = order.workers().getLast();
+    workers.forEach(worker -> time(worker, worker.equals(near) ? 1 : 80, 0));
+    var again = new WorkerOrder(workers);
+
+    assertThat(Stream.generate(again::pickInAnyRegion).limit(CallsPerBeat.FIRST).map(near::equals))
+        .contains(true, false);
+  }
+
+  @Test
+  void aQueueIsNotTakenForDistance() {
+    WorkerLink first = order.workers().getFirst();
+    time(first, 40, 30);
+
+    assertThat(order.misplaces(first)).isFalse();
+  }
+
+  @Test
+  void oneQuickAnswerShowsThatAWorkerIsNear() {
+    WorkerLink first = order.workers().getFirst();
+    time(first, 80, 0);
+    var again = new WorkerOrder(workers);
+    first.roundTrip.took(1);
+
+    assertThat(again.workers().getLast()).isEqualTo(first);
+    assertThat(again.misplaces(first)).isTrue();
+  }
+
+  private static void time(WorkerLink worker, int millis, int moreEachTime) {
+    IntStream.range(0, 6).forEach(i -> worker.roundTrip.took(millis + i * moreEachTime));
+  }
+
+  @Test
+  void coordinatorsFillTheSameWorkers() {
+    assertThat(new WorkerOrder(workers.reversed()).workers()).isEqualTo(order.workers());
   }
 
   /** {@code strength} is the calls between two heartbeats that give a worker a strain of 1. */

@@ -3,6 +3,8 @@ package dev.forkline.coordinator.workers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.peers.Trio;
+import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
@@ -19,6 +21,7 @@ import dev.forkline.transport.Peer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +60,19 @@ class WorkerRelayTest {
 
     assertThat(cutOff.reports).containsExactly(outcome);
     assertThat(orders).containsExactly(new Downlink.Order(inquiry), new Downlink.Order(receipt));
+  }
+
+  @Test
+  void aNodeOnTheSmallerSideOfASplitBlamesNoWorkerForItsSilence() {
+    List<Contact> seven =
+        Stream.of("a", "b", "c", "d", "e", "f", "g")
+            .map(id -> new Contact(id, "z", id + ":1", id + ":2"))
+            .toList();
+    assertThat(b.isCutOff()).isFalse();
+    b.useKeys();
+    b.advertise(1, List.of(), Topology.found("test", 1, 3, seven));
+    b.subset().check();
+    assertThat(b.isCutOff()).isTrue();
   }
 
   private void send(ToWorker order) {

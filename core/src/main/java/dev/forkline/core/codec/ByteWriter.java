@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** Builds one encoding. A long value is only noted, and is copied once, into the result. */
 public final class ByteWriter {
@@ -102,8 +103,9 @@ public final class ByteWriter {
     }
   }
 
-  byte[] finish() {
-    var all = new byte[Math.addExact(size, insertedBytes)];
+  Slice finish(IntFunction<byte[]> room) {
+    int length = Math.addExact(size, insertedBytes);
+    byte[] all = room.apply(length);
     int from = 0;
     int to = 0;
     for (Insert insert : inserts) {
@@ -114,7 +116,7 @@ public final class ByteWriter {
       to += insert.length();
     }
     System.arraycopy(buffer, from, all, to, size - from);
-    return all;
+    return new Slice(all, 0, length);
   }
 
   private void reserve(int bytes) {

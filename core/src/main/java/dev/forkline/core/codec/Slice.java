@@ -27,6 +27,19 @@ public final class Slice {
     return new Slice(whole, 0, whole.length);
   }
 
+  public static Slice remainingIn(ByteBuffer buffer) {
+    return new Slice(buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.remaining());
+  }
+
+  /** Without its first so many bytes. */
+  public Slice from(int skipped) {
+    return new Slice(array, offset + skipped, length - skipped);
+  }
+
+  public byte first() {
+    return array[offset + Objects.checkIndex(0, length)];
+  }
+
   public byte[] array() {
     return array;
   }

@@ -3,6 +3,8 @@ package dev.forkline.core.growth;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.LockBid;
+import dev.forkline.core.state.LockTicket;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
@@ -26,15 +28,21 @@ final class Changes {
 
   record OfKey(KeyId id) implements Changed {}
 
+  /** The ticket is null once it has gone. */
+  record OfTicket(LockBid bid, @Nullable LockTicket ticket) implements Changed {}
+
   record OfFiring(WorkflowKey alert) implements Changed {}
 
   private Map<Object, Changed> bySubject = new LinkedHashMap<>();
+  private long endings;
 
   synchronized void note(Batch batch) {
     for (Fact fact : batch.facts()) {
       switch (fact) { // No default: whatever else a store comes to hold must be copied too.
-        case Fact.Advanced last when last.progress().status().isEnded() ->
-            bySubject.remove(new OfProgress(last.key())); // It is now among the endings.
+        case Fact.Advanced last when last.progress().status().isEnded() -> {
+          bySubject.remove(new OfProgress(last.key())); // It is now among the endings.
+          endings++;
+        }
         case Fact.Advanced last -> add(new OfProgress(last.key()));
         case Fact.PostscriptsAdded more -> add(new OfPostscripts(more.key()));
         case Fact.WriteChanged(var write) -> put(write.order().id(), write.state());
@@ -42,6 +50,9 @@ final class Changes {
         case Fact.WriteForgotten(var id) -> put(id, null);
         case Fact.KeyChanged(var key) -> add(new OfKey(key.id()));
         case Fact.KeyFreed(var id) -> add(new OfKey(id));
+        case Fact.LockChanged(var ticket) ->
+            bySubject.put(ticket.bid(), new OfTicket(ticket.bid(), ticket));
+        case Fact.LockLeft(var bid) -> bySubject.put(bid, new OfTicket(bid, null));
         case Fact.FiringChanged(var firing) -> add(new OfFiring(firing.alert()));
         // These come with a workflow's progress.
         case Fact.ProgramLogged _,
@@ -76,12 +87,19 @@ final class Changes {
   }
 
   /** Adds what was open as the copy began. What has been noted since is no older. */
-  synchronized void include(List<Write> writes, List<SharedKey> keys, List<WorkflowKey> live) {
+  synchronized void include(
+      List<Write> writes, List<SharedKey> keys, List<LockTicket> tickets, List<WorkflowKey> live) {
     for (Write write : writes) {
       bySubject.putIfAbsent(write.order().id(), new OfWrite(write.order().id(), write.state()));
     }
     keys.forEach(key -> add(new OfKey(key.id())));
+    tickets.forEach(it -> bySubject.putIfAbsent(it.bid(), new OfTicket(it.bid(), it)));
     live.forEach(key -> add(new OfProgress(key)));
+  }
+
+  /** Since the copy began. */
+  synchronized long endings() {
+    return endings;
   }
 
   synchronized int size() {

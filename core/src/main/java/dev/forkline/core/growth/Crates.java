@@ -6,10 +6,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The facts for each child's next consignment. Together they are about one size. */
+/** The facts for each child's next consignment. They all leave once any is full. */
 final class Crates {
   /** What a fact is taken to need beside its values. */
   static final int FACT_BYTES = 300;
+
+  /**
+   * What all may hold together, in full crates. A copy waits for its slowest child each time, so
+   * with many children it must send more, or workflows end faster than they are copied.
+   */
+  private static final int MAX_FULL_CRATES = 4;
 
   final List<Integer> children;
 
@@ -18,6 +24,8 @@ final class Crates {
 
   private final long maxBytes;
   private Map<Integer, List<Fact>> facts = new TreeMap<>();
+  private final Map<Integer, Long> bytesByChild = new TreeMap<>();
+  private long fullest;
   private long bytes;
 
   Crates(List<Integer> children, int shards, long maxBytes) {
@@ -34,7 +42,9 @@ final class Crates {
   void add(int shard, Fact fact, long valueBytes) {
     if (isChild(shard)) {
       facts.computeIfAbsent(shard, _ -> new ArrayList<>()).add(fact);
-      bytes += FACT_BYTES + valueBytes;
+      long size = FACT_BYTES + valueBytes;
+      fullest = Math.max(fullest, bytesByChild.merge(shard, size, Long::sum));
+      bytes += size;
     }
   }
 
@@ -43,12 +53,14 @@ final class Crates {
   }
 
   long room() {
-    return maxBytes - bytes;
+    return Math.min(maxBytes - fullest, MAX_FULL_CRATES * maxBytes - bytes);
   }
 
   Map<Integer, List<Fact>> take() {
     Map<Integer, List<Fact>> taken = facts;
     facts = new TreeMap<>();
+    bytesByChild.clear();
+    fullest = 0;
     bytes = 0;
     return taken;
   }

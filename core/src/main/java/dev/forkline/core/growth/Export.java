@@ -5,6 +5,8 @@ import dev.forkline.core.state.EndedWorkflow;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.LockBid;
+import dev.forkline.core.state.LockTicket;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkflowKey;
@@ -42,6 +44,7 @@ final class Export {
 
   private int page;
   private long nextEnding;
+  private long endingsPassed;
   private @Nullable KeyId lastKey;
   private @Nullable WorkflowKey lastAlert;
   private boolean moreEndings = true;
@@ -60,6 +63,11 @@ final class Export {
     return workflows.count();
   }
 
+  /** Whether it has gone twice as fast as workflows end, and so is sure to catch up. */
+  boolean isGaining() {
+    return endingsPassed >= 2 * changes.endings();
+  }
+
   boolean isRoundOver() {
     return round.isEmpty();
   }
@@ -71,7 +79,7 @@ final class Export {
 
   void beginRound(boolean sealed) {
     if (page == 0) {
-      changes.include(store.writes(), store.openKeys(), store.live());
+      changes.include(store.writes(), store.openKeys(), store.lockTickets(), store.live());
     }
     page = sealed ? MAX_PAGE : Math.clamp(2L * page, FIRST_PAGE, MAX_PAGE);
     // Writes come before endings, or a child could drop a history that a doubt still needs.
@@ -108,6 +116,7 @@ final class Export {
       case Changes.OfPostscripts(var key) -> once(() -> workflows.addPostscripts(key));
       case Changes.OfWrite(var id, var state) -> once(() -> addWrite(id, state));
       case Changes.OfKey(var id) -> once(() -> addKey(id, store.key(id)));
+      case Changes.OfTicket(var bid, var ticket) -> once(() -> addTicket(bid, ticket));
       case Changes.OfFiring(var alert) -> once(() -> addFiring(store.firing(alert)));
     }
   }
@@ -118,8 +127,14 @@ final class Export {
     moreEndings = endings.size() == page;
     for (EndedWorkflow ended : endings) {
       nextEnding = ended.number() + 1;
-      round.add(() -> workflows.addEnded(ended));
+      round.add(() -> addEnded(ended));
     }
+  }
+
+  private boolean addEnded(EndedWorkflow ended) {
+    boolean whole = workflows.addEnded(ended);
+    endingsPassed += whole ? 1 : 0;
+    return whole;
   }
 
   private void planKeys() {
@@ -164,6 +179,13 @@ final class Export {
     } else {
       crates.addToAll(new Fact.KeyChanged(key), bytes);
     }
+  }
+
+  private void addTicket(LockBid bid, @Nullable LockTicket ticket) {
+    crates.add(
+        bid.lock().shard(crates.shards),
+        ticket == null ? new Fact.LockLeft(bid) : new Fact.LockChanged(ticket),
+        bid.key().length());
   }
 
   private void addFiring(@Nullable Firing firing) {

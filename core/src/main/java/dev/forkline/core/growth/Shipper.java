@@ -24,6 +24,9 @@ final class Shipper {
   /** Between the rounds of a copy that has caught up. */
   private static final long REST_MILLIS = 100;
 
+  /** Between consignments of old history, while workflows need the node. */
+  private static final long YIELD_MILLIS = 500;
+
   /** A copy that is this far behind is not going to end, and must not fill the heap. */
   private static final int MAX_CHANGES = 500_000;
 
@@ -146,7 +149,16 @@ final class Shipper {
     }
     stopped = caughtUp && isLastRound;
     report(stopped);
-    node.after(caughtUp && !sealed ? REST_MILLIS : 0, this::ship);
+    node.after(restMillis(), this::ship);
+  }
+
+  private long restMillis() {
+    if (sealed) {
+      return 0;
+    } else if (export.hasCaughtUp()) {
+      return export.isRoundOver() ? REST_MILLIS : 0;
+    }
+    return node.isPressed() && export.isGaining() ? YIELD_MILLIS : 0;
   }
 
   private boolean isRoundShort() {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Descent;
 import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.LockTicket;
 import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Store;
@@ -173,6 +174,10 @@ public final class Steward {
         .map(SharedKey::id)
         .filter(id -> id.shard(own.shards()) != shard)
         .forEach(id -> facts.add(new Fact.KeyFreed(id)));
+    store.lockTickets().stream()
+        .map(LockTicket::bid)
+        .filter(bid -> !own.owns(bid.lock()))
+        .forEach(bid -> facts.add(new Fact.LockLeft(bid)));
     store.live().stream()
         .filter(key -> !own.owns(key))
         .forEach(key -> facts.add(new Fact.WorkflowLeft(key)));

@@ -14,6 +14,9 @@ public interface StewardPorts {
 
   void after(long millis, Runnable then);
 
+  /** Whether the node's leaders are being kept waiting. */
+  boolean isPressed();
+
   /** Starts this term's one {@code Leader}. */
   void serve(int shards, @Nullable Descent descent);
 

@@ -5,6 +5,7 @@ import static dev.forkline.core.Invariants.invariant;
 import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.state.EndedWorkflow;
 import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.KeptSignal;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Progress;
@@ -111,7 +112,7 @@ final class WorkflowExport {
     try {
       Fit fit = part.fill(progress);
       if (fit != Fit.GONE) {
-        part.pack(fit == Fit.WHOLE && progress.status().isEnded());
+        part.pack(progress.status().isEnded(), fit == Fit.WHOLE);
       }
       return fit;
     } catch (StoredValues.GoneException e) {
@@ -180,7 +181,9 @@ final class WorkflowExport {
             case Phase.Doubting(_, var doubt, _) -> doubt.args().size();
             default -> 0;
           };
-      add(new Fact.Advanced(key, submission.runbook(), submission.startedAt(), shown), result);
+      add(
+          new Fact.Advanced(key, submission.runbook(), submission.startedAt(), shown),
+          result + shown.allSignals().stream().mapToLong(KeptSignal::bytes).sum());
       return whole ? Fit.WHOLE : Fit.PART;
     }
 
@@ -231,10 +234,31 @@ final class WorkflowExport {
       bytes += valueBytes;
     }
 
-    void pack(boolean ends) {
+    void pack(boolean ended, boolean whole) {
       int child = childOf(key);
+<<<<<<< HEAD
       if (starts) {
         programs.addFor(submission, child);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      if (starts && programs.add(new SentProgram(child, submission.program()))) {
+        Program program = store.program(submission.program());
+        if (program != null) {
+          long tools = program.tools().values().stream().mapToLong(Json::size).sum();
+          var kept = new Fact.ProgramKept(program, submission.startedAt());
+          crates.add(child, kept, program.runbook().size() + tools);
+        }
+=======
+      var needed = new SentProgram(child, submission.program());
+      if (starts && !programs.contains(needed)) {
+        Program program = store.program(submission.program());
+        invariant(program != null || ended, "a live workflow has its program", key);
+        if (program != null) {
+          programs.add(needed);
+          long tools = program.tools().values().stream().mapToLong(Json::size).sum();
+          var kept = new Fact.ProgramKept(program, submission.startedAt());
+          crates.add(child, kept, program.runbook().size() + tools);
+        }
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       }
       for (int i = 0; i < facts.size(); i++) {
         crates.add(child, facts.get(i), i == 0 ? bytes : 0);
@@ -243,7 +267,7 @@ final class WorkflowExport {
         count++;
         addPostscripts(key);
       }
-      if (ends) {
+      if (ended && whole) {
         sent.remove(key);
       } else {
         sent.put(key, new Sent(submission.nonce(), steps, items));

@@ -18,6 +18,9 @@ public interface CallGate {
   /** Asks for a guessed or hedged call. It is granted now, or not at all. */
   @Nullable Permit speculative(Target target, Bid bid, long now);
 
+  /** A call was needed whose hint this tool gives. That pays for hints, of which none is needed. */
+  default void creditHint(Target target, long now) {}
+
   /** Whether the last guess was refused only because idle nodes hold the room, for a moment. */
   default boolean expectsRoom(Target target) {
     return false;

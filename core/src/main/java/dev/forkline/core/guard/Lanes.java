@@ -193,6 +193,9 @@ final class Lanes {
   }
 
   Backlog ahead(String namespace, Priority priority) {
+    if (queued() == 0) {
+      return Backlog.NONE;
+    }
     return lanes.values().stream()
         .map(lane -> lane.waiting.ahead(namespace, priority))
         .reduce(Backlog.NONE, Backlog::plus);

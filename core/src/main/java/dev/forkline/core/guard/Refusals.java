@@ -49,18 +49,33 @@ final class Refusals {
 
   private static final long MEMORY_MILLIS = 3_000;
 
+  // So many 429s with no answer between them stop guesses for a moment.
+  private static final int RUN = 2;
+  private static final long STAND_BACK_MILLIS = 2_000;
+
   private final FadingSum throttled = new FadingSum(MEMORY_MILLIS);
   private final FadingSum answered = new FadingSum(MEMORY_MILLIS);
   private final FadingSum answeredMillis = new FadingSum(MEMORY_MILLIS);
+<<<<<<< HEAD
 
   /** Without calls past the limit, whose 429s are not counted either. */
   private final FadingSum answeredWithin = new FadingSum(MEMORY_MILLIS);
 
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  private long noGuessUntil = Long.MIN_VALUE;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private double limit;
   private long throttledAt;
+<<<<<<< HEAD
   private long lookedAt;
   private int turn;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  private int inARow;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
+<<<<<<< HEAD
   /** When a call whose turn had come by priority and age last succeeded. */
   private long movedAt;
 
@@ -69,6 +84,12 @@ final class Refusals {
 
   void answered(CallPermit pass, long tookMillis, long now) {
     movedAt = pass.way == Way.IN_ORDER ? now : movedAt;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  void answered(long tookMillis, long now) {
+=======
+  void answered(long tookMillis, long now) {
+    inARow = 0;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     answered.add(1, now);
     answeredWithin.add(pass.way == Way.PAST_THE_LIMIT ? 0 : 1, now);
     answeredMillis.add((double) tookMillis, now);
@@ -87,6 +108,12 @@ final class Refusals {
       limit = open + 1;
     }
     throttledAt = now;
+    noGuessUntil = ++inARow >= RUN ? now + STAND_BACK_MILLIS : noGuessUntil;
+  }
+
+  /** Each refused guess makes room for the next, until the server's ledger has heard of them. */
+  boolean stopGuesses(long now) {
+    return now < noGuessUntil;
   }
 
   /** The share must be beyond chance, or a cold start would choke a tool that refuses at random. */

@@ -73,7 +73,7 @@ public record AnswerPlan(
         ? new Reply.Expired(progress.status())
         : new Reply.Found(
             submission.withInput(input),
-            shown,
+            shown.signals() == null ? shown : shown.withSignals(null),
             steps,
             created,
             remarks.after(store.postscripts(key)));

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.KeptSignal;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
@@ -13,6 +15,7 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +30,14 @@ public final class BatchPacker {
   private static final int ITEMS_PER_VALUE = 256;
 
   private final int inlineBytes;
-  private final int format;
+  private final Function<StepRecord, Slice> encoder;
   private final List<Fact> facts = new ArrayList<>();
 
   /** They follow the records, since a store takes values only of a workflow that has started. */
   private final List<Fact> values = new ArrayList<>();
 
-  private BatchPacker(int inlineBytes, int format) {
-    this.format = format;
+  private BatchPacker(int inlineBytes, Function<StepRecord, Slice> encoder) {
+    this.encoder = encoder;
     this.inlineBytes = inlineBytes;
   }
 
@@ -44,7 +47,11 @@ public final class BatchPacker {
 
   /** For a cluster that has reached this format. */
   public static Batch pack(Batch batch, int inlineBytes, int format) {
-    var packer = new BatchPacker(inlineBytes, format);
+    return pack(batch, inlineBytes, step -> Slice.of(Codec.encode(step, format)));
+  }
+
+  public static Batch pack(Batch batch, int inlineBytes, Function<StepRecord, Slice> encoder) {
+    var packer = new BatchPacker(inlineBytes, encoder);
     for (Fact fact : batch.facts()) {
       packer.facts.add(packer.pack(fact));
       packer.facts.addAll(packer.values);
@@ -63,12 +70,16 @@ public final class BatchPacker {
       case Fact.StepCommitted(var key, int index, var step) -> {
         Json args = put(key, ValueId.args(index), step.args(), inlineBytes);
         Json output = put(key, ValueId.output(index), step.output(), inlineBytes);
-        yield new Fact.StepEncoded(key, index, Codec.encode(step.withValues(args, output), format));
+        yield new Fact.StepEncoded(key, index, encoder.apply(step.withValues(args, output)));
       }
       case Fact.ItemsChanged(var key, int step, int kept, var added) ->
           new Fact.ItemsChanged(key, step, kept, items(key, step, kept, added));
       case Fact.Advanced(var key, var runbook, long startedAt, var progress) ->
-          new Fact.Advanced(key, runbook, startedAt, progress.withPhase(phase(key, progress)));
+          new Fact.Advanced(
+              key,
+              runbook,
+              startedAt,
+              progress.withPhase(phase(key, progress)).withSignalBodies(it -> body(key, it)));
       default -> fact;
     };
   }
@@ -84,6 +95,11 @@ public final class BatchPacker {
               put(key, new ValueId(ValueId.Kind.ITEM_OUTPUT, step, at), item.output(), limit)));
     }
     return packed;
+  }
+
+  private @Nullable Json body(WorkflowKey key, KeptSignal signal) {
+    var id = new ValueId(ValueId.Kind.SIGNAL, signal.index(), 0);
+    return put(key, id, signal.body(), inlineBytes / ITEMS_PER_VALUE);
   }
 
   private Phase phase(WorkflowKey key, Progress progress) {

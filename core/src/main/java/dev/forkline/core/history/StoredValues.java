@@ -88,7 +88,10 @@ public record StoredValues(Store store, WorkflowKey key, long startedAt) {
               new Phase.Doubting(step, doubt.withArgs(load(doubt.args())), ofGroup);
           default -> progress.phase();
         };
-    return progress.withPhase(phase).withItems(load(progress.items()));
+    return progress
+        .withPhase(phase)
+        .withItems(load(progress.items()))
+        .withSignalBodies(it -> loadIfAny(it.body()));
   }
 
   /** The workflow's input. */
@@ -99,6 +102,11 @@ public record StoredValues(Store store, WorkflowKey key, long startedAt) {
   /** The output of a committed step that has one. */
   public Json output(int step) {
     return load(requireNonNull(present(step(step)).output()));
+  }
+
+  /** A committed step, which may hold stand-ins. */
+  public StepRecord entry(int step) {
+    return present(step(step));
   }
 
   private <T> T present(@Nullable T record) {
@@ -133,7 +141,7 @@ public record StoredValues(Store store, WorkflowKey key, long startedAt) {
               last -> last.phase() instanceof Phase.Ended end ? end.output() : null);
       case ARGS -> part(step(id.step()), StepRecord::args);
       case OUTPUT -> part(step(id.step()), StepRecord::output);
-      case DOUBT, ITEM_ARGS, ITEM_OUTPUT -> null;
+      case DOUBT, ITEM_ARGS, ITEM_OUTPUT, SIGNAL -> null;
     };
   }
 

@@ -21,7 +21,9 @@ public record ValueId(Kind kind, int step, int item) {
     DOUBT,
     /** Of a finished write of a {@code for_each} step. */
     ITEM_ARGS,
-    ITEM_OUTPUT
+    ITEM_OUTPUT,
+    /** One that waits for its step. */
+    SIGNAL
   }
 
   static ValueId args(int step) {

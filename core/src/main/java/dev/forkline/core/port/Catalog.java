@@ -23,12 +23,27 @@ public interface Catalog {
   /** The current version of a runbook, with its tools. */
   @Nullable Program program(String namespace, String runbook);
 
+<<<<<<< HEAD
   /** A runbook's program with this digest, for a store that has lost it; null if none is known. */
   default @Nullable Program findProgram(String namespace, String runbook, String digest) {
     Program current = program(namespace, runbook);
     return current != null && current.digest().equals(digest) ? current : null;
   }
 
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  /** The same with its number, both as of one moment. By default it is the first. */
+  default RunbookVersion.@Nullable Fit latestVersion(String namespace, String runbook) {
+    Program program = program(namespace, runbook);
+    return program == null ? null : new RunbookVersion.Fit(1, program);
+  }
+
+  /** A version other than the latest. By default none is kept. */
+  default RunbookVersion olderVersion(String namespace, String runbook, int number) {
+    return new RunbookVersion.Unfit("is not kept.");
+  }
+
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   /** The current definition of a tool. */
   @Nullable Tool tool(String namespace, String name);
 

@@ -9,6 +9,11 @@ public interface WorkerGroup {
   /** A worker that is up and not draining, for one call; null if there is none. */
   @Nullable WorkerId pick();
 
+  /** The same for a later attempt, since the favoured workers may have no way to the tool. */
+  default @Nullable WorkerId pickForRetry() {
+    return pick();
+  }
+
   /** Those that are up, draining or not, in a repeatable order. */
   List<WorkerId> all();
 

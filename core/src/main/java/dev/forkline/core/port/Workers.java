@@ -7,6 +7,7 @@ import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Tool;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's own workers that this node has links to, and the way to those of pools. */
@@ -22,6 +23,14 @@ public interface Workers extends WorkerGroup {
   default WorkerGroup groupOf(WorkerId worker) {
     PoolId pool = worker.pool();
     return pool == null ? this : pool(pool);
+  }
+
+  /**
+   * Sends for the workers that are linked only to other nodes, if they may have a call of this new
+   * leader's shard or are {@code named}. The answer tells when there are no more to wait for.
+   */
+  default BooleanSupplier summon(int shard, int shards, List<WorkerId> named) {
+    return () -> true;
   }
 
   /** False for a worker whose pool has been deleted, or may have been for all this node knows. */

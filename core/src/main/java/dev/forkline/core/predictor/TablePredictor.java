@@ -1,6 +1,7 @@
 package dev.forkline.core.predictor;
 
 import dev.forkline.core.codec.Codec;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TablePredictor implements Predictor {
   public static final long DEFAULT_MAX_BYTES = 48 << 20;
+
+  private static final long MOST_BYTES = 1 << 30;
+  private static final int PARTS_OF_HEAP = 16;
 
   private record Saved(Topic topic, TopicTables tables) {}
 
@@ -39,6 +43,11 @@ public final class TablePredictor implements Predictor {
 
   public TablePredictor(long maxBytes) {
     this.maxBytes = maxBytes;
+  }
+
+  /** A busy namespace takes some 10 MiB, so a node that has the heap makes room for many. */
+  public static TablePredictor forHeap(long heapBytes) {
+    return new TablePredictor(Math.clamp(heapBytes / PARTS_OF_HEAP, DEFAULT_MAX_BYTES, MOST_BYTES));
   }
 
   @Override
@@ -106,7 +115,7 @@ public final class TablePredictor implements Predictor {
   private void makeRoom() {
     if (bytes.get() > maxBytes) {
       // Choosing victims looks at every topic, so free enough for many more lessons.
-      shrinkTo(maxBytes - maxBytes / 16);
+      shrinkTo(maxBytes - Math.min(maxBytes, DEFAULT_MAX_BYTES) / 16);
     }
   }
 
@@ -138,9 +147,28 @@ public final class TablePredictor implements Predictor {
     return bytes.get();
   }
 
+  /**
+   * It must fit one message to a node of any size. The largest topics are left out first, since
+   * they are the busiest, and so the soonest learned again.
+   */
   @Override
   public List<byte[]> save() {
-    return slots.values().stream().map(TablePredictor::encode).toList();
+    record Sized(Slot slot, long bytes) {}
+
+    List<Sized> smallestFirst =
+        slots.values().stream()
+            .map(slot -> new Sized(slot, slot.countedBytes))
+            .sorted(Comparator.comparingLong(Sized::bytes))
+            .toList();
+    var pieces = new ArrayList<byte[]>();
+    long room = DEFAULT_MAX_BYTES;
+    for (Sized topic : smallestFirst) {
+      room -= topic.bytes();
+      if (room >= 0) {
+        pieces.add(encode(topic.slot()));
+      }
+    }
+    return pieces;
   }
 
   @Override

@@ -26,6 +26,22 @@ public sealed interface FromWorker {
     };
   }
 
+  /** As a coordinator of the third format can read it. */
+  default FromWorker inThirdFormat() {
+    return switch (this) {
+      case ReadEnded(var call, var outcome, long took) ->
+          new ReadEnded(call, outcome.inThirdFormat(), took);
+      case ReadDropped(var call, var outcome, long took) ->
+          new ReadDropped(call, outcome.inThirdFormat(), took);
+      case WriteEnded(var call, var write, var outcome, long took, var age) ->
+          new WriteEnded(call, write, outcome.inThirdFormat(), took, age);
+      case Holding(int shard, long term, var reads, var open, var terms) ->
+          new Holding(
+              shard, term, reads.stream().map(HeldRead::inThirdFormat).toList(), open, terms);
+      case ReadOverdue _, ReadsDelayed _, WriteOpen _ -> this;
+    };
+  }
+
   /** A read has ended. */
   record ReadEnded(CallId call, Outcome outcome, long tookMillis) implements FromWorker {
     /** What is left to say of it once it is forgotten. */
@@ -167,5 +183,10 @@ public sealed interface FromWorker {
       boolean speculative,
       long ageMillis,
       @Nullable Outcome outcome,
-      long tookMillis) {}
+      long tookMillis) {
+    private HeldRead inThirdFormat() {
+      Outcome older = outcome == null ? null : outcome.inThirdFormat();
+      return new HeldRead(call, version, speculative, ageMillis, older, tookMillis);
+    }
+  }
 }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface KeyMessage {
   /** The size of the JSON values in it. */
   default long valueBytes() {
+    if (this instanceof OfFind(FindMessage.TryFind question)) {
+      return question.output().size();
+    }
     SharedKey.Receipt receipt =
         switch (this) {
           case Settled settled -> settled.receipt();
@@ -57,6 +60,7 @@ public sealed interface KeyMessage {
    * @param restoredAt set if its turn came before that restore. For a write of the old cluster, it
    *     has waited since then
    * @param spelling set if the same write may have been made under another text
+   * @param included the included runbooks that its step is in, if any
    */
   record Claim(
       KeyId key,
@@ -67,7 +71,8 @@ public sealed interface KeyMessage {
       @Since(Formats.THIRD) @Nullable Boolean former,
       @Since(Formats.THIRD) @Nullable WriteId doubted,
       @Since(Formats.THIRD) @Nullable Long restoredAt,
-      @Since(Formats.FOURTH) @Nullable Spelling spelling)
+      @Since(Formats.FOURTH) @Nullable Spelling spelling,
+      @Since(Formats.FOURTH) @Nullable List<String> included)
       implements KeyMessage {
     /**
      * That of a held step, which wants only a receipt of the cluster of a backup. It needs format
@@ -95,11 +100,12 @@ public sealed interface KeyMessage {
 
     public Claim unspelt() {
       return new Claim(
-          key, claimant, windowMillis, runbook, since, former, doubted, restoredAt, null);
+          key, claimant, windowMillis, runbook, since, former, doubted, restoredAt, null, included);
     }
 
     private Claim with(@Nullable Long began, @Nullable WriteId holder, @Nullable Long at) {
-      return new Claim(key, claimant, windowMillis, runbook, began, former, holder, at, spelling);
+      return new Claim(
+          key, claimant, windowMillis, runbook, began, former, holder, at, spelling, included);
     }
   }
 
@@ -169,4 +175,12 @@ public sealed interface KeyMessage {
   /** To every shard: none has such a key, or will. */
   @Since(Formats.FOURTH)
   record NoOlderKeys() implements KeyMessage {}
+
+  /** It goes with the keys' messages, so that a backup's shards agree on locks too. */
+  @Since(Formats.FOURTH)
+  record OfLock(LockMessage message) implements KeyMessage {}
+
+  /** About an output that a check has found. */
+  @Since(Formats.FOURTH)
+  record OfFind(FindMessage message) implements KeyMessage {}
 }

@@ -1,5 +1,8 @@
 package dev.forkline.core.protocol;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.OlderTexts;
 import dev.forkline.runbook.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +31,31 @@ public sealed interface Outcome {
     return 0;
   }
 
-  /** A 2xx reply. {@code error} is set for a write whose reply could not be used. */
-  record Succeeded(Json output, @Nullable String error) implements Outcome {}
+  default Outcome inThirdFormat() {
+    return switch (this) {
+      case Rejected(var reason, boolean conflict, _) -> new Rejected(reason, conflict, null);
+      case Succeeded(var output, var error, _) -> new Succeeded(output, error);
+      default -> this;
+    };
+  }
+
+  /**
+   * A 2xx reply.
+   *
+   * @param error set for a write whose reply could not be used
+   * @param cacheable set for a read whose reply a cache may have kept
+   */
+  record Succeeded(
+      Json output, @Nullable String error, @Since(Formats.FOURTH) @Nullable Boolean cacheable)
+      implements Outcome {
+    public Succeeded(Json output, @Nullable String error) {
+      this(output, error, null);
+    }
+
+    public static Succeeded with(Json output, boolean cacheable) {
+      return new Succeeded(output, null, cacheable ? true : null);
+    }
+  }
 
   /**
    * Nothing happened, and a retry may work: no connection, a 429, or a {@code not_applied} status.
@@ -38,8 +64,43 @@ public sealed interface Outcome {
    */
   record NotApplied(String reason, long retryAfterMillis, boolean throttled) implements Outcome {}
 
-  /** Nothing happened, and a retry would not help. {@code conflict} marks a 409. */
-  record Rejected(String reason, boolean conflict) implements Outcome {}
+  /**
+   * Nothing happened, and a retry would not help.
+   *
+   * @param conflict marks a 409
+   * @param grounds null only from a link of the third format
+   */
+  record Rejected(String reason, boolean conflict, @Since(Formats.FOURTH) @Nullable Grounds grounds)
+      implements Outcome {
+    @Since(Formats.FOURTH)
+    public enum Grounds {
+      MISSING,
+      UNPROCESSABLE,
+      OTHER
+    }
+
+    public Rejected(String reason, boolean conflict) {
+      this(reason, conflict, Grounds.OTHER);
+    }
+
+    public static Rejected byStatus(int status, String reason) {
+      Grounds grounds =
+          switch (status) {
+            case 404, 410 -> Grounds.MISSING;
+            case 422 -> Grounds.UNPROCESSABLE;
+            default -> Grounds.OTHER;
+          };
+      return new Rejected(reason, status == 409, grounds);
+    }
+
+    /** These are the statuses by which a tool says that it knows a key for another request. */
+    public boolean maySayKeyReused() {
+      return conflict
+          || (grounds != null
+              ? grounds == Grounds.UNPROCESSABLE
+              : OlderTexts.sayUnprocessable(reason));
+    }
+  }
 
   /** A time-out, a broken connection, a 408 or a 5xx. */
   record Unknown(String reason, long retryAfterMillis) implements Outcome {}

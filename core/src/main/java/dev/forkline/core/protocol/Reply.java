@@ -92,8 +92,20 @@ public sealed interface Reply {
   @Since(Formats.FOURTH)
   record LeftWrite(String tool, NextStep.Sending sending) {}
 
-  /** Why the step after the committed ones is being tried again. Its arguments are real. */
-  record Retrying(String step, int attempts, String reason) {}
+  /**
+   * Why the step after the committed ones is being tried again. Its arguments are real.
+   *
+   * @param checkingWith set if the write is not sent again, but this read tool looks for it
+   */
+  record Retrying(
+      String step,
+      int attempts,
+      String reason,
+      @Since(Formats.FOURTH) @Nullable String checkingWith) {
+    public Retrying(String step, int attempts, String reason) {
+      this(step, attempts, reason, null);
+    }
+  }
 
   /** The workflow has ended and its history has been dropped, but its id is still taken. */
   record Expired(Status status) implements Reply {}
@@ -123,11 +135,25 @@ public sealed interface Reply {
    */
   record Elsewhere(Request next, @Nullable Request then) implements Reply {}
 
+  /**
+   * The answer to a {@link Request.ReadLock}.
+   *
+   * @param next the first of those that wait
+   */
+  @Since(Formats.FOURTH)
+  record Lineup(@Nullable String holder, int waiting, List<String> next) implements Reply {}
+
+  /** The step has this very signal. */
+  @Since(Formats.FOURTH)
+  record Signalled() implements Reply {}
+
   /** Why a request was refused. */
   enum Cause {
     NOT_FOUND,
     INVALID,
     CONFLICT,
-    OVERLOADED
+    OVERLOADED,
+    @Since(Formats.FOURTH)
+    FORBIDDEN
   }
 }

@@ -3,6 +3,7 @@ package dev.forkline.core.protocol;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.Firing;
+import dev.forkline.core.state.KeptSignal;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
@@ -38,7 +39,8 @@ public sealed interface Request {
       long ticket,
       @Since(Formats.SECOND) @Nullable Boolean possibleRepeat,
       @Since(Formats.SECOND) @Nullable Priority priority,
-      @Since(Formats.SECOND) @Nullable Handover handover)
+      @Since(Formats.SECOND) @Nullable Handover handover,
+      @Since(Formats.FOURTH) @Nullable Particulars particulars)
       implements Request {
     public Submit(
         WorkflowKey key,
@@ -48,7 +50,7 @@ public sealed interface Request {
         boolean dryRun,
         String by,
         @Nullable String traceParent) {
-      this(key, runbook, input, mode, dryRun, by, traceParent, 0, null, null, null);
+      this(key, runbook, input, mode, dryRun, by, traceParent, 0, null, null, null, null);
     }
 
     /** The workflow keeps the ticket, so a sender that had to ask twice can tell who started it. */
@@ -64,7 +66,8 @@ public sealed interface Request {
           mark,
           possibleRepeat,
           priority,
-          handover);
+          handover,
+          particulars);
     }
 
     public Submit withHandover(@Nullable Handover prepared) {
@@ -79,13 +82,25 @@ public sealed interface Request {
           ticket,
           possibleRepeat,
           priority,
-          prepared);
+          prepared,
+          particulars);
     }
 
     /** For a restored cluster only. Each of its writes waits for a person. */
     public Submit asPossibleRepeat() {
       return new Submit(
-          key, runbook, input, mode, dryRun, by, traceParent, ticket, true, priority, handover);
+          key,
+          runbook,
+          input,
+          mode,
+          dryRun,
+          by,
+          traceParent,
+          ticket,
+          true,
+          priority,
+          handover,
+          particulars);
     }
 
     public Submit withPriority(Priority chosen) {
@@ -100,7 +115,24 @@ public sealed interface Request {
           ticket,
           possibleRepeat,
           chosen.recorded(),
-          handover);
+          handover,
+          particulars);
+    }
+
+    public Submit with(Particulars given) {
+      return new Submit(
+          key,
+          runbook,
+          input,
+          mode,
+          dryRun,
+          by,
+          traceParent,
+          ticket,
+          possibleRepeat,
+          priority,
+          handover,
+          given.unlessEmpty());
     }
   }
 
@@ -164,8 +196,17 @@ public sealed interface Request {
     public static final long MAX_MILLIS = 15_000;
   }
 
-  /** Stops a workflow. */
-  record Cancel(WorkflowKey key, String by) implements Request {}
+  /**
+   * Stops a workflow.
+   *
+   * @param undo true if its writes are to be undone, else null
+   */
+  record Cancel(WorkflowKey key, String by, @Since(Formats.FOURTH) @Nullable Boolean undo)
+      implements Request {
+    public Cancel(WorkflowKey key, String by) {
+      this(key, by, null);
+    }
+  }
 
   /**
    * Settles a doubt. {@code output} is null for "not applied".
@@ -305,11 +346,50 @@ public sealed interface Request {
       Submission from,
       Program program,
       List<StepRecord> steps,
-      List<StepRecord> items)
+      List<StepRecord> items,
+      @Since(Formats.FOURTH) @Nullable List<KeptSignal> signals)
       implements Request {
+    public Inherit(
+        Submit submit,
+        Submission from,
+        Program program,
+        List<StepRecord> steps,
+        List<StepRecord> items) {
+      this(submit, from, program, steps, items, null);
+    }
+
     @Override
     public WorkflowKey key() {
       return submit.key();
+    }
+  }
+
+  /** Asks who holds a lock. {@code key} has the lock's key in place of a workflow's id. */
+  @Since(Formats.FOURTH)
+  record ReadLock(WorkflowKey key) implements Request {}
+
+  /**
+   * Gives a signal step its output.
+   *
+   * @param digest is the same for equal JSON values
+   */
+  @Since(Formats.FOURTH)
+  record Signal(WorkflowKey key, String step, Json body, String digest, @Nullable Passed passed)
+      implements Request {
+    /**
+     * The workflow that has passed it on, in case that was resumed.
+     *
+     * @param refusal its own answer, which stands if it was not; null if it has this very signal
+     */
+    @Since(Formats.FOURTH)
+    public record Passed(String from, long startedAt, Reply.@Nullable Refused refusal) {
+      public Reply otherwise() {
+        return refusal != null ? refusal : new Reply.Signalled();
+      }
+    }
+
+    public Signal passedTo(String resume, Passed by) {
+      return new Signal(new WorkflowKey(key.namespace(), resume), step, body, digest, by);
     }
   }
 }

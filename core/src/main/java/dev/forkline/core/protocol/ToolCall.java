@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *     no byte of this one may leave any more
  * @param original for a write with a secret in its bytes: the attempt whose bytes it must have. A
  *     worker remembers them if that is this one, and otherwise sends the same or nothing.
+ * @param noCache if it is set, the read asks caches to pass it on
+ * @param aheadOfBarrier if it is set, no redirect may make the read a GET, whose reply a cache
+ *     could give to the same read after the barrier
  */
 public record ToolCall(
     CallId id,
@@ -44,7 +47,9 @@ public record ToolCall(
     @Since(Formats.THIRD) @Nullable Integer rules,
     @Since(Formats.THIRD) @Nullable Boolean resend,
     @Since(Formats.THIRD) @Nullable Long cutAt,
-    @Since(Formats.THIRD) @Nullable CallId original) {
+    @Since(Formats.THIRD) @Nullable CallId original,
+    @Since(Formats.FOURTH) @Nullable Boolean noCache,
+    @Since(Formats.FOURTH) @Nullable Boolean aheadOfBarrier) {
   public ToolCall(
       CallId id,
       WorkflowKey workflow,
@@ -73,6 +78,8 @@ public record ToolCall(
         wantsAge,
         wantsTimes,
         rules,
+        null,
+        null,
         null,
         null,
         null);
@@ -130,7 +137,9 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall refused(String why) {
@@ -150,7 +159,9 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall wantingAge() {
@@ -170,7 +181,9 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall wantingTimes() {
@@ -190,7 +203,9 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall withRules(@Nullable Integer meaning) {
@@ -210,7 +225,9 @@ public record ToolCall(
         meaning,
         resend,
         cutAt,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall asResend() {
@@ -230,7 +247,9 @@ public record ToolCall(
         rules,
         true,
         cutAt,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall cuttingAt(long workerMillis) {
@@ -250,7 +269,9 @@ public record ToolCall(
         rules,
         resend,
         workerMillis,
-        original);
+        original,
+        noCache,
+        aheadOfBarrier);
   }
 
   public ToolCall like(@Nullable CallId attempt) {
@@ -270,7 +291,31 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        attempt);
+        attempt,
+        noCache,
+        aheadOfBarrier);
+  }
+
+  public ToolCall pastCaches(boolean ahead) {
+    return new ToolCall(
+        id,
+        workflow,
+        step,
+        tool,
+        args,
+        speculative,
+        idempotencyKey,
+        traceParent,
+        overdueMillis,
+        refusal,
+        wantsAge,
+        wantsTimes,
+        rules,
+        resend,
+        cutAt,
+        original,
+        true,
+        ahead ? true : null);
   }
 
   @Override

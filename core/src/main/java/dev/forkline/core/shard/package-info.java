@@ -12,6 +12,7 @@
  *   <li>{@code planning}, {@code turns}
  *   <li>{@code prepare}, {@code workflow}
  *   <li>{@code requests}
+ *   <li>{@code settling}
  *   <li>{@code leader}, the way in
  * </ol>
  *

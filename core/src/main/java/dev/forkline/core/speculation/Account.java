@@ -55,6 +55,11 @@ final class Account {
     }
   }
 
+  /** A scout or a hint took so much of its tool's time. */
+  void glimpsed(Step caller, double millis) {
+    price.settle(millis * quotes.weight(caller), 0);
+  }
+
   void close() {
     price.closed();
   }

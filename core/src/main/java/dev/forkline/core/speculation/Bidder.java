@@ -56,12 +56,17 @@ final class Bidder {
     candidates = tree.candidates();
   }
 
-  /** Adds the guessed calls to start, best first, and then hedges. Returns the running forks. */
-  List<Candidate> bid() {
+  /**
+   * Adds the guessed calls to start, best first, and then hedges. Returns the running forks.
+   *
+   * @param hinted a bit for each step whose hint will soon give a better guess
+   */
+  List<Candidate> bid(int hinted) {
     var running = new ArrayList<Candidate>();
     for (Candidate candidate : candidates) {
       boolean started = candidate.isSure() || candidate.unstarted() == 0;
-      if (started || (quotes.allows(candidate.step()) && start(candidate))) {
+      boolean waits = (tree.space.paths.awaited(candidate.path()) & hinted) != 0;
+      if (started || (!waits && quotes.allows(candidate.step()) && start(candidate))) {
         running.add(candidate);
       } else if (quotes.allows(candidate.step())) {
         takeIfFree(candidate);

@@ -56,6 +56,9 @@ final class Evaluations {
             ? prospect(links, demand, rendered[0]).number
             : FAILS;
     outcomes.put(key, outcome);
+    if (outcome >= 0 && links.step.hint() != null) {
+      prospect(outcome).assumed = assumed;
+    }
     return outcome;
   }
 

@@ -75,6 +75,10 @@ final class Facet {
     return answers;
   }
 
+  boolean isAnsweredBy(Scope scope, JsonNode view) {
+    return uses.stream().noneMatch(use -> use.answer(scope, view).isMissingNode());
+  }
+
   private static JsonNode answer(Use use, Scope scope, JsonNode view) {
     JsonNode answer = use.answer(scope, view);
     if (!TreeSize.isWithin(answer, MAX_MEANING_SIZE)) {

@@ -3,6 +3,7 @@ package dev.forkline.core.speculation;
 import static dev.forkline.core.speculation.Paths.END;
 import static dev.forkline.core.speculation.Paths.SURE;
 
+import dev.forkline.core.state.Glimpse;
 import dev.forkline.runbook.Scope;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,12 +112,16 @@ final class ForkTree {
     }
     level.forks = paths.ranked(forks, 0);
     for (int fork = level.forks; fork != END; fork = paths.next(fork)) {
-      prospectOf(fork).lookForResult(outlook, scope);
+      Prospect prospect = prospectOf(fork);
+      if (prospect.sighting != null) {
+        guesser.judge.follow(prospect, prospect.sighting, links);
+      }
+      prospect.lookForResult(outlook, scope);
     }
     level.hasLanded = level.forks != END && prospectOf(level.forks).view() != null;
   }
 
-  private Prospect prospectOf(int fork) {
+  Prospect prospectOf(int fork) {
     return evaluations.prospect(paths.subject(fork));
   }
 
@@ -234,11 +239,19 @@ final class ForkTree {
     return scope.view(facet.step) == null ? level(facet.step - turn) : null;
   }
 
-  /** The odds that the first guess at a facet is wrong, on its step's likeliest fork. */
+  /**
+   * The odds that the first guess at a facet is wrong, on its step's likeliest fork. A hint that is
+   * on its way lowers them.
+   */
   double missOdds(ForkLevel source, Facet facet) {
     Prospect likeliest =
         source.forks == END ? evaluations.unforeseen(facet.step) : prospectOf(source.forks);
-    return guesser.chances(likeliest, facet) == 0 ? 1 : 1 - guesser.odds(likeliest, facet, 0);
+    double miss =
+        guesser.chances(likeliest, facet) == 0 ? 1 : 1 - guesser.odds(likeliest, facet, 0);
+    boolean hinted = likeliest.awaited() == Glimpse.HINT;
+    return hinted
+        ? miss * (1 - guesser.judge.record().glimpses(facet, Glimpse.HINT).shareOfMissSpared())
+        : miss;
   }
 
   /** The forks that have no result, and that may be called now. In the order of their steps. */
@@ -267,8 +280,16 @@ final class ForkTree {
     for (int barrier : links.barriers) {
       if (barrier >= turn && path != END && !real.isSkipped(barrier)) {
         int skipped = level(barrier - turn).skipped;
+<<<<<<< HEAD
         boolean mayPass = guesser.rules().allowGuessedSkip(wiring.of(barrier).step, links.index);
         path = skipped == END || !mayPass ? END : paths.both(path, skipped);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+        path = skipped == END ? END : paths.both(path, skipped);
+=======
+        boolean passes =
+            skipped != END && guesser.rules().allowGuessedSkip(wiring.of(barrier).step, links);
+        path = passes ? paths.both(path, skipped) : END;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       }
     }
     return path;

@@ -35,6 +35,7 @@ final class GuessableFacets {
     final int index;
     final String id;
     final StepTimes times;
+    final CacheRecord caching;
     private final Map<HedgeTime, HedgeRecord> hedges;
 
     /** What its condition reads, by earlier step; empty if that decides no early read. */
@@ -57,6 +58,12 @@ final class GuessableFacets {
 
     int lastBarrier = -1;
 
+    /** Those that hold back either the step or its hint, if it has one. */
+    int[] hintBarriers = {};
+
+    /** The early reads that need its output, and that no later barrier is sure to hold back. */
+    int[] readers = {};
+
     /** Whether it is among some later step's barriers. */
     boolean holdsBack;
 
@@ -68,6 +75,7 @@ final class GuessableFacets {
       index = step.index();
       id = step.id();
       times = record.times(id);
+      caching = record.caching(id);
       hedges = step.tool() == null ? Map.of() : record.shared.hedges(step.tool());
     }
 
@@ -87,6 +95,10 @@ final class GuessableFacets {
 
   final String program;
   final int hedgesEpoch;
+
+  /** The index after that of the last step which a scout or a hint could help. */
+  final int endOfGlimpses;
+
   private final TrackRecord record;
   private final Links[] links;
   private final Facet[] facets;
@@ -117,6 +129,12 @@ final class GuessableFacets {
     for (List<Step> reads : byTool.values()) {
       reads.forEach(it -> of(it.index()).shareOfTypicalRead = 1.0 / reads.size() / byTool.size());
     }
+    endOfGlimpses =
+        Arrays.stream(links)
+            .filter(it -> mayBeScouted(it) || (it.readers.length > 0 && it.step.hint() != null))
+            .mapToInt(it -> it.index + 1)
+            .max()
+            .orElse(0);
     var tools = new HashSet<String>();
     callers = steps.stream().filter(it -> it.tool() != null && tools.add(it.tool())).toList();
   }
@@ -134,13 +152,51 @@ final class GuessableFacets {
           facets(outlook, step.uses().stream().filter(Use::inCondition).toList(), found);
     }
     if (own.early) {
-      own.barriers =
-          IntStream.range(Math.max(0, step.index() - REACH), step.index())
-              .filter(index -> Ordering.holdsBack(outlook::tool, links[index].step, step))
-              .toArray();
+      own.barriers = barriersOf(outlook, List.of(step));
       own.lastBarrier = Arrays.stream(own.barriers).max().orElse(-1);
       Arrays.stream(own.barriers).forEach(index -> links[index].holdsBack = true);
+      addReader(own);
     }
+    if (step.hint() != null) {
+      own.hintBarriers = barriersOf(outlook, List.of(step, step.hint()));
+    }
+  }
+
+  private int[] barriersOf(Outlook outlook, List<Step> calls) {
+    int index = calls.getFirst().index();
+    return IntStream.range(Math.max(0, index - REACH), index)
+        .filter(
+            at ->
+                calls.stream()
+                    .anyMatch(it -> Ordering.holdsBack(outlook::tool, links[at].step, it)))
+        .toArray();
+  }
+
+  private void addReader(Links reader) {
+    int last =
+        passableBarriers(reader)
+            .filter(at -> links[at].step.conditionDependencies().length == 0)
+            .max()
+            .orElse(-1);
+    for (Facet facet : reader.needs) {
+      Links source = links[facet.step];
+      if (source.index > last) {
+        source.readers =
+            IntStream.concat(Arrays.stream(source.readers), IntStream.of(reader.index)).toArray();
+      }
+    }
+  }
+
+  private IntStream passableBarriers(Links read) {
+    return Arrays.stream(read.barriers).filter(at -> Ordering.letsScoutsPass(links[at].step));
+  }
+
+  /** Whether it is a link in a chain of reads behind a barrier. */
+  boolean mayBeScouted(Links read) {
+    return read.readers.length > 0
+        && read.lastBarrier >= 0
+        && read.step.poll() == null
+        && passableBarriers(read).findAny().isPresent();
   }
 
   private Facet[] facets(Outlook outlook, List<Use> uses, Map<String, Facet> found) {

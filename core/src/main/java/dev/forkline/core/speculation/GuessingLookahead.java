@@ -1,9 +1,13 @@
 package dev.forkline.core.speculation;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Admission.Luxury;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Planner.Plan;
+import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Step;
 import java.util.List;
@@ -17,6 +21,7 @@ final class GuessingLookahead implements Planner.Lookahead {
   private static final long QUICK_MILLIS = 10;
 
   private final Outlook outlook;
+  private final Catalog catalog;
   private final Learning learning;
   private final TrackRecord record;
   private final GuessableFacets wiring;
@@ -37,6 +42,7 @@ final class GuessingLookahead implements Planner.Lookahead {
   private long racingSince;
 
   private long turnAt;
+  private long sleepsUntil;
 
   GuessingLookahead(
       Outlook outlook,
@@ -47,6 +53,7 @@ final class GuessingLookahead implements Planner.Lookahead {
       boolean guesses) {
     this.guesses = guesses && !PoolOrigins.haveMoved(outlook);
     this.outlook = outlook;
+    this.catalog = catalog;
     this.learning = learning;
     this.record = record;
     wiring = record.wiring(outlook);
@@ -96,10 +103,27 @@ final class GuessingLookahead implements Planner.Lookahead {
     }
     guesser.calibrate();
     var tree = new ForkTree(outlook, real, guesser, !quotes.unlimited());
+    var turn = new GlimpseBidder.TurnTime(draft.now - turnAt, Math.max(0, sleepsUntil - draft.now));
+    GlimpseBidder glimpses =
+        outlook.turn() < wiring.endOfGlimpses ? new GlimpseBidder(tree, quotes, draft, turn) : null;
+    int hinted = glimpses == null ? 0 : glimpses.bidForHints();
     List<Candidate> running =
-        new Bidder(outlook, tree, quotes, account, draft, draft.now - racingSince).bid();
+        new Bidder(outlook, tree, quotes, account, draft, draft.now - racingSince).bid(hinted);
     refutations.watch(running, tree.space.paths);
+    if (glimpses != null && seesCaches() && !outlook.submission().dryRun()) {
+      glimpses.bidForScouts(running);
+    }
     return running;
+  }
+
+  /** Until an upgrade has ended, a worker may neither pass a cache nor tell of one. */
+  private boolean seesCaches() {
+    return catalog.format() >= Formats.FOURTH;
+  }
+
+  @Override
+  public void sleepsUntil(long time) {
+    sleepsUntil = time;
   }
 
   @Override
@@ -118,6 +142,9 @@ final class GuessingLookahead implements Planner.Lookahead {
       if (learns) {
         teacher.teach(step.index(), wiring.of(step.index()).evaluated ? result.args() : null);
       }
+      if (wiring.of(step.index()).barriers.length > 0 && seesCaches()) {
+        teacher.teachCaching(step, calls);
+      }
       long millis = tookMillis(result.timing(), calls);
       learning.teach(record, new Lesson.Timed(record.namespace, record.runbook, step.id(), millis));
     }
@@ -135,9 +162,23 @@ final class GuessingLookahead implements Planner.Lookahead {
   }
 
   private void retire(Step step, List<Outlook.Call> used) {
+    if (step.index() < wiring.endOfGlimpses) {
+      closeSightings(step);
+    }
     account.refuted(step, guesser.evaluations.retire(step.index(), outlook, used));
     for (Facet facet : wiring.of(step.index()).offers) {
       guesser.values.retire(facet);
+    }
+  }
+
+  private void closeSightings(Step step) {
+    for (var fork = guesser.evaluations.latest(step.index()); fork != null; fork = fork.earlier) {
+      Sighting sighting = fork.sighting;
+      if (sighting != null) {
+        account.glimpsed(
+            sighting.kind == Glimpse.HINT ? requireNonNull(step.hint()) : step,
+            guesser.judge.close(fork, sighting, wiring.of(step.index())));
+      }
     }
   }
 

@@ -2,11 +2,15 @@ package dev.forkline.core.speculation;
 
 import dev.forkline.core.predictor.Clue;
 import dev.forkline.core.predictor.Topic;
+import dev.forkline.core.state.Glimpse;
 import dev.forkline.runbook.MarkedValues;
+import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.Use;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class GuessingRules {
   // By facet.
   private final boolean[] guessable;
+  private final boolean[] hintable;
   private final Topic[] topics;
   private final CallNames[] callNames;
   private final Persistence[] persistences;
@@ -23,7 +28,17 @@ final class GuessingRules {
   private final boolean[] hidesArguments;
   private final int[][] neverGuessedSources;
   private final List<Set<String>> pools;
+<<<<<<< HEAD
   private final boolean[] mayFetchFromACache;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  private final BitSet cached = new BitSet();
+  private final BitSet hinted = new BitSet();
+  private final BitSet hintedOnGuesses = new BitSet();
+
+  /** The digest of its tool, if it may be scouted. */
+  private final @Nullable String[] scoutedTools;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
   GuessingRules(Outlook outlook, GuessableFacets wiring, TrackRecord record) {
     List<Step> steps = outlook.runbook().steps();
@@ -36,6 +51,7 @@ final class GuessingRules {
           tool != null && tool.endpoint().job() != null && !tool.isUncached();
     }
     guessable = new boolean[wiring.facetCount()];
+    hintable = new boolean[guessable.length];
     topics = new Topic[guessable.length];
     callNames = new CallNames[guessable.length];
     persistences = new Persistence[guessable.length];
@@ -44,6 +60,8 @@ final class GuessingRules {
       Facet facet = wiring.facet(id);
       Step source = steps.get(facet.step);
       guessable[id] = facet.mayBeGuessed(source, marked);
+      hintable[id] =
+          guessable[id] && source.hint() != null && facet.mayBeGuessed(source.hint(), marked);
       topics[id] = facet.topicIn(pools.get(facet.step));
       callNames[id] =
           new CallNames(
@@ -63,6 +81,66 @@ final class GuessingRules {
                         ? neverGuessedSources(step, outlook.tool(step), marked)
                         : new int[0])
             .toArray(int[][]::new);
+    scoutedTools = new @Nullable String[steps.size()];
+    for (Step step : steps) {
+      cached.set(step.index(), wiring.of(step.index()).early && mayMeetACache(outlook.tool(step)));
+      // A shared call may be another workflow's, which asks no cache to let it by.
+      if (wiring.mayBeScouted(wiring.of(step.index()))
+          && Ordering.mayStartEarly(outlook::tool, step)
+          && !cached.get(step.index())
+          && !outlook.tool(step).isShared()) {
+        scoutedTools[step.index()] = outlook.tool(step).digest();
+      }
+      if (step.hint() != null) {
+        judgeHint(outlook, step.hint());
+      }
+    }
+  }
+
+  /**
+   * A plain nginx keeps replies to a GET, ignores no-cache, and shows no sign of itself. A job
+   * makes such requests too.
+   */
+  private static boolean mayMeetACache(Tool tool) {
+    return List.of("GET", "HEAD").contains(tool.endpoint().method())
+        || tool.endpoint().job() != null;
+  }
+
+  /** Its reply stands for its step's, so it must come from no pool that the step's does not. */
+  private void judgeHint(Outlook outlook, Step hint) {
+    Tool tool = outlook.tool(hint);
+    Set<String> allowed = pools.get(hint.index());
+    hinted.set(
+        hint.index(),
+        Ordering.mayStartEarly(outlook::tool, hint)
+            && (tool.pool() == null || allowed.contains(tool.pool()))
+            && Arrays.stream(hint.dependencies())
+                .mapToObj(pools::get)
+                .allMatch(allowed::containsAll));
+    hintedOnGuesses.set(hint.index(), neverGuessedSources(hint, tool).length == 0);
+  }
+
+  /** If the barrier did run, a cache could answer the real read with this call's reply. */
+  boolean allowGuessedSkip(Step barrier, GuessableFacets.Links read) {
+    return barrier.isEnd() || !(cached.get(read.index) || read.caching.showsOne());
+  }
+
+  boolean allowHint(int step) {
+    return hinted.get(step);
+  }
+
+  /** Whether the arguments of a step's hint may rest on guesses. */
+  boolean allowGuessedHint(int step) {
+    return hintedOnGuesses.get(step);
+  }
+
+  boolean allowScout(GuessableFacets.Links read) {
+    String tool = scoutedTools[read.index];
+    return tool != null && read.caching.showsNone(tool);
+  }
+
+  boolean allowGlimpse(Facet facet, Glimpse kind) {
+    return (kind == Glimpse.HINT ? hintable : guessable)[facet.id];
   }
 
   /** A marked value that a guessed call has fetched may be another's, though it is real. */
@@ -125,11 +203,20 @@ final class GuessingRules {
     return true;
   }
 
+<<<<<<< HEAD
   /** If the barrier did run, the real read could get the guess's job, whose result is a GET. */
   boolean allowGuessedSkip(Step barrier, int read) {
     return barrier.isEnd() || !mayFetchFromACache[read];
   }
 
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  /** Whether a step may be called on a guess at this source. */
+  boolean allowReading(int step, int source) {
+    return Arrays.stream(neverGuessedSources[step]).noneMatch(it -> it == source);
+  }
+
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   boolean hasPoolsOf(GuessingRules other) {
     return equals(other) || pools.equals(other.pools);
   }

@@ -36,7 +36,7 @@ final class LateHedger {
     int hedges = 0;
     for (Outlook.Call call : outlook.calls()) {
       Step step = step(call.version());
-      int open = call.output() == null ? call.open() : -1;
+      int open = call.output() == null && call.version().glimpse() == null ? call.open() : -1;
       if (open > 0 && rescue(draft, call, candidates)) {
         continue;
       }

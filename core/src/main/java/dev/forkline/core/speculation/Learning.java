@@ -13,6 +13,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ final class Learning {
   private static final int MAX_NEWS_PER_RUNBOOK = 256;
 
   private static final int MAX_NEWS = 2_048;
+  private static final int MAX_PUT_OFF = 4_096;
 
   /**
    * Of the lessons that nobody is short of, a message has only so many. That is all of them on a
@@ -42,12 +45,21 @@ final class Learning {
       List<byte[]> predictor,
       @Since(Formats.SECOND) @Nullable List<Lesson.Hedged> hedges) {}
 
+  private record PutOff(TrackRecord record, Lesson lesson) {}
+
   private final Predictor predictor;
 
   final TrackRecords records;
   final LatestReplies latest;
   private final Map<TrackRecord, List<Lesson>> news = new LinkedHashMap<>();
   private int newsCount;
+
+  /**
+   * A busy node learns with its next gossip, which spares its leaders and finds the tables warm.
+   */
+  private final BlockingQueue<PutOff> putOff = new ArrayBlockingQueue<>(MAX_PUT_OFF);
+
+  private volatile boolean gossips;
   private final AtomicInteger routineCount = new AtomicInteger();
 
   Learning(Predictor predictor, LessonArchive archive) {
@@ -71,6 +83,15 @@ final class Learning {
         && !TreeSize.isWithin(answer.example(), MAX_ANSWER_SIZE)) {
       return;
     }
+    boolean busy = gossips && routineCount.get() >= MAX_ROUTINE_NEWS;
+    if (!busy
+        || !(lesson instanceof Lesson.Answered)
+        || !putOff.offer(new PutOff(record, lesson))) {
+      teachNow(record, lesson);
+    }
+  }
+
+  private void teachNow(TrackRecord record, Lesson lesson) {
     boolean wanted = isShortOf(record, lesson);
     if (!learn(record.isOut ? record(record.namespace, record.runbook) : record, lesson)) {
       return;
@@ -95,7 +116,7 @@ final class Learning {
   private boolean isShortOf(TrackRecord record, Lesson lesson) {
     return switch (lesson) {
       case Lesson.Answered answered -> predictor.isShortOfLessons(answered.question());
-      case Lesson.Timed _ -> true;
+      case Lesson.Timed _, Lesson.Cached _ -> true;
       case Lesson.Hedged hedged ->
           record.shared.hedges(hedged.tool(), hedged.time()).isShortOfLessons();
     };
@@ -116,11 +137,18 @@ final class Learning {
       }
       case Lesson.Hedged hedged ->
           record.shared.hedges(hedged.tool(), hedged.time()).learn(hedged.payoff());
+      case Lesson.Cached cached -> {
+        return record.caching(cached.step()).note(cached.tool(), cached.shown());
+      }
     }
     return true;
   }
 
   byte @Nullable [] gossip(int format) {
+    gossips = true;
+    var due = new ArrayList<PutOff>();
+    putOff.drainTo(due);
+    due.stream().filter(it -> !it.record.isOut).forEach(it -> teachNow(it.record, it.lesson));
     var lessons = new ArrayList<Lesson>();
     synchronized (news) {
       news.values().forEach(lessons::addAll);
@@ -139,6 +167,7 @@ final class Learning {
                 records.hearOf(question.topic().namespace(), question.topic().runbook());
             case Lesson.Timed timed -> records.hearOf(timed.namespace(), timed.runbook());
             case Lesson.Hedged hedged -> records.hearOf(hedged.namespace(), hedged.runbook());
+            case Lesson.Cached cached -> records.hearOf(cached.namespace(), cached.runbook());
           };
       if (record != null) {
         learn(record, lesson);

@@ -32,4 +32,9 @@ sealed interface Lesson {
   record Hedged(
       String namespace, String runbook, String tool, HedgeTime time, HedgeRecord.Payoff payoff)
       implements Lesson {}
+
+  /** A reply to a step, by the definition with the digest {@code tool}, showed a cache or none. */
+  @Since(Formats.FOURTH)
+  record Cached(String namespace, String runbook, String step, String tool, boolean shown)
+      implements Lesson {}
 }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 record News(
     byte[] answers,
     List<Lesson.Timed> times,
-    @Since(Formats.SECOND) @Nullable List<Lesson.Hedged> hedges) {
+    @Since(Formats.SECOND) @Nullable List<Lesson.Hedged> hedges,
+    @Since(Formats.FOURTH) @Nullable List<Lesson.Cached> caches) {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final TypeReference<List<Lesson.Answered>> ANSWERS = new TypeReference<>() {};
 
@@ -30,16 +31,23 @@ record News(
     var answers = new ArrayList<Lesson.Answered>();
     var times = new ArrayList<Lesson.Timed>();
     var hedges = new ArrayList<Lesson.Hedged>();
+    var caches = new ArrayList<Lesson.Cached>();
     for (Lesson lesson : lessons) {
       switch (lesson) {
         case Lesson.Answered answered ->
             answers.add(format >= Formats.FOURTH ? answered : answered.withoutCall());
         case Lesson.Timed timed -> times.add(timed);
         case Lesson.Hedged hedged -> hedges.add(hedged);
+        case Lesson.Cached cached -> caches.add(cached);
       }
     }
     try {
-      return Codec.encode(new News(JSON.writeValueAsBytes(answers), times, hedges));
+      return Codec.encode(
+          new News(
+              JSON.writeValueAsBytes(answers),
+              times,
+              hedges,
+              format >= Formats.FOURTH ? caches : null));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -49,6 +57,7 @@ record News(
     News news = Codec.decode(bytes, News.class);
     var lessons = new ArrayList<Lesson>(news.times());
     lessons.addAll(requireNonNullElse(news.hedges(), List.of()));
+    lessons.addAll(requireNonNullElse(news.caches(), List.of()));
     try {
       lessons.addAll(JSON.readValue(news.answers(), ANSWERS));
     } catch (IOException e) {

@@ -105,6 +105,12 @@ public interface Outlook {
     /** From when all its open attempts seem to have been dropped; the end of time if never. */
     long lostAt();
 
+    /** How many attempts it has made. */
+    int tries();
+
+    /** Whether a cache may have kept its reply; null unless an attempt of its own has succeeded. */
+    @Nullable Boolean cacheable();
+
     /** The tool's time for the result. */
     long tookMillis();
 

@@ -27,6 +27,9 @@ public interface Planner {
     /** A step is confirmed, and the outlook has moved past it. {@code calls} gave its output. */
     void confirmed(Step step, StepRecord record, List<Outlook.Call> calls, long now);
 
+    /** The turn is a timer's, and ends then. */
+    default void sleepsUntil(long time) {}
+
     /** For the timeline: the first step whose result differed from a guess under this call. */
     default @Nullable Integer refuterOf(Version version) {
       return null;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.core.predictor.Clue;
 import dev.forkline.core.protocol.Version;
+import dev.forkline.core.state.Glimpse;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
@@ -52,6 +53,14 @@ final class Prospect {
   /** The latest replies to its call that have yet to be scored. */
   @Nullable Witness witness;
 
+  @Nullable Sighting sighting;
+
+  /** Once the guard has refused one, no guess waits for the next until that has left. */
+  boolean wasRefusedHint;
+
+  /** The values that last led to it. They are kept only for its step's hint. */
+  @Nullable Scope assumed;
+
   private final int offers;
   private final int argsHash;
   private @Nullable JsonNode view;
@@ -87,6 +96,21 @@ final class Prospect {
   /** The real output, once the calls have ended. */
   @Nullable JsonNode view() {
     return view;
+  }
+
+  /** Whether its output is unknown, and no scout or hint of it is wholly on its way. */
+  boolean lacksSighting() {
+    return view == null
+        && itemCount > 0
+        && (sighting == null || (!sighting.hasEnded() && sighting.started() < itemCount));
+  }
+
+  /** The kind of its sighting, while that is on its way and still of use. */
+  @Nullable Glimpse awaited() {
+    if (view != null || sighting == null || sighting.hasEnded()) {
+      return null;
+    }
+    return (wasRefusedHint && sighting.started() == 0) ? null : sighting.kind;
   }
 
   /** A real result replaces the guesses at once, though its own arguments may yet be refuted. */

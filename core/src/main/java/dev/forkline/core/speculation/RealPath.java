@@ -132,8 +132,10 @@ final class RealPath {
     JsonNode early = scope.view(step.index());
     demands[step.index()] = null;
     if (early == null) {
-      scope = scope.with(step.index(), confirmed);
-    } else if (!early.equals(confirmed)) {
+      scope = scope.withNext(confirmed);
+    } else if (early.equals(confirmed)) {
+      scope = scope.confirmingNext(confirmed);
+    } else {
       // The early result had grown too old, and the tool has since changed its answer.
       scope = outlook.scope();
       Arrays.fill(demands, null);

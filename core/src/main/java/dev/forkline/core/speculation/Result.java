@@ -9,6 +9,7 @@ import dev.forkline.runbook.Poll;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a read step's calls have really returned so far. */
@@ -48,11 +49,16 @@ record Result(boolean asked, @Nullable JsonNode view, boolean failed) {
       }
       outputs.add(call.output());
     }
-    Json output =
-        demand.roster() == null
-            ? Json.array(outputs)
-            : demand.roster().output(outputs.stream().map(ItemRows.Row::completed).toList());
+    Json output = joined(demand, outputs);
     return ends(step.poll(), scope, output) ? new Result(true, step.view(output), false) : AWAITED;
+  }
+
+  /** The step's output, if its calls have given these. */
+  static Json joined(Demand.Calls demand, List<Json> outputs) {
+    if (demand.roster() != null) {
+      return demand.roster().output(outputs.stream().map(ItemRows.Row::completed).toList());
+    }
+    return demand.forEach() ? Json.array(outputs) : outputs.getFirst();
   }
 
   private static boolean ends(@Nullable Poll poll, Scope scope, Json output) {

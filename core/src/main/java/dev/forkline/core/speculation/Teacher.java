@@ -80,6 +80,18 @@ final class Teacher {
     learning.teach(record, lesson);
   }
 
+  /** Passes on whether the replies that a step was confirmed on showed a cache. */
+  void teachCaching(Step step, List<Outlook.Call> used) {
+    for (Outlook.Call call : used) {
+      Boolean shown = call.cacheable();
+      if (shown != null) {
+        String tool = call.version().tool();
+        learning.teach(
+            record, new Lesson.Cached(record.namespace, record.runbook, step.id(), tool, shown));
+      }
+    }
+  }
+
   /** Passes on what the tool really said to a confirmed step's refuted forks. */
   void teachRefuted(int step, List<Outlook.Call> used) {
     Facet[] offers = guesser.wiring.of(step).offers;

@@ -1,6 +1,7 @@
 package dev.forkline.core.speculation;
 
 import dev.forkline.core.predictor.Topic;
+import dev.forkline.core.state.Glimpse;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,6 +44,8 @@ final class TrackRecord {
 
   record Accuracy(Topic topic, Rate rate) {}
 
+  private record GlimpseTopic(String facet, Glimpse kind) {}
+
   final String namespace;
   final String runbook;
 
@@ -60,6 +63,8 @@ final class TrackRecord {
   private final Map<String, StepTimes> times = new ConcurrentHashMap<>();
   private final Map<Topic, Rate> accuracies = new ConcurrentHashMap<>();
   private final Map<Topic, Persistence> persistences = new ConcurrentHashMap<>();
+  private final Map<String, CacheRecord> caching = new ConcurrentHashMap<>();
+  private final Map<GlimpseTopic, GlimpseRecord> glimpses = new ConcurrentHashMap<>();
   private volatile long missesInARow;
   private volatile @Nullable GuessableFacets wiring;
 
@@ -95,6 +100,19 @@ final class TrackRecord {
     return persistences.computeIfAbsent(topic, _ -> new Persistence(shared.persistence));
   }
 
+  CacheRecord caching(String step) {
+    return caching.computeIfAbsent(step, _ -> new CacheRecord());
+  }
+
+  GlimpseRecord glimpses(Facet facet, Glimpse kind) {
+    return glimpses.computeIfAbsent(new GlimpseTopic(facet.name, kind), _ -> new GlimpseRecord());
+  }
+
+  /** A scout or a hint was right, which is as good a reason to go on as a right guess. */
+  synchronized void takeHope() {
+    missesInARow = 0;
+  }
+
   /** By step, of those that have been timed. */
   private Map<String, Latency> latencies() {
     var latencies = new TreeMap<String, Latency>();
@@ -115,6 +133,8 @@ final class TrackRecord {
       times.clear();
       accuracies.clear();
       persistences.clear();
+      caching.clear();
+      glimpses.clear();
     }
   }
 

@@ -56,7 +56,12 @@ final class WastePrice {
   }
 
   double get() {
-    return Math.max(LOWEST, level) * surcharge();
+    return withoutSurcharge() * surcharge();
+  }
+
+  /** For scouts and hints, which are wanted most where the predictor is worst. */
+  double withoutSurcharge() {
+    return Math.max(LOWEST, level);
   }
 
   /** Grows with the wrong guesses that each right one takes. */

@@ -72,7 +72,15 @@ final class WorkflowPrices {
 
   /** The wait that must be saved to be worth wasting so much of a step's tool's time. */
   double priceOf(Step step, double toolMillis) {
-    return record.shared.price.get() * thrift(step) * (toolMillis + PER_CALL * typicalMillis);
+    return record.shared.price.get() * waste(step, toolMillis);
+  }
+
+  double priceOfGlimpse(Step step, double toolMillis) {
+    return record.shared.price.withoutSurcharge() * waste(step, toolMillis);
+  }
+
+  private double waste(Step step, double toolMillis) {
+    return thrift(step) * (toolMillis + PER_CALL * typicalMillis);
   }
 
   /** How much of this step's waste counts against the price. A large budget pays for the rest. */

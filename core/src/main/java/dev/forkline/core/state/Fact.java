@@ -2,6 +2,7 @@ package dev.forkline.core.state;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.codec.Slice;
 import dev.forkline.runbook.Json;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ public sealed interface Fact {
 
   /** A {@link StepCommitted} whose step is encoded, so that replicas store it as it is. */
   @Since(Formats.SECOND)
-  record StepEncoded(WorkflowKey key, int index, byte[] step) implements Fact {}
+  record StepEncoded(WorkflowKey key, int index, Slice step) implements Fact {}
 
   /** The text of a stand-in that an earlier fact of the same batch holds. */
   @Since(Formats.SECOND)
@@ -106,4 +107,12 @@ public sealed interface Fact {
   /** Like {@link PostscriptsAdded}, but these replace those that are stored. */
   @Since(Formats.FOURTH)
   record PostscriptsKept(WorkflowKey key, String nonce, List<Postscript> all) implements Fact {}
+
+  /** A workflow has joined a lock's line, or has come to hold the lock. */
+  @Since(Formats.FOURTH)
+  record LockChanged(LockTicket ticket) implements Fact {}
+
+  /** A workflow neither holds a lock nor waits for it. It may never have been stored. */
+  @Since(Formats.FOURTH)
+  record LockLeft(LockBid bid) implements Fact {}
 }

@@ -25,6 +25,7 @@ public final class MemoryStore implements Store {
   private final Map<WorkflowKey, Progress> progress = new LinkedHashMap<>();
   private final Map<WriteId, Write> writes = new LinkedHashMap<>();
   private final Map<KeyId, SharedKey> keys = new LinkedHashMap<>();
+  private final Map<LockBid, LockTicket> tickets = new LinkedHashMap<>();
   private final Map<WorkflowKey, Firing> firings = new HashMap<>();
   private final Map<ValuePiece, byte[]> pieces = new HashMap<>();
   private final Map<List<String>, Fact.Refills> refills = new LinkedHashMap<>();
@@ -80,6 +81,8 @@ public final class MemoryStore implements Store {
         }
         case Fact.KeyChanged(var key) -> keys.put(key.id(), key);
         case Fact.KeyFreed(var id) -> keys.remove(id);
+        case Fact.LockChanged(var ticket) -> tickets.put(ticket.bid(), ticket);
+        case Fact.LockLeft(var bid) -> tickets.remove(bid);
         case Fact.OlderKeysEnded _ -> olderKeysEnded = true;
         case Fact.OlderResumesEnded _ -> olderResumesEnded = true;
         case Fact.OldClaimsEnded _ -> {}
@@ -140,6 +143,7 @@ public final class MemoryStore implements Store {
             progress,
             writes,
             keys,
+            tickets,
             firings,
             pieces,
             refills,
@@ -244,6 +248,11 @@ public final class MemoryStore implements Store {
   @Override
   public List<Allowance> allowances() {
     return allowances;
+  }
+
+  @Override
+  public List<LockTicket> lockTickets() {
+    return List.copyOf(tickets.values());
   }
 
   @Override

@@ -113,6 +113,14 @@ public sealed interface Phase {
     }
   }
 
+  /** Another workflow holds its lock. */
+  @Since(Formats.FOURTH)
+  record Locking(String key) implements Phase {}
+
+  /** Waiting for a signal. The times are as for {@link Approving}. */
+  @Since(Formats.FOURTH)
+  record Listening(String step, long since, long until, @Nullable Long deadline) implements Phase {}
+
   /**
    * A wasted call, without its guessed arguments.
    *
@@ -120,5 +128,9 @@ public sealed interface Phase {
    * @param refutedBy the first step whose result differed from a guess under it
    */
   record Discarded(
-      int step, long sentAt, long repliedAt, @Since(Formats.SECOND) @Nullable Integer refutedBy) {}
+      int step,
+      long sentAt,
+      long repliedAt,
+      @Since(Formats.SECOND) @Nullable Integer refutedBy,
+      @Since(Formats.FOURTH) @Nullable Glimpse glimpse) {}
 }

@@ -24,6 +24,10 @@ public record Program(String digest, Json runbook, Map<String, Json> tools) {
 
   /** The size of its JSON values. */
   public long bytes() {
-    return runbook.size() + tools.values().stream().mapToLong(Json::size).sum();
+    long bytes = runbook.size();
+    for (Json tool : tools.values()) {
+      bytes += tool.size();
+    }
+    return bytes;
   }
 }

@@ -2,7 +2,12 @@ package dev.forkline.core.state;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Undo;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param request a digest of the submitted request, which outlives the history
  * @param committed how many steps are committed
- * @param items the finished writes of the {@code for_each} step or the group whose turn it is
+ * @param items the finished writes of the {@code for_each} step or the group whose turn it is, and
+ *     then its undos
  * @param stop set once no further write may be released
  * @param numbering set once the step whose turn it is has shown a doubt
  * @param clearedFor the id of the {@link Restore} after which its writes need no person's word
@@ -22,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param keyWait set once the step whose turn it is has shown another write's doubt
  * @param pauses those that tools have asked of its reads, for this step and later ones
  * @param members the writes that go side by side in this turn, and are not among the items yet
+ * @param signals the first for each step that has had one
+ * @param passed how many steps before the next one have no entry, since their rounds did not run
  */
 public record Progress(
     String request,
@@ -37,13 +45,17 @@ public record Progress(
     @Since(Formats.THIRD) @Nullable OwedNotice owedNotice,
     @Since(Formats.THIRD) @Nullable KeyWait keyWait,
     @Since(Formats.FOURTH) @Nullable List<RequestPause> pauses,
-    @Since(Formats.FOURTH) @Nullable List<GroupMember> members) {
+    @Since(Formats.FOURTH) @Nullable List<GroupMember> members,
+    @Since(Formats.FOURTH) @Nullable Undoing undoing,
+    @Since(Formats.FOURTH) @Nullable LockStanding lock,
+    @Since(Formats.FOURTH) @Nullable List<KeptSignal> signals,
+    @Since(Formats.FOURTH) @Nullable Integer passed) {
 
   public Progress(
       String request, int committed, Phase phase, List<StepRecord> items, @Nullable Stop stop) {
     this(
         request, committed, phase, items, stop, null, null, null, null, null, null, null, null,
-        null);
+        null, null, null, null, null);
   }
 
   /**
@@ -89,9 +101,24 @@ public record Progress(
   /**
    * @param ofFailure false if it tells of a doubt
    * @param cleared false if the cluster of a backup may have sent it
+   * @param ending set if it is {@code on_end}, and then nothing else is left to do
    */
   @Since(Formats.THIRD)
-  public record OwedNotice(boolean ofFailure, String step, String reason, boolean cleared) {}
+  public record OwedNotice(
+      boolean ofFailure,
+      String step,
+      String reason,
+      boolean cleared,
+      @Since(Formats.FOURTH) @Nullable Status ending) {
+    public OwedNotice(boolean ofFailure, String step, String reason, boolean cleared) {
+      this(ofFailure, step, reason, cleared, null);
+    }
+
+    public static OwedNotice ofEnd(
+        Status status, String step, @Nullable String error, boolean cleared) {
+      return new OwedNotice(true, step, error == null ? "" : error, cleared, status);
+    }
+  }
 
   /**
    * One step can show doubts about several writes: its items, or a shared key's successive holders.
@@ -128,13 +155,86 @@ public record Progress(
     }
     return ofGroup != null
         ? ofGroup
-        : List.of(new ShownDoubt(step, null, doubt, numbering == null ? 0 : numbering.offset()));
+        : List.of(
+            new ShownDoubt(
+                step,
+                undoing == null ? null : undoing.index(),
+                doubt,
+                numbering == null ? 0 : numbering.offset()));
   }
 
   /**
    * Why a workflow ends early: a person cancelled it, or, with no {@code by}, its deadline came.
    */
-  public record Stop(@Nullable String by, long at) {}
+  public record Stop(@Nullable String by, long at, @Since(Formats.FOURTH) @Nullable UndoWish undo) {
+    public Stop(@Nullable String by, long at) {
+      this(by, at, null);
+    }
+  }
+
+  /** What has become of a cancel's request to undo. */
+  public enum UndoWish {
+    @Since(Formats.FOURTH)
+    STANDS,
+    /** By a plain cancel. */
+    @Since(Formats.FOURTH)
+    OVERRULED
+  }
+
+  /** Whether a cancel has asked for its writes to be undone, and no plain one has followed. */
+  public boolean asksUndo() {
+    return stop != null && stop.undo() == UndoWish.STANDS;
+  }
+
+  public boolean wasCancelledPlainly() {
+    return wasCancelled() && !asksUndo();
+  }
+
+  /** Whether a cancel bars any notice about this step or undo. */
+  public boolean silences(String step) {
+    return step.startsWith(Undo.PREFIX) ? wasCancelledPlainly() : wasCancelled();
+  }
+
+  /** The settled undos, in the order in which they were made. Their ids have the undo's prefix. */
+  public List<StepRecord> undone() {
+    return undoing == null
+        ? List.of()
+        : items.stream().filter(it -> it.id().startsWith(Undo.PREFIX)).toList();
+  }
+
+  /** What this workflow would go on to read of a reply of the step whose turn it is. */
+  public List<String> neededOf(Step step, int row) {
+    if (wasCancelled()) {
+      return Stream.concat(
+              asksUndo() ? step.neededByUndo().stream() : Stream.of(),
+              step.neededAtEnd(row).stream())
+          .distinct()
+          .toList();
+    }
+    return step.neededOutput(row);
+  }
+
+  public Progress withUndoing(Undoing next) {
+    return new Progress(
+        request,
+        committed,
+        phase,
+        items,
+        stop,
+        numbering,
+        clearedFor,
+        retries,
+        round,
+        carriedDoubts,
+        owedNotice,
+        keyWait,
+        pauses,
+        members,
+        next,
+        lock,
+        signals,
+        passed);
+  }
 
   public boolean wasCancelled() {
     return stop != null && stop.by() != null;
@@ -156,7 +256,11 @@ public record Progress(
         owedNotice,
         keyWait,
         pauses,
-        members);
+        members,
+        undoing,
+        lock,
+        signals,
+        passed);
   }
 
   public Progress withPhase(Phase next) {
@@ -174,7 +278,11 @@ public record Progress(
         owedNotice,
         keyWait,
         pauses,
-        members);
+        members,
+        undoing,
+        lock,
+        signals,
+        passed);
   }
 
   public Progress withItems(List<StepRecord> finished) {
@@ -192,7 +300,11 @@ public record Progress(
         owedNotice,
         keyWait,
         pauses,
-        members);
+        members,
+        undoing,
+        lock,
+        signals,
+        passed);
   }
 
   public Progress withClearedFor(@Nullable String restore) {
@@ -210,7 +322,11 @@ public record Progress(
         owedNotice,
         keyWait,
         pauses,
-        members);
+        members,
+        undoing,
+        lock,
+        signals,
+        passed);
   }
 
   public TurnState turn() {
@@ -260,7 +376,11 @@ public record Progress(
         owedNotice,
         turn instanceof TurnState.Writing it ? it.keyWait() : null,
         next instanceof Phase.Ended ? null : pauses,
-        turn instanceof TurnState.Grouped it ? it.members() : null);
+        turn instanceof TurnState.Grouped it ? it.members() : null,
+        undoing,
+        lock,
+        signals,
+        passed);
   }
 
   public Progress withCarriedDoubts(@Nullable List<CarriedDoubt> carried) {
@@ -278,7 +398,11 @@ public record Progress(
         owedNotice,
         keyWait,
         pauses,
-        members);
+        members,
+        undoing,
+        lock,
+        signals,
+        passed);
   }
 
   public Progress withOwedNotice(@Nullable OwedNotice owed) {
@@ -296,7 +420,11 @@ public record Progress(
         owed,
         keyWait,
         pauses,
-        members);
+        members,
+        undoing,
+        lock,
+        signals,
+        passed);
   }
 
   public Progress withPauses(@Nullable List<RequestPause> running) {
@@ -314,7 +442,106 @@ public record Progress(
         owedNotice,
         keyWait,
         running,
-        members);
+        members,
+        undoing,
+        lock,
+        signals,
+        passed);
+  }
+
+  public Progress withLock(LockStanding next) {
+    return new Progress(
+        request,
+        committed,
+        phase,
+        items,
+        stop,
+        numbering,
+        clearedFor,
+        retries,
+        round,
+        carriedDoubts,
+        owedNotice,
+        keyWait,
+        pauses,
+        members,
+        undoing,
+        next,
+        signals,
+        passed);
+  }
+
+  /** The index in its runbook of the step whose turn it is. */
+  public int nextStep() {
+    return committed + (passed == null ? 0 : passed);
+  }
+
+  public Progress passingTo(int step) {
+    return new Progress(
+        request,
+        committed,
+        phase,
+        items,
+        stop,
+        numbering,
+        clearedFor,
+        retries,
+        round,
+        carriedDoubts,
+        owedNotice,
+        keyWait,
+        pauses,
+        members,
+        undoing,
+        lock,
+        signals,
+        step == committed ? null : Integer.valueOf(step - committed));
+  }
+
+  public boolean awaitsLock() {
+    return lock != null && lock.wonAt() == null;
+  }
+
+  /** Whether it has yet to hear where it stands in its lock's line. */
+  public boolean awaitsPlace() {
+    return awaitsLock() && stop == null && phase instanceof Phase.Running;
+  }
+
+  public List<KeptSignal> allSignals() {
+    return signals == null ? List.of() : signals;
+  }
+
+  public @Nullable KeptSignal signalFor(String step) {
+    return allSignals().stream().filter(it -> it.step().equals(step)).findFirst().orElse(null);
+  }
+
+  public Progress withSignals(@Nullable List<KeptSignal> all) {
+    return new Progress(
+        request,
+        committed,
+        phase,
+        items,
+        stop,
+        numbering,
+        clearedFor,
+        retries,
+        round,
+        carriedDoubts,
+        owedNotice,
+        keyWait,
+        pauses,
+        members,
+        undoing,
+        lock,
+        all,
+        passed);
+  }
+
+  /** With each signal's body replaced. */
+  public Progress withSignalBodies(Function<KeptSignal, @Nullable Json> body) {
+    return signals == null
+        ? this
+        : withSignals(signals.stream().map(it -> it.withBody(body.apply(it))).toList());
   }
 
   /** The size of its JSON values. */
@@ -326,6 +553,13 @@ public record Progress(
     for (StepRecord item : items) {
       bytes += item.bytes();
     }
+    if (signals != null) {
+      bytes +=
+          signals.stream()
+              .filter(it -> it.body() != null && it.body().standIn() == null)
+              .mapToLong(KeptSignal::bytes)
+              .sum();
+    }
     if (pauses != null) {
       bytes += pauses.stream().mapToLong(RequestPause::bytes).sum();
     }
@@ -336,7 +570,8 @@ public record Progress(
   public Status status() {
     return switch (phase) {
       case Phase.Running _ -> Status.RUNNING;
-      case Phase.Sleeping _, Phase.Approving _, Phase.Held _ -> Status.WAITING;
+      case Phase.Sleeping _, Phase.Approving _, Phase.Listening _, Phase.Held _, Phase.Locking _ ->
+          Status.WAITING;
       case Phase.Doubting _ -> Status.IN_DOUBT;
       case Phase.Ended ended -> ended.status();
     };

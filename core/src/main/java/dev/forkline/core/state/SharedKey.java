@@ -58,6 +58,7 @@ public record SharedKey(
    *
    * @param restored set if the cluster of a backup made it, although {@code at} may be later
    * @param earliestAt set if {@code at} is only the latest time that it can have
+   * @param settledBy as for a {@link StepRecord}
    */
   public record Receipt(
       Json args,
@@ -66,15 +67,16 @@ public record SharedKey(
       @Nullable Resolution resolved,
       long at,
       @Since(Formats.THIRD) @Nullable Boolean restored,
-      @Since(Formats.FOURTH) @Nullable Long earliestAt) {
+      @Since(Formats.FOURTH) @Nullable Long earliestAt,
+      @Since(Formats.FOURTH) @Nullable String settledBy) {
     public Receipt(
         Json args, Json output, @Nullable String error, @Nullable Resolution resolved, long at) {
-      this(args, output, error, resolved, at, null, null);
+      this(args, output, error, resolved, at, null, null, null);
     }
 
     public Receipt between(long earliest, long latest) {
       Long differing = earliest < latest ? Long.valueOf(earliest) : null;
-      return new Receipt(args, output, error, resolved, latest, restored, differing);
+      return new Receipt(args, output, error, resolved, latest, restored, differing, settledBy);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.forkline.core.state;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param sharedFrom the workflow that sent the write, if another did
  * @param carriedOn whether the workflow went on although the step failed or is in doubt
  * @param item that of its {@link WriteId}, only among the {@link Progress#items} of a group, which
- *     settle in any order
+ *     settle in any order, and for the undo of an item
+ * @param gaps of a failed {@code at_once} with an undo, the items that were not applied. Its output
+ *     has null for those, as for an empty reply.
+ * @param settledBy the read tool that found its write, or one of its items, after a lost reply
  */
 public record StepRecord(
     String id,
@@ -23,7 +27,9 @@ public record StepRecord(
     @Nullable Resolution resolved,
     boolean carriedOn,
     Timing timing,
-    @Since(Formats.FOURTH) @Nullable Integer item) {
+    @Since(Formats.FOURTH) @Nullable Integer item,
+    @Since(Formats.FOURTH) @Nullable List<Integer> gaps,
+    @Since(Formats.FOURTH) @Nullable String settledBy) {
   public StepRecord(
       String id,
       Result result,
@@ -34,7 +40,8 @@ public record StepRecord(
       @Nullable Resolution resolved,
       boolean carriedOn,
       Timing timing) {
-    this(id, result, args, output, error, sharedFrom, resolved, carriedOn, timing, null);
+    this(
+        id, result, args, output, error, sharedFrom, resolved, carriedOn, timing, null, null, null);
   }
 
   /** Whether the workflow goes no further than this step. */
@@ -45,24 +52,116 @@ public record StepRecord(
   /** The same, as a step that its workflow does not carry on from. */
   public StepRecord ending() {
     return new StepRecord(
-        id, result, args, output, error, sharedFrom, resolved, false, timing, item);
+        id,
+        result,
+        args,
+        output,
+        error,
+        sharedFrom,
+        resolved,
+        false,
+        timing,
+        item,
+        gaps,
+        settledBy);
   }
 
   public StepRecord withValues(@Nullable Json sent, @Nullable Json got) {
     return new StepRecord(
-        id, result, sent, got, error, sharedFrom, resolved, carriedOn, timing, item);
+        id,
+        result,
+        sent,
+        got,
+        error,
+        sharedFrom,
+        resolved,
+        carriedOn,
+        timing,
+        item,
+        gaps,
+        settledBy);
+  }
+
+  public StepRecord withSettledBy(@Nullable String readTool) {
+    return readTool == null
+        ? this
+        : new StepRecord(
+            id,
+            result,
+            args,
+            output,
+            error,
+            sharedFrom,
+            resolved,
+            carriedOn,
+            timing,
+            item,
+            gaps,
+            readTool);
   }
 
   /** The same, as a settled member of a group. */
   public StepRecord asItem(int number, boolean goesOn) {
     return new StepRecord(
-        id, result, args, output, error, sharedFrom, resolved, goesOn, timing, number);
+        id,
+        result,
+        args,
+        output,
+        error,
+        sharedFrom,
+        resolved,
+        goesOn,
+        timing,
+        number,
+        gaps,
+        settledBy);
+  }
+
+  public StepRecord withGaps(List<Integer> unapplied) {
+    return new StepRecord(
+        id,
+        result,
+        args,
+        output,
+        error,
+        sharedFrom,
+        resolved,
+        carriedOn,
+        timing,
+        item,
+        unapplied,
+        settledBy);
   }
 
   /** A settled member, as the step that is confirmed once its whole group is settled. */
   public StepRecord asStep(Timing confirmed) {
     return new StepRecord(
+<<<<<<< HEAD
         id, result, args, output, error, sharedFrom, resolved, carriedOn, confirmed);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+        id,
+        result,
+        args,
+        output,
+        error,
+        sharedFrom,
+        resolved,
+        carriedOn,
+        timing.confirmed(confirmedAt));
+=======
+        id,
+        result,
+        args,
+        output,
+        error,
+        sharedFrom,
+        resolved,
+        carriedOn,
+        timing.confirmed(confirmedAt),
+        null,
+        null,
+        settledBy);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** The size of its JSON values. */

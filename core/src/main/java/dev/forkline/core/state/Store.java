@@ -57,6 +57,9 @@ public interface Store {
   /** The keys without a receipt, in a repeatable order. */
   List<SharedKey> openKeys();
 
+  /** Who holds or waits for each lock, in a repeatable order. */
+  List<LockTicket> lockTickets();
+
   /** Those with one. It can take long. */
   void eachAppliedKey(Consumer<SharedKey> reader);
 

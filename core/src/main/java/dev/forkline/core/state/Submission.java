@@ -3,6 +3,7 @@ package dev.forkline.core.state;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param origin set in a resumed workflow, and if the cluster's time was past the time of day
  * @param rules numbers the meaning that its expressions have; null for that of the first two
  *     formats
+ * @param labels its runbook's and its own; null if it has none
+ * @param version of its runbook; null if it began before the fourth format
  */
 public record Submission(
     WorkflowKey key,
@@ -35,7 +38,9 @@ public record Submission(
     @Since(Formats.SECOND) @Nullable Priority priority,
     @Since(Formats.SECOND) @Nullable Long preparedAt,
     @Since(Formats.THIRD) @Nullable Origin origin,
-    @Since(Formats.THIRD) @Nullable Integer rules) {
+    @Since(Formats.THIRD) @Nullable Integer rules,
+    @Since(Formats.FOURTH) @Nullable Map<String, String> labels,
+    @Since(Formats.FOURTH) @Nullable Integer version) {
 
   /** The id and the time that expressions see. In a resumed workflow, they are its first run's. */
   @Since(Formats.THIRD)
@@ -64,6 +69,8 @@ public record Submission(
         null,
         0,
         Priority.LOW,
+        null,
+        null,
         null,
         null,
         null);
@@ -106,7 +113,9 @@ public record Submission(
         priority,
         preparedAt,
         origin,
-        rules);
+        rules,
+        labels,
+        version);
   }
 
   private Submission withOrigin(Origin seen) {
@@ -126,7 +135,9 @@ public record Submission(
         priority,
         preparedAt,
         seen,
-        rules);
+        rules,
+        labels,
+        version);
   }
 
   public Submission withRules(@Nullable Integer meaning) {
@@ -146,6 +157,8 @@ public record Submission(
         priority,
         preparedAt,
         origin,
-        meaning);
+        meaning,
+        labels,
+        version);
   }
 }

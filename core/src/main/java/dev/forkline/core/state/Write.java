@@ -39,6 +39,8 @@ public record Write(Order order, State state) {
    *
    * @param idempotencyKey the header's value
    * @param rules those of its {@link Submission}
+   * @param check the read tool that stood beside its tool's {@code settle}, if it has one
+   * @param included the included runbooks that its step is in, if any
    */
   public record Order(
       WriteId id,
@@ -50,13 +52,63 @@ public record Write(Order order, State state) {
       @Nullable String traceParent,
       long workflowStartedAt,
       @Since(Formats.SECOND) @Nullable Priority priority,
-      @Since(Formats.THIRD) @Nullable Integer rules) {
+      @Since(Formats.THIRD) @Nullable Integer rules,
+      @Since(Formats.FOURTH) @Nullable Json check,
+      @Since(Formats.FOURTH) @Nullable List<String> included) {
+    public Order(
+        WriteId id,
+        String runbook,
+        Json tool,
+        Json args,
+        String idempotencyKey,
+        @Nullable KeyId sharedKey,
+        @Nullable String traceParent,
+        long workflowStartedAt,
+        @Nullable Priority priority,
+        @Nullable Integer rules) {
+      this(
+          id,
+          runbook,
+          tool,
+          args,
+          idempotencyKey,
+          sharedKey,
+          traceParent,
+          workflowStartedAt,
+          priority,
+          rules,
+          null,
+          null);
+    }
+
+    public Order within(List<String> runbooks) {
+      return runbooks.isEmpty()
+          ? this
+          : new Order(
+              id,
+              runbook,
+              tool,
+              args,
+              idempotencyKey,
+              sharedKey,
+              traceParent,
+              workflowStartedAt,
+              priority,
+              rules,
+              check,
+              runbooks);
+    }
+
+    public Order withCheck(@Nullable Json read) {
+      return with(tool, args, idempotencyKey, read);
+    }
+
     public Order withTool(Json other, String key) {
-      return with(other, args, key);
+      return with(other, args, key, check);
     }
 
     public Order withArgs(Json other) {
-      return with(tool, other, idempotencyKey);
+      return with(tool, other, idempotencyKey, check);
     }
 
     /** With only the size of its arguments, which {@link Store#order} can give again. */
@@ -64,7 +116,7 @@ public record Write(Order order, State state) {
       return withArgs(Json.of(new Json.StandIn(0, args.size())));
     }
 
-    private Order with(Json definition, Json arguments, String key) {
+    private Order with(Json definition, Json arguments, String key, @Nullable Json read) {
       return new Order(
           id,
           runbook,
@@ -75,7 +127,9 @@ public record Write(Order order, State state) {
           traceParent,
           workflowStartedAt,
           priority,
-          rules);
+          rules,
+          read,
+          included);
     }
   }
 
@@ -202,13 +256,31 @@ public record Write(Order order, State state) {
       }
     }
 
-    /** It took effect. */
-    record Applied(Json output, @Nullable String error, long sentAt, long at) implements Stage {}
+    /**
+     * It took effect.
+     *
+     * @param settledBy the read tool that found it, if no reply told of it
+     */
+    record Applied(
+        Json output,
+        @Nullable String error,
+        long sentAt,
+        long at,
+        @Since(Formats.FOURTH) @Nullable String settledBy)
+        implements Stage {
+      public Applied(Json output, @Nullable String error, long sentAt, long at) {
+        this(output, error, sentAt, at, null);
+      }
+    }
 
     /** It certainly took no effect, and will not be tried again. */
     record Failed(String error) implements Stage {}
 
     /** It was halted, and certainly took no effect. */
     record Withdrawn() implements Stage {}
+
+    /** It would be in doubt, but its tool's check is still looking for it. */
+    @Since(Formats.FOURTH)
+    record Checking(String reason) implements Stage {}
   }
 }

@@ -35,14 +35,26 @@ public sealed interface Downlink {
    * A worker dials all that any list names, and drops those that the highest revision lacks.
    *
    * @param cluster the id of their cluster, if it is known
+   * @param berths if set, a worker dials only those of them that its {@link Itinerary} wants
    */
   record Coordinators(
-      long revision, List<String> addresses, @Since(Formats.THIRD) @Nullable String cluster)
+      long revision,
+      List<String> addresses,
+      @Since(Formats.THIRD) @Nullable String cluster,
+      @Since(Formats.FOURTH) @Nullable List<Berth> berths)
       implements Downlink {
     public Coordinators(long revision, List<String> addresses) {
       this(revision, addresses, null);
     }
+
+    public Coordinators(long revision, List<String> addresses, @Nullable String cluster) {
+      this(revision, addresses, cluster, null);
+    }
   }
+
+  /** One coordinator, as a worker chooses among them. */
+  @Since(Formats.FOURTH)
+  record Berth(String id, String zone, String address) {}
 
   /** Asks a worker in the same place whether this other one has exited. */
   record Check(WorkerId worker) implements Downlink {}
@@ -87,4 +99,17 @@ public sealed interface Downlink {
    */
   @Since(Formats.FOURTH)
   record Echo(boolean asks) implements Downlink {}
+
+  /**
+   * Answers every second heartbeat of a worker that has told its {@link Uplink.Ties}.
+   *
+   * @param picked whether the leaders here may give it new calls
+   * @param visit the coordinators that need a link to it
+   */
+  @Since(Formats.FOURTH)
+  record Directions(boolean picked, ShardSet leads, List<String> visit) implements Downlink {}
+
+  /** Times the way there and back, by the coordinator's monotonic clock. */
+  @Since(Formats.FOURTH)
+  record Ping(long sentAt) implements Downlink {}
 }

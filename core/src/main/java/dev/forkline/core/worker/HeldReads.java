@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -85,6 +86,11 @@ final class HeldReads {
 
   int size() {
     return open.size() + finished.size();
+  }
+
+  Stream<WorkflowKey> workflows() {
+    return Stream.concat(open.values().stream(), finished.values().stream())
+        .map(read -> read.version.workflow());
   }
 
   boolean hasDelayed() {

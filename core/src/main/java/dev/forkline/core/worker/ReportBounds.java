@@ -76,13 +76,21 @@ public final class ReportBounds {
 
   private static Outcome outcome(Outcome outcome) {
     return switch (outcome) {
+<<<<<<< HEAD
       case Outcome.Succeeded _ when isTooLarge(outcome) -> new Outcome.Rejected(TOO_LARGE, false);
       case Outcome.Succeeded(var output, var error) ->
           new Outcome.Succeeded(output(output), error == null ? null : reason(error));
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      case Outcome.Succeeded(var output, var error) ->
+          new Outcome.Succeeded(output(output), error == null ? null : reason(error));
+=======
+      case Outcome.Succeeded(var output, var error, var cache) ->
+          new Outcome.Succeeded(output(output), error == null ? null : reason(error), cache);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       case Outcome.NotApplied(var reason, long pause, boolean throttled) ->
           new Outcome.NotApplied(reason(reason), millis(pause), throttled);
-      case Outcome.Rejected(var reason, boolean conflict) ->
-          new Outcome.Rejected(reason(reason), conflict);
+      case Outcome.Rejected(var reason, boolean conflict, var grounds) ->
+          new Outcome.Rejected(reason(reason), conflict, grounds);
       case Outcome.Unknown(var reason, long pause) ->
           new Outcome.Unknown(reason(reason), millis(pause));
       case Outcome.NotSent unsent -> unsent;

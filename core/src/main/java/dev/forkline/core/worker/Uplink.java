@@ -22,6 +22,13 @@ public sealed interface Uplink {
   /** Either end of a pool's link closes it when a beat is this late. It may cross the internet. */
   long POOL_SILENCE_MILLIS = 2_500;
 
+  /** Without what a link of this format cannot carry. */
+  default Uplink inFormat(int format) {
+    return format < Formats.FOURTH && this instanceof Report(var message)
+        ? new Report(message.inThirdFormat())
+        : this;
+  }
+
   /**
    * A link's first message. It is repeated every {@link #HEARTBEAT_MILLIS}, and at once when the
    * worker starts to drain.
@@ -71,4 +78,18 @@ public sealed interface Uplink {
   /** From a worker of the third format that links: those that may yet be resent, newest first. */
   @Since(Formats.THIRD)
   record EarlierFingerprints(List<Fingerprint> fingerprints) implements Uplink {}
+
+  /**
+   * From a worker that dials only some coordinators: before its first heartbeat, and at each
+   * change.
+   *
+   * @param home whether it wants new calls from this one
+   * @param shards those whose leaders must be able to reach it
+   */
+  @Since(Formats.FOURTH)
+  record Ties(boolean home, ShardSet shards) implements Uplink {}
+
+  /** Answers a {@link Downlink.Ping} at once. */
+  @Since(Formats.FOURTH)
+  record Pong(long sentAt) implements Uplink {}
 }

@@ -3,9 +3,11 @@ package dev.forkline.core.worker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * All that one incarnation of a worker decides and remembers. It has no clock, thread or socket:
@@ -106,6 +108,11 @@ public final class WorkerState {
   /** Reads and attempts that are remembered, open or not. */
   public int remembered() {
     return reads.size() + attempts.size();
+  }
+
+  /** The workflow of each of those. */
+  public Stream<WorkflowKey> workflows() {
+    return Stream.concat(reads.workflows(), attempts.workflows());
   }
 
   /** Whether no call is open, and the outcome of every write is committed. */

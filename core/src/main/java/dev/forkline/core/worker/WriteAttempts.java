@@ -6,11 +6,13 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,10 @@ final class WriteAttempts {
 
   int size() {
     return attempts.size();
+  }
+
+  Stream<WorkflowKey> workflows() {
+    return attempts.values().stream().map(attempt -> attempt.write.workflow());
   }
 
   Optional<CallTimer> timerOf(CallId call) {

@@ -29,6 +29,22 @@ class FoundLimitTest {
   }
 
   @Test
+  void aSlowStartIsNotTakenForALimit() {
+    long start = site.now;
+    site.latency =
+        _ -> {
+          long age = site.now - start;
+          return site.about(1_000, 0.5) + Math.max(0, Math.min(age, 40_000 - age)) / 10;
+        };
+    for (int second = 1; second <= 50; second++) {
+      site.run(1_000, Math.min(100, 5 * second), site::confirmed);
+    }
+    offer(20, 100);
+
+    assertThat(offer(20, 100)).isGreaterThan(0.9);
+  }
+
+  @Test
   void aServerThatHasShownNothingGetsFourCallsAtMostFromGuesses() {
     var site = new Site(1, "", 1);
     site.latency = _ -> 5_000;

@@ -26,6 +26,21 @@ class GuessAdmissionTest {
   }
 
   @Test
+  void twoRefusalsInARowStopGuessesForAMoment() {
+    var site = new Site(1, "'max_concurrency':100", 1);
+    site.latency = _ -> 50;
+    site.confirmed();
+    site.run(1_000);
+    site.latency = _ -> -1;
+
+    site.run(1_000, 100, () -> site.guess(0.9, true));
+    assertThat(site.refused).isBetween(2, 4);
+
+    site.run(1_500);
+    assertThat(site.guess(0.9, true)).isTrue();
+  }
+
+  @Test
   void aLoneWorkflowGetsTheIdleNodesPlacesWithinMoments() {
     var site = new Site(3, "'max_concurrency':10", 1);
     site.latency = _ -> 500;

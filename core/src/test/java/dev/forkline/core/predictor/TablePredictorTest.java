@@ -217,6 +217,25 @@ class TablePredictorTest {
   }
 
   @Test
+  void aLargeHeapHoldsManyBusyNamespacesAndSavesWhatASmallOneCould() {
+    predictor = TablePredictor.forHeap(8L << 30);
+    Clue[] inputs =
+        IntStream.range(0, 10).mapToObj(i -> clue("input." + i, i)).toArray(Clue[]::new);
+    Question question = about("cart", inputs);
+    List<Question> questions =
+        IntStream.range(0, 3_000)
+            .mapToObj(i -> new Topic("team-" + i % 60, "triage", "step" + i / 60, "uses"))
+            .map(topic -> new Question(topic, question.arguments(), question.context()))
+            .toList();
+
+    questions.forEach(each -> learn(each, "alice"));
+
+    assertThat(questions.stream().filter(it -> predictor.guess(it).guesses().isEmpty()).count())
+        .isZero();
+    assertThat(predictor.save().size()).isBetween(1_000, 2_999);
+  }
+
+  @Test
   void savedTablesGuessTheSame() {
     learnFiftyServices(2_000, "team", 0.8);
     Forecast before = predictor.guess(about("s7"));

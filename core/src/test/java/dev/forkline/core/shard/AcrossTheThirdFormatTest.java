@@ -175,6 +175,8 @@ class AcrossTheThirdFormatTest {
         it.priority(),
         it.preparedAt(),
         null,
-        it.rules());
+        it.rules(),
+        null,
+        null);
   }
 }

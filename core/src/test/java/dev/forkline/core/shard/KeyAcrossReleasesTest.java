@@ -346,6 +346,7 @@ class KeyAcrossReleasesTest {
                   true,
                   null,
                   null,
+                  null,
                   null)));
     }
 

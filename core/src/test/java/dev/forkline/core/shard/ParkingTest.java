@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
@@ -12,6 +13,7 @@ import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Status;
+import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -407,6 +409,7 @@ class ParkingTest {
 
     assertThat(story.writtenArgs()).containsExactly("{'n':100000}");
   }
+<<<<<<< HEAD
 
   @Test
   void aParkedWriteThatIsAtItsToolKeepsItsPlaceThereUntilItsTimeIsOver() {
@@ -420,4 +423,156 @@ class ParkingTest {
     story.pass(120_000);
     assertThat(story.permits.open).isZero();
   }
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+
+  /** Its two items are applied, and the undo of the second is at its tool. */
+  private Story parkedWhileUndoing() {
+    Story story =
+        story(
+            """
+            lock: {key: site}
+            deadline: 1m
+            steps:
+              - {id: fix, tool: page, for_each: [0, 1], undo: {tool: page, args: {back: "${{ item }}"}}}
+              - {id: built, signal: {}}
+            on_doubt: {tool: chat, args: {doubted: "${{ failure.step }}"}}
+            """);
+    story.submit("a");
+    story.endWrite(DONE);
+    story.endWrite(DONE);
+    story.ask(new Request.Cancel(Story.key("a"), "test", true));
+    suspect(story, "a");
+    return story;
+  }
+
+  private static WorkflowBug bugOf(Story story, String id) {
+    return catchThrowableOfType(
+        WorkflowBug.class,
+        () ->
+            story.quarantine.blaming(
+                Story.key(id),
+                null,
+                () -> {
+                  throw new IllegalStateException("a bug");
+                }));
+  }
+
+  private static void suspect(Story story, String id) {
+    Reply.Found state = story.get(id);
+    story.quarantine.note(bugOf(story, id), state.submission(), state.progress().nextStep());
+    story.failOver();
+    assertParked(story, id);
+  }
+
+  private static void mend(Story story) {
+    story.quarantine = Quarantine.none();
+    story.failOver();
+  }
+
+  @Test
+  void anUndosDoubtIsToldOnceThoughACancelAskedForTheUndoing() {
+    Story story = parkedWhileUndoing();
+
+    story.endWrite(GroupStory.UNKNOWN);
+    mend(story);
+
+    assertThat(story.writtenArgs())
+        .containsExactly("{}", "{}", "{'back':1}", "{'doubted':'undo:fix'}");
+  }
+
+  @Test
+  void anUndosDoubtIsShownAsAnyLeaderShowsIt() {
+    Story story = parkedWhileUndoing();
+
+    story.endWrite(GroupStory.UNKNOWN);
+    var shown = story.get("a").progress().doubts();
+    mend(story);
+
+    assertThat(shown).isEqualTo(story.get("a").progress().doubts());
+    assertThat(shown.getFirst().index()).isEqualTo(1);
+  }
+
+  @Test
+  void anUndoingOutlastsTheDeadlineAndKeepsItsLockUntilALeaderFinishesIt() {
+    Story story = parkedWhileUndoing();
+    story.endWrite(DONE);
+    story.pass(61_000);
+    story.submit("b");
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    assertThat(story.writes).hasSize(3);
+
+    mend(story);
+    story.endWrite(DONE);
+
+    assertThat(story.status("a")).isEqualTo(Status.CANCELLED);
+    assertThat(story.writtenArgs()).containsExactly("{}", "{}", "{'back':1}", "{'back':0}", "{}");
+  }
+
+  @Test
+  void aWaiterKeepsItsPlaceAndItsCancelPassesTheLockOn() {
+    Story story =
+        story(
+            "lock: {key: site}\nsteps: [{id: fix, tool: page, args: {by: '${{ workflow.id }}'}}]");
+    List.of("a", "b", "c").forEach(story::submit);
+    suspect(story, "b");
+
+    story.endWrite(DONE);
+    assertThat(story.writes).hasSize(1);
+    cancel(story, "b");
+
+    assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'c'}");
+  }
+
+  @Test
+  void itTakesOneSignalWhichALaterLeaderUsesEvenPastTheTimeOut() {
+    Story story = story("steps: [{id: built, signal: {timeout: 1m}}]");
+    story.submit("a");
+    suspect(story, "a");
+
+    Reply first =
+        story.ask(new Request.Signal(Story.key("a"), "built", Story.json("1"), "1", null));
+    Reply other =
+        story.ask(new Request.Signal(Story.key("a"), "built", Story.json("2"), "2", null));
+    story.pass(61_000);
+    mend(story);
+
+    assertThat(first).isInstanceOf(Reply.Signalled.class);
+    assertThat(other).isInstanceOf(Reply.Refused.class);
+    assertThat(story.get("a").steps().getFirst().output()).isEqualTo(Story.json("1"));
+  }
+
+  @Test
+  void afterARestoreAWordOnOneMemberCoversNoOtherHereEither() {
+    Story story = story("steps: [{together: [{id: one, tool: page}, {id: other, tool: chat}]}]");
+    story.stage.holding = true;
+    story.ask(
+        new Request.Submit(
+            Story.key("a"), "story", Story.json("{}"), Mode.SERIAL, false, "test", null));
+    suspect(story, "a");
+    story.stage.holding = false;
+    story.restore(story.batches.size());
+
+    story.ask(new Request.Resolve(Story.key("a"), "one", 1, Story.json("1"), true, "test", true));
+    mend(story);
+
+    assertThat(story.writes).isEmpty();
+    assertThat(story.doubt("a").write().step()).isEqualTo("other");
+  }
+
+  @Test
+  @KnownBug("a parked write's open call is not counted")
+  void aParkedWriteThatIsAtItsToolKeepsItsPlaceThere() {
+    Story story = story("steps: [{id: tell, tool: chat}]");
+    story.submit("a");
+    var write = story.writes.getLast().write();
+    WorkflowBug bug = bugOf(story, "a");
+    story.quarantine.note(bug, write);
+    story.permits.open = 0; // The next leader is on another node.
+
+    story.failOver();
+
+    assertThat(story.permits.open).isEqualTo(1);
+  }
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 }

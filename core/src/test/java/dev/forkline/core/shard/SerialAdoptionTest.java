@@ -61,6 +61,18 @@ class SerialAdoptionTest {
   }
 
   @Test
+  void noReadStartsUntilTheWorkersOfOtherNodesHaveCome() {
+    story.stage.visitorsHaveCome = false;
+    story.failOver();
+    story.pass(1_000);
+    assertThat(story.readsOf("one")).hasSize(1);
+
+    story.stage.visitorsHaveCome = true;
+    story.pass(20);
+    assertThat(story.readsOf("one")).hasSize(2);
+  }
+
+  @Test
   void butItKeepsToTheOldReadsPause() {
     confirmTheFirstStepAfresh();
     var refusal = new Outcome.NotApplied("HTTP 429", 3_000, true);

@@ -26,6 +26,7 @@ class ShardLayersTest {
           List.of("planning", "turns"),
           List.of("prepare", "workflow"),
           List.of("requests"),
+          List.of("settling"),
           List.of("leader"));
 
   @Test

@@ -140,6 +140,22 @@ class SharedKeyTest {
   }
 
   @Test
+  void deposedLeaderGivesNoAnswerToAWordOnItsSuccessorsSharer() {
+    Story deposed = twoPagers("");
+    Story successor = twoPagers("");
+    List.of(deposed, successor).forEach(it -> it.endWrite(new Outcome.Unknown("500", 0)));
+    int common = successor.batches.size();
+    successor.submit("c");
+    successor.batches.stream().skip(common).forEach(it -> it.facts().forEach(deposed::log));
+    deposed.replicating = false;
+
+    long word =
+        deposed.send(new Request.Resolve(Story.key("c"), "wake", 1, Story.json("{}"), false, "x"));
+
+    assertThat(deposed.answers).doesNotContainKey(word);
+  }
+
+  @Test
   void heldWriteLeavesTheKeyToOthersAndSharesTheirReplyOnceReleased() {
     Story story = twoPagers("");
     story.endWrite(Story.success("{}"));
@@ -284,6 +300,7 @@ class SharedKeyTest {
     assertThat(story.status("b")).isEqualTo(Status.IN_DOUBT);
     assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'b'}");
   }
+<<<<<<< HEAD
 
   @Test
   void deposedLeaderGivesNoAnswerToAWordOnItsSuccessorsSharer() {
@@ -300,4 +317,27 @@ class SharedKeyTest {
 
     assertThat(deposed.answers).doesNotContainKey(word);
   }
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+
+  @Test
+  void keysThatDifferInHalfASurrogatePairStayApart() {
+    var halves =
+        new Story(
+            """
+            steps:
+              - {id: p, tool: page, args: {k: "${{ input.k }}"},
+                 idempotency_key: "${{ input.k }}", idempotency_window: 1h}
+            """);
+    List<String> keys = List.of("\\ud800", "\\ud801", "\\udc00", "\\ufffd", "?", "\\ud800");
+    for (int i = 0; i < keys.size(); i++) {
+      halves.ask(Story.submission("w" + i, "{'k': '" + keys.get(i) + "'}"));
+      halves.endWrite(Story.success("'" + keys.get(i) + "'"));
+      halves.failOver();
+    }
+
+    assertThat(halves.writtenArgs()).hasSize(5).doesNotHaveDuplicates();
+    assertThat(halves.get("w5").steps().getFirst().output()).isEqualTo(Story.json("'\\ud800'"));
+  }
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 }

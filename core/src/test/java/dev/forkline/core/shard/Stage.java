@@ -8,12 +8,16 @@ import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.port.Admission;
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.Catalog;
+import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.port.SealKey;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
+import dev.forkline.core.speculation.Planner.Plan;
+import dev.forkline.core.speculation.Planner.Want;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
@@ -31,6 +35,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +46,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   /** While true, the planner wakes each workflow every millisecond. */
   boolean planning = true;
 
+  /** If it is set, it plans in place of the one that obeys. */
+  @Nullable Planner planner;
+
   boolean connected = true;
+  boolean visitorsHaveCome = true;
   final Map<CallId, String> unloggedDigests = new HashMap<>();
   List<SealKey> sealKeys = List.of(SealKey.PUBLIC);
   long othersDeadlineMillis = Long.MAX_VALUE;
@@ -54,6 +63,9 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   /** While true, the planner says that its reads rest on no guess. */
   boolean sure;
+
+  /** If it is set, the planner asks for these in place of guesses. */
+  @Nullable Glimpse glimpse;
 
   boolean holding;
   @Nullable String heldRunbook;
@@ -94,8 +106,15 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   Stage(List<Document> documents, LongSupplier clock) {
     this.clock = clock;
-    runbook = documents.getLast().source();
-    documents.subList(0, documents.size() - 1).forEach(t -> tools.put(t.name(), t.source()));
+    runbook =
+        documents.stream()
+            .filter(it -> it.name().equals("story"))
+            .findFirst()
+            .orElseThrow()
+            .source();
+    documents.stream()
+        .filter(it -> it.kind() == Document.Kind.TOOL)
+        .forEach(t -> tools.put(t.name(), t.source()));
   }
 
   /** From now on the tools change for a newer version of the runbook. */
@@ -121,6 +140,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   }
 
   /** Changes one field of a tool. */
+  void dropField(String tool, String field) {
+    tools.computeIfPresent(
+        tool, (_, source) -> Json.inOrder(((ObjectNode) source.tree()).without(field)));
+  }
+
   void redefine(String tool, String field, Object value) {
     JsonNode node = new JsonMapper().valueToTree(value);
     tools.computeIfPresent(
@@ -139,6 +163,9 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public Lookahead open(Outlook outlook) {
     this.outlook = outlook;
+    if (planner != null) {
+      return planner.open(outlook);
+    }
     return new Lookahead() {
       @Override
       public Plan plan(long now) {
@@ -148,6 +175,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
             if (guess.step().equals(step.id())
                 && guess.workflow().equals(outlook.submission().key())) {
               guesses.remove(guess);
+              if (glimpse != null) {
+                var version = outlook.version(step, guess.args()).as(glimpse);
+                wants.add(new Want(version, false, new CallGate.Bid(0, 1, false)));
+                continue;
+              }
               var bid = new CallGate.Bid(1, 1, step.index() == outlook.turn());
               CallGate.Bid offered = sure && !bid.hedge() ? null : bid;
               wants.add(new Want(outlook.version(step, guess.args()), sure, offered));
@@ -304,5 +336,10 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public boolean hasStopped(WorkerId worker) {
     return workerStopped;
+  }
+
+  @Override
+  public BooleanSupplier summon(int shard, int shards, List<WorkerId> named) {
+    return () -> visitorsHaveCome;
   }
 }

@@ -74,6 +74,12 @@ final class Story {
       ---
       {kind: tool, name: scale, effect: write, url: "https://127.0.0.1/scale", affects: [lgos]}
       ---
+      {kind: tool, name: find, effect: read, url: "http://127.0.0.1/find", share_for: 1m}
+      ---
+      {kind: tool, name: mute, effect: write, url: "http://127.0.0.1/mute",
+       settle: {tool: find, args: {key: "${{ idempotency_key }}"}, applied: size(found) > 0,
+                output: "found[0]", for: 5s}}
+      ---
       kind: runbook
       name: story
       """;

@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import static dev.forkline.core.shard.GroupStory.REFUSED;
 import static dev.forkline.core.shard.GroupStory.UNKNOWN;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Reply;
@@ -11,7 +12,11 @@ import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TogetherTest {
   private static final String THREE =
@@ -252,5 +257,43 @@ class TogetherTest {
     group.story.failOver();
 
     assertThat(group.sent()).containsExactly(1, 3);
+  }
+
+  private static List<String> doubted(Reply reply) {
+    return Stream.ofNullable(((Reply.Found) reply).remarks().next())
+        .flatMap(next -> requireNonNull(next.doubts()).stream())
+        .map(
+            it ->
+                it.tool() + " " + it.args() + " " + it.neededOutput() + " " + (it.write() != null))
+        .toList();
+  }
+
+  @Test
+  void aNewLeaderTellsOfADoubtInFullBeforeItHasWorkedOutTheGroup() {
+    var group = new GroupStory(KEYED.replace("n: 1", "n: \"${{ size([7].map(x, x)) }}\""));
+    group.submit();
+    group.end(2, UNKNOWN);
+    var before = requireNonNull(group.story.get("w").remarks().next());
+
+    group.story.time.ration = 0;
+    group.story.failOver();
+
+    assertThat(group.story.time.jobs).isNotEmpty();
+    assertThat(group.story.get("w").remarks().next()).isEqualTo(before);
+    assertThat(doubted(group.story.get("w"))).containsExactly("page {\"n\":2} [] true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDoubtKeepsItsArgumentsWhileItsLateOutcomeIsUncommitted(boolean last) {
+    var group = new GroupStory(THREE);
+    group.submit();
+    group.apply(last ? new int[] {1, 2} : new int[] {1});
+    group.end(3, UNKNOWN);
+
+    Reply shown = group.story.askWhile(Request.Get.now(GroupStory.W), () -> group.apply(3));
+
+    assertThat(((Reply.Found) shown).progress().status()).isEqualTo(Status.IN_DOUBT);
+    assertThat(doubted(shown)).containsExactly("page {\"n\":3} [] true");
   }
 }

@@ -20,6 +20,7 @@ import dev.forkline.core.shard.NodePorts;
 import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.shard.Urgency;
 import dev.forkline.core.shard.leader.Leader;
+import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
@@ -36,7 +37,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+<<<<<<< HEAD
 import java.util.function.Consumer;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+import java.util.SplittableRandom;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -69,7 +75,8 @@ final class Drill implements Catalog {
   record Sent(String step, String args, long at, boolean guessed) {}
 
   /** How one workflow went. */
-  record Trace(List<Sent> calls, long waited, List<Phase.Discarded> discarded) {
+  record Trace(
+      List<Sent> calls, long waited, List<Phase.Discarded> discarded, List<Sent> glimpses) {
     List<Sent> of(String step) {
       return calls.stream().filter(call -> call.step().equals(step)).toList();
     }
@@ -88,6 +95,7 @@ final class Drill implements Catalog {
   String namespace = "default";
   String id = "w";
   String input = "{}";
+  boolean cacheable;
 
   /** A leader goes on without a planner that throws, so nothing else would show that. */
   Consumer<Throwable> onPlannerBug = bug -> fail("the planner has thrown", bug);
@@ -101,6 +109,7 @@ final class Drill implements Catalog {
       new PriorityQueue<>(Comparator.comparingLong(Reply::at).thenComparingInt(Reply::order));
   private final Map<String, Long> downUntil = new HashMap<>();
   private final List<Sent> sent = new ArrayList<>();
+  private final List<Sent> glimpses = new ArrayList<>();
   private long now;
   private long start;
 
@@ -123,12 +132,21 @@ final class Drill implements Catalog {
     return answers(step, _ -> output);
   }
 
+<<<<<<< HEAD
   /** The step's calls get a 503 for so long after the workflow's start. */
   Drill failsFor(String step, long millis) {
     downUntil.put(step, millis);
     return this;
   }
 
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  /** A reply that stays the same for one run, and that nothing else gives away. */
+  String newName(String of) {
+    return "{'name':'%x'}".formatted(new SplittableRandom(start + of.hashCode()).nextLong());
+  }
+
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   void redefine(String tool) {
     Tool latest = Tool.of(json(tool));
     tools.put(latest.name(), json(tool));
@@ -160,6 +178,7 @@ final class Drill implements Catalog {
             this, new LoneWorker(() -> now), (_, _) -> null, new OpenGate(), planner, _ -> {});
     start = now += 1_000_000;
     sent.clear();
+    glimpses.clear();
     replies.clear();
     var leader = new Leader(new ShardTerm(0, 1, 1), store, node, now);
     var key = new WorkflowKey(namespace, id);
@@ -177,7 +196,7 @@ final class Drill implements Catalog {
       }
     }
     var end = (Phase.Ended) requireNonNull(store.progress(key)).phase();
-    var trace = new Trace(List.copyOf(sent), now - start, end.discarded());
+    var trace = new Trace(List.copyOf(sent), now - start, end.discarded(), List.copyOf(glimpses));
     while (!replies.isEmpty()) {
       now = replies.peek().at();
       deliver(leader, store, new Event.Reported(LoneWorker.ID, replies.remove().message()));
@@ -187,11 +206,14 @@ final class Drill implements Catalog {
 
   private void deliver(Leader leader, MemoryStore store, Event event) {
     for (Effect effect : leader.on(event, now)) {
-      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _, _))) {
-        long took = took(call);
+      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, var version, _))) {
+        long took = took(version.glimpse() == Glimpse.HINT ? "hint" : call.step());
         reply(took, new FromWorker.ReadEnded(call.id(), answer(call), took));
+        if (version.glimpse() != null) {
+          glimpses.add(sent.getLast());
+        }
       } else if (effect instanceof Effect.Send(_, ToWorker.Release(var call, var write, _))) {
-        long took = took(call);
+        long took = took(call.step());
         reply(took, new FromWorker.WriteEnded(call.id(), write, answer(call), took));
       }
     }
@@ -201,18 +223,26 @@ final class Drill implements Catalog {
     }
   }
 
-  private long took(ToolCall call) {
-    return latencies.getOrDefault(call.step(), () -> 1_000).getAsLong();
+  private long took(String step) {
+    return latencies.getOrDefault(step, () -> 1_000).getAsLong();
   }
 
   private Outcome answer(ToolCall call) {
     String args = call.args().toString().replace('"', '\'');
     sent.add(new Sent(call.step(), args, now - start, call.speculative()));
+<<<<<<< HEAD
     if (now - start < downUntil.getOrDefault(call.step(), 0L)) {
       return new Outcome.Unknown("HTTP 503", 0);
     }
     return new Outcome.Succeeded(
         json(answers.getOrDefault(call.step(), _ -> "{}").apply(args)), null);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    return new Outcome.Succeeded(
+        json(answers.getOrDefault(call.step(), _ -> "{}").apply(args)), null);
+=======
+    return Outcome.Succeeded.with(
+        json(answers.getOrDefault(call.step(), _ -> "{}").apply(args)), cacheable);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   private void reply(long took, FromWorker message) {

@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GuessingTest {
@@ -345,5 +346,28 @@ class GuessingTest {
     drill.answers("a", "[".repeat(Limits.MAX_JSON_DEPTH) + "]".repeat(Limits.MAX_JSON_DEPTH));
 
     assertThat(drill.train(5).run().guessed()).extracting(Sent::args).containsExactly("{'n':1}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"POST, 1", "GET, 0"})
+  void aGetDoesNotPassAWriteOnTheGuessThatItIsSkipped(String method, int guessed) {
+    var drill =
+        new Drill(
+            "steps: [{id: a, tool: users}, {id: fix, tool: scale, if: steps.a.sick}, {id: b, tool: logs}]");
+    drill.redefine(
+        "{'kind':'tool','name':'logs','effect':'read','url':'http://a/','method':'%s'}"
+            .formatted(method));
+
+    assertThat(drill.answers("a", "{'sick':false}").train(10).run().guessed()).hasSize(guessed);
+  }
+
+  @Test
+  void norDoesAnyReadWhoseReplyHasShownACache() {
+    var drill =
+        new Drill(
+            "steps: [{id: a, tool: users}, {id: fix, tool: scale, if: steps.a.sick}, {id: b, tool: logs}]");
+    drill.cacheable = true;
+
+    assertThat(drill.answers("a", "{'sick':false}").train(10).run().guessed()).isEmpty();
   }
 }

@@ -1,6 +1,7 @@
 package dev.forkline.e2e.console;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.forkline.testkit.FreePorts;
@@ -73,9 +74,13 @@ final class Browser implements AutoCloseable {
   }
 
   void resize(int width) {
+    resize(width, 900);
+  }
+
+  private void resize(int width, int height) {
     driver.executeCdpCommand(
         "Emulation.setDeviceMetricsOverride",
-        Map.of("width", width, "height", 900, "deviceScaleFactor", 1, "mobile", false));
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
   }
 
   WebElement find(String css) {
@@ -122,6 +127,17 @@ final class Browser implements AutoCloseable {
   void shoot(String name) throws IOException {
     Path directory = Files.createDirectories(Path.of("target/screenshots"));
     Files.write(directory.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  /** The same for the whole page, at a phone's width and a desk's. It must fit both. */
+  void shootWhole(String name) throws IOException {
+    for (int width : new int[] {390, 1280}) {
+      resize(width);
+      resize(width, ((Number) evaluate("document.documentElement.scrollHeight")).intValue());
+      shoot(name + "-" + width);
+      assertThat(evaluate("document.documentElement.scrollWidth <= innerWidth")).isEqualTo(true);
+    }
+    resize(1280);
   }
 
   /** Uncaught errors and breaches of the content security policy, since the last call. */

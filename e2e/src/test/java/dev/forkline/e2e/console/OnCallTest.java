@@ -3,6 +3,7 @@ package dev.forkline.e2e.console;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.client.Request;
+import java.net.URI;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -112,8 +113,8 @@ class OnCallTest extends Stage {
     workflows.decide("w", "ask", true, "a colleague was quicker");
     sees("Step “again” needs approval");
     browser.click("Approve");
-
-    browser.find("dialog .failure");
+    assertThat(browser.find("dialog .failure").getText())
+        .contains("root approved it at", "a colleague was quicker");
     assertThat(workflows.get("w").at("/waiting/step").asText()).isEqualTo("again");
   }
 
@@ -291,7 +292,11 @@ class OnCallTest extends Stage {
     visit("cluster");
     sees("3 of 3", "w0", "free of");
     cluster.coordinators().get(2).kill();
-    sees("c2 does not answer", "Unreachable");
+    sees("c2 does not answer", "Unreachable", "Workflows still run");
+    sees("console at " + URI.create(cluster.coordinators().getFirst().api()).getAuthority());
+    browser.shootWhole("cluster");
+    visit("runbooks");
+    sees("They lack the counts of c2");
     cluster.up();
     visit("workflows/w");
     sees("Step “ask” needs approval");

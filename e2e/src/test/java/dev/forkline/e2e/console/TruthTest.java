@@ -289,6 +289,23 @@ class TruthTest extends Stage {
   }
 
   @Test
+  void aCheckIsShownUntilItFindsItsWriteAndThenTheAwaitedSignalIs() throws Exception {
+    var stored = new AtomicBoolean();
+    tool("find", "read", _ -> new Reply(200, stored.toString()));
+    String settle =
+        "{'tool': 'find', 'args': {'key': '${{ idempotency_key }}'}, 'applied': 'found == true', 'for': '5m'}";
+    tool("order", "write", ", 'settle': " + settle, _ -> new Reply(500, "{}"));
+    runbook("buy", "{'id': 'order', 'tool': 'order'}, {'id': 'done', 'signal': {}}");
+    workflows.submit("w", "buy", json("{}"));
+
+    sees("Looking for a write");
+    visit("workflows/w");
+    sees("It is not sent again");
+    stored.set(true);
+    sees("Found by find", "is waiting for its signal", "forkline signal w done");
+  }
+
+  @Test
   void aWorkflowWithNoWorkerSaysSo() throws Exception {
     tool("logs", "read", _ -> OK);
     runbook("look", "{'id': 'look', 'tool': 'logs'}");

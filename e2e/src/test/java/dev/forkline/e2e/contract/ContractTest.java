@@ -76,6 +76,18 @@ class ContractTest {
 
   @Nested
   @Execution(ExecutionMode.CONCURRENT)
+  class Settling extends SettleStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class Signals extends SignalStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class Blocks extends BlockStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
   class Following extends FollowingStories {}
 
   @Nested

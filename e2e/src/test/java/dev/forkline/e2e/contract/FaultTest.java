@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -91,6 +92,33 @@ class FaultTest extends Story {
     assertThat(plain.calls()).hasSize(1);
     doubtful.resolve("outcome: 'not_applied'").is(200);
     doubtful.ends("completed");
+  }
+
+  @Test
+  void aCallbackThatComesEarlyTwiceAndDuringAChangeOfLeaderCountsOnce() {
+    Tool before = read().hold();
+    Tool deploy = write();
+    String runbook =
+        runbook(
+            "steps: [{id: 'before', tool: '%s'}, {id: 'built', signal: {}}, {id: 'deploy', tool: '%s', args: '${{ steps.built }}'}]",
+            before, deploy);
+    List<Workflow> workflows = Stream.generate(() -> start(runbook)).limit(24).toList();
+    BiFunction<Workflow, String, Answer> signal =
+        (workflow, image) ->
+            api.post(workflow.path() + "/signals/built", json("{image: '%s'}", image.repeat(200)));
+
+    workflows.stream().limit(12).forEach(workflow -> signal.apply(workflow, "a").is(200));
+    cluster.coordinators().getFirst().kill();
+    workflows.parallelStream().forEach(workflow -> signal.apply(workflow, "a").is(200));
+    workflows.forEach(workflow -> signal.apply(workflow, "b").isProblem(409));
+    before.release();
+
+    for (Workflow workflow : workflows) {
+      workflow.ends("completed");
+      assertThat(deploy.callsOf(workflow))
+          .extracting(call -> call.args().path("image").asText())
+          .containsExactly("a".repeat(200));
+    }
   }
 
   @Test

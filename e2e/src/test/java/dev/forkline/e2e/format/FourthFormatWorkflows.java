@@ -1,3 +1,4 @@
+<<<<<<< HEAD
 package dev.forkline.e2e.format;
 
 import static dev.forkline.e2e.rig.Patience.await;
@@ -150,3 +151,141 @@ record FourthFormatWorkflows(Api api, ToolServer tools) {
     return new Workflow(api, id);
   }
 }
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+package dev.forkline.e2e.format;
+
+import static dev.forkline.e2e.rig.Patience.await;
+import static dev.forkline.e2e.rig.Terse.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.e2e.rig.Api;
+import dev.forkline.e2e.rig.Reply;
+import dev.forkline.e2e.rig.Tool;
+import dev.forkline.e2e.rig.ToolServer;
+import dev.forkline.e2e.rig.Workflow;
+import java.util.List;
+
+/** A fixture's workflows that stand in the middle of what only format 4 and later can store. */
+record FourthFormatWorkflows(Api api, ToolServer tools) {
+  static final List<String> TOOLS = List.of("deploy", "shaky", "notify", "find");
+
+  void start() {
+    tool("deploy", "effect: 'write'");
+    tool("notify", "effect: 'write'");
+    tool("shaky", "effect: 'write'").answers(Reply.status(500));
+    startUndoUnderALock();
+    startSettled();
+
+    Workflow group =
+        start(
+            "group",
+            """
+            {steps: [{together: [{id: 'a', tool: 'shaky'}, {id: 'b', tool: 'deploy', args: {n: 2}},
+                                 {id: 'c', tool: 'shaky'}]}],
+             output: '${{ [steps.a, steps.b.n, steps.c] }}'}
+            """);
+    await("two doubts").until(() -> group.state().path("doubts").size() == 2);
+
+    start(
+            "listening",
+            """
+            {steps: [{id: 'late', signal: {}}, {id: 'early', signal: {}}],
+             output: '${{ [steps.late, steps.early] }}'}
+            """)
+        .stops("waiting");
+    api.post("/workflows/listening/signals/early", "2").is(200);
+
+    api.put("/runbooks/ask", json("{steps: [{id: 'ok', approval: {message: 'On?'}}], output: 7}"))
+        .isCreated();
+    Workflow rounds =
+        start(
+            "rounds",
+            """
+            {steps: [{id: 'each', repeat: 2, steps: [{id: 'ask', include: 'ask'}]}],
+             output: '${{ steps.each }}'}
+            """);
+    rounds.stops("waiting");
+    api.post("/workflows/rounds/approve", json("{step: 'each.0.ask.ok'}")).is(200);
+    rounds.commits(1);
+
+    api.put("/pools/site", "{}").isCreated();
+    api.put("/tools/far", json("{effect: 'read', pool: 'site', command: 'x', retry_for: '3650d'}"))
+        .isCreated();
+    start("pooled", "{steps: [{id: 'far', tool: 'far'}]}");
+  }
+
+  private void startUndoUnderALock() {
+    start(
+            "undoing",
+            """
+            {lock: {key: 'site'}, labels: {service: 'cart'}, on_end: {tool: 'notify'},
+             steps: [{id: 'deploy', tool: 'deploy', undo: {tool: 'shaky'}},
+                     {id: 'check', tool: 'refusing'}]}
+            """)
+        .entersDoubt();
+    start("queued", "{lock: {key: 'site'}, steps: [{id: 'a', tool: 'read'}]}").stops("waiting");
+  }
+
+  private void startSettled() {
+    tool("find", "effect: 'read'");
+    String settle = "{tool: 'find', args: {key: '${{ idempotency_key }}'}, applied: 'true'}";
+    String url = tools.tool("shaky").url();
+    api.put("/tools/checked", json("{url: '%s', effect: 'write', settle: %s}", url, settle))
+        .isCreated();
+    start("settled", "{steps: [{id: 'a', tool: 'checked'}]}").ends("completed");
+  }
+
+  /** After a restore, nobody can know whether the notice has already been sent. */
+  void finish(boolean restored) {
+    assertThat(api.get("/workflows?label=service=cart").is(200).json().findValuesAsText("id"))
+        .containsExactly("undoing");
+    workflow("queued").stops("waiting");
+    workflow("undoing").resolve("outcome: 'applied'").is(200);
+    assertThat(workflow("undoing").ends("failed").at("/undone/0/id").asText()).isEqualTo("deploy");
+    workflow("queued").ends("completed");
+    if (!restored) {
+      tools.tool("notify").awaitCalls(1);
+    }
+    assertThat(workflow("settled").state().at("/steps/0/settled_by").asText()).isEqualTo("find");
+
+    workflow("group").resolve("outcome: 'applied', output: 1").is(200);
+    workflow("group").resolve("outcome: 'applied', output: 3").is(200);
+    assertThat(outputOf("group")).isEqualTo(json("[1, 2, 3]"));
+
+    api.post("/workflows/listening/signals/late", "1").is(200);
+    assertThat(outputOf("listening")).isEqualTo(json("[1, 2]"));
+
+    workflow("rounds").stops("waiting");
+    api.post("/workflows/rounds/approve", json("{step: 'each.1.ask.ok'}")).is(200);
+    assertThat(outputOf("rounds")).isEqualTo(json("[{ask: 7}, {ask: 7}]"));
+
+    api.put("/pools/site", "{}").isProblem(409);
+    await("the pool is missed")
+        .until(() -> workflow("pooled").state().toString().contains("no_worker"));
+    assertThat(tools.tool("deploy").calls()).isEmpty();
+    assertThat(tools.tool("shaky").calls()).isEmpty();
+  }
+
+  private JsonNode outputOf(String id) {
+    return workflow(id).ends("completed").path("output");
+  }
+
+  private Tool tool(String name, String fields) {
+    Tool tool = tools.tool(name);
+    api.put("/tools/" + name, json("{url: '%s', %s}", tool.url(), fields)).isCreated();
+    return tool;
+  }
+
+  private Workflow start(String name, String runbook) {
+    api.put("/runbooks/" + name, json(runbook)).isCreated();
+    api.put(workflow(name).path(), json("{runbook: '%s'}", name)).isCreated();
+    return workflow(name);
+  }
+
+  private Workflow workflow(String id) {
+    return new Workflow(api, id);
+  }
+}
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)

@@ -2,8 +2,10 @@ package dev.forkline.e2e.format;
 
 import static dev.forkline.e2e.rig.Patience.await;
 import static dev.forkline.e2e.rig.Terse.json;
+import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
@@ -88,15 +90,30 @@ class MixedReleasesTest {
       api.put(workflow.path(), json("{runbook: 'r', priority: 'high'}")).isCreated();
       workflow.ends("completed");
       assertAComputedKeyIsSent(api);
+<<<<<<< HEAD
       putToolOnce(api, "share_for: 'fresh'").is(older < Formats.FOURTH ? 503 : 201);
       putToolOnce(api, "uncached: true").is(older < Formats.FIFTH ? 503 : 200);
       assertThat(format(api)).isEqualTo(older);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      assertThat(format(api)).isEqualTo(Formats.THIRD);
+=======
+      JsonNode ended = api.get(workflow.path()).is(200).json();
+      assertLabelsAndVersionsWait(api);
+      assertNewerSyntaxWaits(api);
+      assertThat(format(api)).isEqualTo(Formats.THIRD);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
       worker.kill();
       worker.launch(Map.of());
       await("the format rises").until(() -> format(api) == Formats.NEWEST);
+<<<<<<< HEAD
       api.put("/tools/get", json("{effect: 'read', url: 'http://tool', uncached: true}"))
           .isCreated();
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+      assertThat(api.get(workflow.path()).is(200).json()).isEqualTo(ended);
+      api.put("/workflows/two", json("{runbook: 'r', labels: {a: 'b'}, version: 1}")).isCreated();
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       Path backup = directory.resolve("backup.zip");
       cluster.forkline("backup", backup).exits(0);
       assertStaysOut(release, coordinator, worker);
@@ -107,6 +124,7 @@ class MixedReleasesTest {
     }
   }
 
+<<<<<<< HEAD
   private static Answer putToolOnce(Api api, String field) {
     String tool = json("{effect: 'read', url: 'http://tool', " + field + "}").toString();
     return api.once(
@@ -115,6 +133,44 @@ class MixedReleasesTest {
             request.header("Content-Type", "application/json").PUT(BodyPublishers.ofString(tool)));
   }
 
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  private static void assertLabelsAndVersionsWait(Api api) {
+    api.once(
+            Api.DEFAULT + "/workflows/two",
+            it -> it.PUT(ofString(json("{runbook: 'r', labels: {a: 'b'}}").toString())))
+        .is(503);
+    api.once(
+            Api.DEFAULT + "/workflows/two",
+            it -> it.PUT(ofString(json("{runbook: 'r', version: 1}").toString())))
+        .is(503);
+    api.once(
+            Api.DEFAULT + "/runbooks/l",
+            it -> it.PUT(ofString("labels: {a: b}\nsteps: [{id: a, wait: 1s}]")))
+        .is(503);
+    api.once(Api.DEFAULT + "/workflows?label=a=b", _ -> {}).is(503);
+  }
+
+  private static void assertNewerSyntaxWaits(Api api) {
+    api.put("/tools/find", json("{effect: 'read', url: 'http://127.0.0.1:1'}")).isCreated();
+    api.put("/runbooks/part", json("{steps: [{id: 'a', wait: '1s'}]}")).isCreated();
+    Map.of(
+            "/tools/checked",
+            "{effect: write, url: 'http://127.0.0.1:1',"
+                + " settle: {tool: find, applied: found == idempotency_key}}",
+            "/runbooks/listens",
+            "steps: [{id: a, signal: {}}]",
+            "/runbooks/repeats",
+            "steps: [{id: b, repeat: 2, steps: [{id: a, wait: 1s}]}]",
+            "/runbooks/includes",
+            "steps: [{id: b, include: part}]",
+            "/runbooks/tells",
+            "on_end: {tool: page}\nsteps: [{id: a, wait: 1s}]")
+        .forEach(
+            (path, body) -> api.once(Api.DEFAULT + path, it -> it.PUT(ofString(body))).is(503));
+  }
+
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   /** The coordinator has every shard, so it can prove that release 0.1 has left no key. */
   private static void assertAComputedKeyIsSent(Api api) throws IOException {
     var pager = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);

@@ -5,6 +5,8 @@ import static dev.forkline.e2e.integration.Site.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.client.Request;
 import dev.forkline.transport.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,6 +93,32 @@ class KubernetesTest {
     machine.until("the channel is told", () -> !slack.callsOf("late").isEmpty());
     assertThat(slack.callsOf("late").getFirst().json().path("text").asText())
         .startsWith("Scaling search stopped");
+  }
+
+  @Test
+  void aScalingWhoseOutcomeIsUnknownIsFoundByItsFieldManager() throws Exception {
+    String queue = deploy("queue", 1);
+    Request tools = Request.to("namespaces", "default", "tools");
+    ObjectNode blind =
+        site.cluster.send(tools.under("scale-deployment")).path("document").deepCopy();
+    blind.put("name", "scale-blindly").put("outcome", "'unknown'");
+    blind.withObjectProperty("settle").put("for", "5s");
+    site.cluster.send(tools.under("scale-blindly").put(blind));
+    String args = "{'namespace': 'shop', 'name': 'queue', 'from': 1, 'replicas': 4}";
+    site.cluster.send(
+        Request.to("namespaces", "default", "runbooks", "blind")
+            .put(
+                Site.json(
+                    "{'steps': [{'id': 'grow', 'tool': 'scale-blindly', 'args': %s}]}"
+                        .formatted(args))));
+
+    JsonNode state = site.run("blind", "blind", "{}");
+
+    assertStatus(state, "completed");
+    assertThat(step(state, "grow").path("settled_by").asText()).isEqualTo("deployment-managers");
+    assertThat(replicas(queue)).isEqualTo(4);
+    // The same count, but not by this write, whose test has failed.
+    assertStatus(site.run("blind-again", "blind", "{}"), "in_doubt");
   }
 
   @Test

@@ -133,9 +133,27 @@ class OnCallTest {
     JsonNode state = site.ended("doubtful");
     assertStatus(state, "completed");
     assertThat(step(state, "tell").path("status").asText()).isEqualTo("in_doubt");
-    assertThat(slack.callsOf("doubtful")).hasSize(2);
+    assertThat(slack.callsOf("doubtful"))
+        .filteredOn(
+            call -> call.method().equals("POST") && call.header("Forkline-Step").equals("tell"))
+        .hasSize(2);
     assertThat(STAND_INS.pages).containsOnlyOnce("errors/back-1");
     record("doubtful");
+  }
+
+  @Test
+  void aDoubtfulMessageToAChannelsIdIsFoundInItsHistory() throws Exception {
+    site.cluster.send(
+        Request.to("namespaces", "default", "runbooks", "say")
+            .put(
+                Site.json(
+                    "{'steps': [{'id': 'say', 'tool': 'slack', 'args': {'channel': 'C1', 'text': 'hi'}}]}")));
+    STAND_INS.slackErrors.add("internal_error");
+
+    JsonNode state = site.run("found", "say", "{}");
+
+    assertStatus(state, "completed");
+    assertThat(step(state, "say").path("settled_by").asText()).isEqualTo("slack-history");
   }
 
   @Test

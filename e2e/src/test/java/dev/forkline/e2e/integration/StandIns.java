@@ -34,6 +34,8 @@ final class StandIns {
   /** A key for each time that someone was woken. */
   final List<String> pages = new CopyOnWriteArrayList<>();
 
+  private final List<JsonNode> slackMetadata = new CopyOnWriteArrayList<>();
+
   Answer loki(Call call) {
     Matcher query =
         Pattern.compile("\\{pod=\"([a-z0-9-]+)\"} \\|= \"error\"").matcher(call.parameter("query"));
@@ -83,19 +85,40 @@ final class StandIns {
   }
 
   Answer slack(Call call) {
+    if (is(call, "GET", "/api/conversations.history")) {
+      return slackHistory(call);
+    }
     String error;
     if (!is(call, "POST", "/api/chat.postMessage")) {
       error = "unknown_method";
     } else if (!call.header("Authorization").equals("Bearer " + SLACK_TOKEN)) {
       error = "invalid_auth";
-    } else if (!call.json().path("channel").asText().startsWith("#")) {
+    } else if (!call.json().path("channel").asText().matches("#.+|C1")) {
       error = "channel_not_found";
     } else {
       error = slackErrors.poll();
+      if (error == null || error.equals("internal_error")) {
+        slackMetadata.add(call.json().path("metadata"));
+      }
     }
     return error == null
         ? Answer.json(200, "{'ok': true, 'channel': 'C1', 'ts': '1893456000.000200'}")
         : Answer.json(200, "{'ok': false, 'error': '%s'}".formatted(error));
+  }
+
+  private Answer slackHistory(Call call) {
+    if (!call.parameter("channel").equals("C1")) {
+      return Answer.json(200, "{'ok': false, 'error': 'channel_not_found'}");
+    }
+    boolean withPayloads = call.parameter("include_all_metadata").equals("true");
+    List<String> messages =
+        slackMetadata.stream()
+            .map(
+                it ->
+                    "{'ts': '1893456000.000200', 'metadata': %s}"
+                        .formatted(withPayloads ? it : "{}"))
+            .toList();
+    return Answer.json(200, "{'ok': true, 'messages': %s}".formatted(messages));
   }
 
   private static boolean is(Call call, String method, String path) {

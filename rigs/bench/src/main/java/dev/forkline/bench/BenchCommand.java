@@ -14,6 +14,8 @@ import dev.forkline.bench.workload.WorkloadFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,12 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     abbreviateSynopsis = true,
-    subcommands = {ToolsCommand.class, NeighbourCommand.class, TenantsCommand.class},
+    subcommands = {
+      ToolsCommand.class,
+      SumCommand.class,
+      NeighbourCommand.class,
+      TenantsCommand.class
+    },
     description = "Run a workload on simulated tools, check every workflow, and report the waits.")
 public final class BenchCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
@@ -85,6 +92,31 @@ public final class BenchCommand implements Callable<Integer> {
       description = "A workflow that takes longer is a mismatch. Default: ${DEFAULT-VALUE}.")
   int patienceSeconds = 600;
 
+  @Option(
+      names = "--settle",
+      description =
+          "Give each write tool a check. A write that arrived must then not stay in doubt.")
+  boolean settle;
+
+  @Option(
+      names = "--kill-worker",
+      split = ",",
+      paramLabel = "SECONDS",
+      description = "At each of these times, kill the busiest worker process of its own cluster.")
+  List<Double> kills = new ArrayList<>();
+
+  @Option(
+      names = "--recheck",
+      paramLabel = "SECONDS",
+      description =
+          "Also read each workflow midway, and so long after its end. No step may change.")
+  double recheckSeconds;
+
+  @Option(
+      names = "--one-namespace",
+      description = "Put every tool server's tools and runbooks in the same namespace.")
+  boolean oneNamespace;
+
   @Mixin SiteOptions where = new SiteOptions();
 
   @Override
@@ -111,11 +143,25 @@ public final class BenchCommand implements Callable<Integer> {
     var loaded = WorkloadFiles.load(workload, changes.overrides());
     var settings = guessing == null ? null : Documents.JSON.readValue(guessing, Map.class);
     return new Plan(
-        loaded, SerialLoad.of(loaded), seed, timeScale, prefix, settings, patienceSeconds);
+        loaded,
+        SerialLoad.of(loaded),
+        seed,
+        timeScale,
+        prefix,
+        settings,
+        patienceSeconds,
+        settle,
+        kills,
+        recheckSeconds,
+        oneNamespace);
   }
 
   private int run(Plan plan) throws IOException {
     var site = where.site(plan);
+    if (!kills.isEmpty() && (site.cluster() != null || kills.size() >= where.workers)) {
+      throw new IllegalArgumentException(
+          "--kill-worker needs a cluster of its own, with a worker to spare");
+    }
     if (json != null) {
       // Better to fail now than after a run of many minutes.
       Files.createDirectories(json.toAbsolutePath().getParent());

@@ -23,6 +23,9 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int COORDINATORS = 3;
   private static final int WORKERS = 2;
 
+  /** On few cores, the optimizing compiler would take most of the demo's one minute. */
+  private static final String QUICK_COMPILER = "-XX:TieredStopAtLevel=1";
+
   @Spec CommandSpec spec;
 
   @Option(names = "--keep", description = "Leave the cluster and the tools running afterwards.")
@@ -48,7 +51,7 @@ public final class DemoCommand implements Callable<Integer> {
           "Starting %d coordinators, %d workers and simulated tools...%n", COORDINATORS, WORKERS);
       var local =
           cleanup.start(() -> new LocalCluster(Path.of(System.getProperty("java.io.tmpdir"))));
-      var cluster = local.up(COORDINATORS, WORKERS, port);
+      var cluster = local.up(COORDINATORS, WORKERS, port, QUICK_COMPILER);
       var tools = cleanup.start(() -> ToolProcess.start(!keep));
       boolean correct = new Demo(out, timeScale).run(cluster, tools.url());
       if (keep) {

@@ -78,6 +78,12 @@ final class SiteOptions {
       description = "Start of the namespaces' names, for generators that share them.")
   @Nullable String namespace;
 
+  @Option(
+      names = "--start-at",
+      paramLabel = "UNIX_TIME",
+      description = "When arrivals begin, for generators whose reports are to be summed.")
+  long startAt;
+
   Site site(Plan plan) throws IOException {
     if (namespace != null && !namespace.matches("[A-Za-z][A-Za-z0-9_-]{0,31}")) {
       throw new IllegalArgumentException(
@@ -89,7 +95,7 @@ final class SiteOptions {
     }
     var own = new Site.Own(coordinators, workers, port, scratch, launcher);
     int processes = toolProcesses > 0 ? toolProcesses : plan.toolProcesses();
-    return new Site(cluster(), own, toolServers, processes, namespace);
+    return new Site(cluster(), own, toolServers, processes, namespace, startAt);
   }
 
   private @Nullable Cluster cluster() throws IOException {

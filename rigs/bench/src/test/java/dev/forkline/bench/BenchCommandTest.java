@@ -6,6 +6,7 @@ import dev.forkline.bench.StandIn.Flaw;
 import dev.forkline.bench.tools.ToolServer;
 import dev.forkline.bench.workload.Documents;
 import dev.forkline.bench.workload.WorkloadFiles;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -54,6 +55,33 @@ class BenchCommandTest {
   }
 
   @Test
+  void theSumOfTwoGeneratorsHasEveryWorkflowAndFailsWithEither() throws IOException {
+    String good = dir.resolve("good.json").toString();
+    String bad = dir.resolve("bad.json").toString();
+    bench("chain", Flaw.NONE, Map.of(), "--json", good);
+    bench("chain", Flaw.WRONG_OUTPUT, Map.of("pace.ramp", "15"), "--json", bad);
+    var plain = Documents.JSON.readTree(new File(good)).at("/modes/0");
+    var ramped = Documents.JSON.readTree(new File(bad)).at("/modes/0");
+    assertThat(ramped.at("/checks/checked").asLong())
+        .isBetween(1L, plain.at("/checks/checked").asLong() * 3 / 4);
+
+    assertThat(execute(new SumCommand(), List.of(good, good, "--against", good))).isZero();
+    assertThat(output.toString())
+        .containsPattern(
+            "5 s on +%d +%.2f .1.000x."
+                .formatted(
+                    2 * plain.at("/measured/workflows").asLong(),
+                    plain.at("/measured/wait/p50").asDouble()));
+    assertThat(execute(new SumCommand(), List.of(good, bad))).isOne();
+    assertThat(output.toString()).contains("TOTAL FAILED generators=2");
+  }
+
+  @Test
+  void aGeneratorThatHasMissedItsStartDoesNotRun() {
+    assertThat(bench("chain", Flaw.NONE, Map.of(), "--start-at", "1")).isEqualTo(2);
+  }
+
+  @Test
   void aWrongOutputFailsTheRun() {
     assertThat(bench("chain", Flaw.WRONG_OUTPUT, Map.of())).isOne();
     assertThat(output.toString())
@@ -70,6 +98,17 @@ class BenchCommandTest {
   void aDoubledWriteFailsTheRun() {
     assertThat(bench("chain", Flaw.DOUBLED_WRITE, Map.of())).isOne();
     assertThat(output.toString()).contains("step page: the write took effect more than once");
+  }
+
+  @Test
+  void aRecheckFailsTheRunOnlyIfWhatWasShownIsLost() {
+    assertThat(bench("chain", Flaw.NONE, Map.of(), "--recheck", "0.1")).isZero();
+    assertThat(bench("chain", Flaw.LOST_STEP, Map.of(), "--recheck", "0.1")).isOne();
+    assertThat(output.toString())
+        .contains("a step that it had shown")
+        .doesNotContain("the end that");
+    assertThat(bench("chain", Flaw.LOST_END, Map.of(), "--recheck", "0.1")).isOne();
+    assertThat(output.toString()).contains("the end that it had shown");
   }
 
   @Test

@@ -46,6 +46,10 @@ final class StandIn implements AutoCloseable {
     IGNORED_KEY,
     OFTEN_UNAVAILABLE,
     NEVER_COMMITS,
+    /** A workflow's first answer shows a step that later ones do not have. */
+    LOST_STEP,
+    /** From its third answer on, a workflow is running again. */
+    LOST_END,
     /** The first workflow is shown in doubt once. No other ends until it is asked for again. */
     SETTLED_DOUBT,
     /** The same, but by then its history is gone. */
@@ -57,6 +61,7 @@ final class StandIn implements AutoCloseable {
       new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Map<String, Object>>> keys =
       new ConcurrentHashMap<>();
+  private final Map<String, Integer> looks = new ConcurrentHashMap<>();
   private final AtomicInteger requests = new AtomicInteger();
   private final AtomicReference<String> doubted = new AtomicReference<>("");
   private final CompletableFuture<Boolean> askedAgain = new CompletableFuture<>();
@@ -111,7 +116,14 @@ final class StandIn implements AutoCloseable {
 
   private void show(String path, Map<String, Object> state, HttpServerResponse response) {
     var body = Buffer.buffer(Documents.write(state));
-    if (flaw != Flaw.SETTLED_DOUBT && flaw != Flaw.DROPPED_HISTORY) {
+    int look = looks.merge(path, 1, Integer::sum);
+    if (flaw == Flaw.LOST_STEP && look == 1) {
+      response.end("{\"status\": \"running\", \"steps\": [{\"id\": \"r1\"}]}");
+    } else if (flaw == Flaw.LOST_END && look > 2) {
+      var reopened = new HashMap<>(state);
+      reopened.put("status", "running");
+      response.end(Buffer.buffer(Documents.write(reopened)));
+    } else if (flaw != Flaw.SETTLED_DOUBT && flaw != Flaw.DROPPED_HISTORY) {
       response.end(body);
     } else if (doubted.compareAndSet("", path)) {
       response.end("{\"status\": \"in_doubt\", \"steps\": []}");

@@ -4,7 +4,9 @@ import dev.forkline.faults.check.Checker;
 import dev.forkline.faults.clients.Admin;
 import dev.forkline.faults.clients.Api;
 import dev.forkline.faults.clients.BulkLoad;
+import dev.forkline.faults.clients.Callbacks;
 import dev.forkline.faults.clients.Client;
+import dev.forkline.faults.clients.Inquiries;
 import dev.forkline.faults.clients.Inspector;
 import dev.forkline.faults.clients.Load;
 import dev.forkline.faults.clients.NeighbourLoad;
@@ -198,6 +200,8 @@ final class FaultRun {
                 });
         var background = Executors.newScheduledThreadPool(4)) {
       toolPort = URI.create(tools.url()).getPort();
+      var callbacks = new Callbacks(api, namespace, tools.callbacks(), recorder);
+      var inquiries = new Inquiries(api, namespace, tools.inquiries(), recorder);
       var canary = new Canary(tools.url(), recorder);
       background.scheduleWithFixedDelay(canary::sing, 0, 100, TimeUnit.MILLISECONDS);
       client.define(tools.url());
@@ -221,6 +225,10 @@ final class FaultRun {
         neighbour.start(plan.rate(), plan.duration(), beside);
         beside.execute(() -> recorder.expectAnswers(() -> pledges.make(plan.duration())));
         beside.execute(() -> recorder.expectAnswers(() -> bulk.run(plan.duration())));
+        beside.execute(
+            () -> recorder.expectAnswers(() -> callbacks.run(tools.url(), plan.duration())));
+        beside.execute(
+            () -> recorder.expectAnswers(() -> inquiries.run(tools.url(), plan.duration())));
         load.run(plan.rate(), plan.duration(), canary);
       }
       injecting.join();
@@ -231,6 +239,7 @@ final class FaultRun {
       load.readAgain(new Client(api, namespace, recorder), Ask.AUDIT, Integer.MAX_VALUE);
       recorder.expectAnswers(pledges::claim);
       inspector.expectIdle();
+      callbacks.checkNotices();
     }
     return load;
   }

@@ -93,10 +93,22 @@ public final class FaultsCommand implements Callable<Integer> {
   int replicas = 3;
 
   @Option(
+      names = "--coordinators",
+      paramLabel = "N",
+      description =
+          "Up to 9. From 6 on, each has only some of the workers. Default: as --replicas.")
+  int coordinators;
+
+  @Option(
       names = "--shards",
       paramLabel = "N",
       description = "At the founding. Fewer leave room for more growths.")
   int shards;
+
+  @Option(
+      names = "--growing",
+      description = "Strike replicas in the middle of growths, until there are over 24 shards.")
+  boolean growing;
 
   @Option(names = "--tls", description = "Give every node a certificate. No shards are moved then.")
   boolean tls;
@@ -122,7 +134,8 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(
       names = "--upgrade-from",
       paramLabel = "LAUNCHER",
-      description = "Found the cluster with release 0.1's bin/forkline, and upgrade it under load.")
+      description =
+          "Found the cluster with the last release's bin/forkline, and upgrade it under load.")
   @Nullable Path older;
 
   @Option(
@@ -208,6 +221,7 @@ public final class FaultsCommand implements Callable<Integer> {
     require(!confined || Confinement.holds(), "Leave out --confined.");
     require(history == 0 || history >= 60, "--history must leave clients 60 s to see an end.");
     require(replicas == 3 || replicas == 5, "--replicas must be 3 or 5.");
+    require(coordinators <= 9, "--coordinators must be 9 at most.");
   }
 
   private void run(Path home, Path record) throws IOException {
@@ -248,7 +262,15 @@ public final class FaultsCommand implements Callable<Integer> {
     if (disks) {
       needs.add(FaultKind.Need.DISKS);
     }
-    return new Setup(shards, replicas, tls, pool, Duration.ofSeconds(history), needs);
+    return new Setup(
+        shards,
+        Math.max(coordinators, replicas),
+        replicas,
+        tls,
+        pool,
+        growing,
+        Duration.ofSeconds(history),
+        needs);
   }
 
   private static String launcher() {

@@ -15,16 +15,29 @@ import org.jspecify.annotations.Nullable;
  * <p>These are the only way in which an expression reaches a value. So they give its dependencies
  * and its {@link Usage} exactly, and each is followed on the JSON tree, with only its end
  * converted.
+ *
+ * @param ofEach if it leads to a list of rounds that is only looped over, what is read of each
  */
-public record AccessPath(Variable variable, List<Hop> hops, Purpose purpose) {
+public record AccessPath(
+    Variable variable, List<Hop> hops, Purpose purpose, @Nullable List<AccessPath> ofEach) {
+  public AccessPath(Variable variable, List<Hop> hops, Purpose purpose) {
+    this(variable, hops, purpose, null);
+  }
+
   /**
    * One selection. If it is optional ({@code .?key}), a miss here or later is no error, unless the
-   * value is of a kind that could never have that part.
+   * value is of a kind that could never have that part. An index below 0 counts from the end.
    */
   public record Hop(String key, boolean isIndex, boolean optional) {
+    /** A view's keys are these very strings, so a look-up compares no text. */
+    public Hop {
+      key = key.intern();
+    }
+
     @Nullable JsonNode from(JsonNode node) {
       if (isIndex) {
-        return node.get(Integer.parseInt(key));
+        int index = Integer.parseInt(key);
+        return node.get(index < 0 ? node.size() + index : index);
       }
       return Masks.keysOf(node).contains(key) ? null : node.get(key);
     }
@@ -60,6 +73,11 @@ public record AccessPath(Variable variable, List<Hop> hops, Purpose purpose) {
 
   AccessPath forPurpose(Purpose wanted) {
     return new AccessPath(variable, hops, wanted);
+  }
+
+  /** The path that goes on from this one's end. */
+  public AccessPath then(List<Hop> more, Purpose wanted) {
+    return new AccessPath(variable, Stream.concat(hops.stream(), more.stream()).toList(), wanted);
   }
 
   /** The first key, such as a step's id, or null if the variable is read as a whole. */

@@ -21,6 +21,11 @@ public interface Bindings {
     return access.follow(this);
   }
 
+  /** The same for a shared key, into which no text that is worked out on the way may put a null. */
+  default JsonNode followForKey(AccessPath access) {
+    return follow(access);
+  }
+
   default Dialect dialect() {
     return Dialect.ORIGINAL;
   }

@@ -29,6 +29,8 @@ public final class Expression {
 
   private final String source;
   private final List<AccessPath> accesses;
+  private final RoundLists lists;
+  private volatile @Nullable IndirectQuestions indirectQuestions;
 
   /** Why it cannot mean what it says, if it cannot. */
   private final @Nullable String flaw;
@@ -87,7 +89,12 @@ public final class Expression {
   }
 
   private Expression(
-      String source, List<AccessPath> accesses, @Nullable Program program, @Nullable String flaw) {
+      String source,
+      List<AccessPath> accesses,
+      RoundLists lists,
+      @Nullable Program program,
+      @Nullable String flaw) {
+    this.lists = lists;
     this.source = source;
     this.accesses = accesses;
     this.program = program;
@@ -95,23 +102,33 @@ public final class Expression {
   }
 
   Expression(String source, Hoisting hoisting) {
-    this(source, hoisting.accesses(), hoisting.isOnePath() ? null : Program.of(hoisting), null);
+    this(
+        source,
+        hoisting.accesses(),
+        hoisting.lists(),
+        hoisting.isOnePath() ? null : Program.of(hoisting),
+        null);
   }
 
   /** The expression that is just this path. */
   Expression(AccessPath path) {
-    this(path.toString(), List.of(path), null, null);
+    this(path.toString(), List.of(path), RoundLists.NONE, null, null);
   }
 
   /** The same, but in the revised dialect it fails for this reason. */
   public Expression flawed(String why) {
-    return new Expression(source, accesses, program, why);
+    return new Expression(source, accesses, lists, program, why);
   }
 
   /** Throws an {@link ExpressionException} if the source is not valid CEL. */
   public static Expression compile(String source) {
+    return compile(source, RoundLists.NONE);
+  }
+
+  /** The same, for a place from which rounds can be read. */
+  public static Expression compile(String source, RoundLists lists) {
     try {
-      return new Expression(source.strip(), new Hoisting(Language.check(source)));
+      return new Expression(source.strip(), new Hoisting(Language.check(source), lists));
     } catch (ExpressionException e) {
       throw new ExpressionException(
           quote(source.strip()) + " is not valid CEL: " + shorten(e.getMessage()));
@@ -129,6 +146,7 @@ public final class Expression {
         && accesses.getFirst().purpose() == AccessPath.Purpose.VALUE;
   }
 
+<<<<<<< HEAD
   /** Whether {@link Dialect#SORTING} may give another value than the dialect before it. */
   public boolean differsWhenSorting() {
     return program != null && program.sortingMatters().get();
@@ -138,6 +156,23 @@ public final class Expression {
     return LoopOrder.mattersIn(tree) || TextPieces.maySplitFully(tree);
   }
 
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  /** A race only makes them twice. */
+  IndirectQuestions indirectQuestions() {
+    IndirectQuestions known = indirectQuestions;
+    if (known == null) {
+      known = new IndirectQuestions(this);
+      indirectQuestions = known;
+    }
+    return known;
+  }
+
+  RoundLists lists() {
+    return lists;
+  }
+
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   boolean isPath() {
     return program == null;
   }

@@ -31,12 +31,31 @@ import org.jspecify.annotations.Nullable;
 final class Hoisting {
   private static final String SLOT_PREFIX = "@";
 
+  /** No runbook can read it. */
+  private static final Variable STAND_IN = Variable.FOUND;
+
   private final List<AccessPath> accesses = new ArrayList<>();
   private final Map<Long, AccessPath> places = new HashMap<>();
   private final Map<Long, CelReference> references;
   private final CelAbstractSyntaxTree rewritten;
+  private final RoundLists lists;
+  private final CelAbstractSyntaxTree checked;
+
+  /** A loop's variable, whose paths are found as those of {@link #STAND_IN}. */
+  private final @Nullable String watched;
 
   Hoisting(CelAbstractSyntaxTree checked) {
+    this(checked, RoundLists.NONE);
+  }
+
+  Hoisting(CelAbstractSyntaxTree checked, RoundLists lists) {
+    this(checked, lists, null);
+  }
+
+  private Hoisting(CelAbstractSyntaxTree checked, RoundLists lists, @Nullable String watched) {
+    this.checked = checked;
+    this.watched = watched;
+    this.lists = lists;
     references = new HashMap<>(checked.getReferenceMap());
     CelMutableExpr root = CelMutableExprConverter.fromCelExpr(checked.getExpr());
     visit(root, Set.of(), Purpose.VALUE);
@@ -46,6 +65,10 @@ final class Hoisting {
             checked.getSource(),
             references,
             checked.getTypeMap());
+  }
+
+  RoundLists lists() {
+    return lists;
   }
 
   /** By slot. */
@@ -110,7 +133,14 @@ final class Hoisting {
   }
 
   private void visitLoop(CelMutableComprehension loop, Set<String> locals) {
-    visit(loop.iterRange(), locals, Purpose.VALUE);
+    AccessPath range = access(loop.iterRange(), locals);
+    if (range != null && range.purpose() == Purpose.VALUE && lists.include(range)) {
+      hoist(
+          loop.iterRange(),
+          new AccessPath(range.variable(), range.hops(), Purpose.VALUE, readOfEach(loop)));
+    } else {
+      visit(loop.iterRange(), locals, Purpose.VALUE);
+    }
     visit(loop.accuInit(), locals, Purpose.VALUE);
     var inner = new HashSet<>(locals);
     inner.add(loop.accuVar());
@@ -118,6 +148,18 @@ final class Hoisting {
     inner.add(loop.iterVar());
     visit(loop.loopCondition(), inner, Purpose.VALUE);
     visit(loop.loopStep(), inner, Purpose.VALUE);
+  }
+
+  /** Only a macro makes a loop, and its condition never reads the item. */
+  private List<AccessPath> readOfEach(CelMutableComprehension loop) {
+    var step =
+        CelAbstractSyntaxTree.newCheckedAst(
+            CelMutableExprConverter.fromMutableExpr(loop.loopStep()),
+            checked.getSource(),
+            checked.getReferenceMap(),
+            checked.getTypeMap());
+    return new Hoisting(step, RoundLists.NONE, loop.iterVar())
+        .accesses.stream().filter(access -> access.variable() == STAND_IN).toList();
   }
 
   private void hoist(CelMutableExpr node, AccessPath access) {
@@ -130,12 +172,15 @@ final class Hoisting {
     references.put(node.id(), CelReference.newBuilder().setName(slot).build());
   }
 
-  private static @Nullable AccessPath access(CelMutableExpr node, Set<String> locals) {
+  private @Nullable AccessPath access(CelMutableExpr node, Set<String> locals) {
     return switch (node.getKind()) {
       case IDENT -> {
         // A leading dot reaches past a loop variable of the same name.
         String name = node.ident().name();
-        Variable variable = locals.contains(name) ? null : Variable.named(name.replace(".", ""));
+        Variable variable =
+            locals.contains(name)
+                ? null
+                : name.equals(watched) ? STAND_IN : Variable.named(name.replace(".", ""));
         yield variable == null ? null : new AccessPath(variable, List.of(), Purpose.VALUE);
       }
       case SELECT -> {
@@ -147,19 +192,19 @@ final class Hoisting {
         if (isDyn(node)) {
           yield access(node.call().args().getFirst(), locals);
         }
-        Hop hop = hop(node.call());
+        Hop hop = hop(node.call(), locals);
         yield hop == null ? null : extend(node.call().args().getFirst(), hop, locals);
       }
       default -> null;
     };
   }
 
-  private static @Nullable AccessPath extend(CelMutableExpr operand, Hop hop, Set<String> locals) {
+  private @Nullable AccessPath extend(CelMutableExpr operand, Hop hop, Set<String> locals) {
     AccessPath path = access(operand, locals);
     return path == null || path.purpose() != Purpose.VALUE ? null : path.then(hop);
   }
 
-  private static @Nullable Hop hop(CelMutableCall call) {
+  private @Nullable Hop hop(CelMutableCall call, Set<String> locals) {
     boolean optional = call.function().equals("_?._") || call.function().equals("_[?_]");
     if (!optional && !call.function().equals("_[_]")) {
       return null;
@@ -168,10 +213,39 @@ final class Hoisting {
     if (is(key, CelConstant.Kind.STRING_VALUE)) {
       return new Hop(key.constant().stringValue(), false, optional);
     }
+    long back = placesFromEnd(call.args().getFirst(), key, locals);
+    if (back > 0 && back <= Integer.MAX_VALUE) {
+      return new Hop(Long.toString(-back), true, optional);
+    }
     long index = is(key, CelConstant.Kind.INT64_VALUE) ? key.constant().int64Value() : -1;
     return index >= 0 && index <= Integer.MAX_VALUE
         ? new Hop(Long.toString(index), true, optional)
         : null;
+  }
+
+  /** The n of {@code rounds[index - n]} or {@code rounds[size(rounds) - n]}, and else 0. */
+  private long placesFromEnd(CelMutableExpr operand, CelMutableExpr key, Set<String> locals) {
+    if (key.getKind() != Kind.CALL
+        || !key.call().function().equals("_-_")
+        || !is(key.call().args().getLast(), CelConstant.Kind.INT64_VALUE)) {
+      return 0;
+    }
+    AccessPath list = access(operand, locals);
+    return list != null
+            && lists.include(list)
+            && isSizeOf(list, key.call().args().getFirst(), locals)
+        ? key.call().args().getLast().constant().int64Value()
+        : 0;
+  }
+
+  private boolean isSizeOf(AccessPath list, CelMutableExpr node, Set<String> locals) {
+    if (node.getKind() == Kind.CALL && node.call().function().equals("size")) {
+      return list.equals(
+          access(node.call().target().orElseGet(() -> node.call().args().getFirst()), locals));
+    }
+    return lists.indexIsRound()
+        && list.variable() == Variable.ROUNDS
+        && new AccessPath(Variable.INDEX, List.of(), Purpose.VALUE).equals(access(node, locals));
   }
 
   private static boolean is(CelMutableExpr node, CelConstant.Kind kind) {

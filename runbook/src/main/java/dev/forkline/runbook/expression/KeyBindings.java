@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeyBindings(Bindings real) implements Bindings {
   static final String WHY =
-      "a null would be written into the idempotency_key, and all that lack this value would share"
-          + " one write. Put something else in its place, as in x != null ? x : workflow.id";
+      "a null would be written into the key, and all that lack this value would share it. Put something else in its place, as in x != null ? x : y";
 
   /** The functions that write a null as text. */
   private static final Set<String> WRITERS = Set.of("join", "format", "json.encode");
@@ -60,7 +59,7 @@ public record KeyBindings(Bindings real) implements Bindings {
 
   @Override
   public JsonNode follow(AccessPath access) {
-    return real.follow(access);
+    return real.followForKey(access);
   }
 
   @Override

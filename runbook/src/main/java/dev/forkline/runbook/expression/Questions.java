@@ -39,11 +39,17 @@ public final class Questions {
 
   /** The whole output of one step. */
   public static Expression wholeOf(String step) {
-    return new Expression(
+    return partOf(step, List.of());
+  }
+
+  /** A part of it. */
+  public static Expression partOf(String step, List<AccessPath.Hop> hops) {
+    var output =
         new AccessPath(
             Variable.STEPS,
             List.of(new AccessPath.Hop(step, false, false)),
-            AccessPath.Purpose.VALUE));
+            AccessPath.Purpose.VALUE);
+    return new Expression(output.then(hops, AccessPath.Purpose.VALUE));
   }
 
   private void visit(CelNavigableExpr node, boolean inLoop) {

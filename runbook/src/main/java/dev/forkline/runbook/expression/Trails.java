@@ -48,15 +48,27 @@ public final class Trails {
   private final Set<List<String>> selected = new LinkedHashSet<>();
   private List<Trail> item = List.of();
 
-  private Trails() {}
+  private final Variable root;
+
+  private Trails(Variable root) {
+    this.root = root;
+  }
+
+  /** The paths in {@code output} that these expressions select. */
+  public static Set<List<String>> ofOutput(List<Expression> expressions) {
+    var trails = new Trails(Variable.OUTPUT);
+    expressions.forEach(trails::follow);
+    return trails.selected;
+  }
 
   /**
-   * The paths in {@code steps} that these expressions select.
+   * The paths in a variable that these expressions select.
    *
    * @param list the {@code for_each} that gives their {@code item}, if they have one
    */
-  public static Set<List<String>> of(List<Expression> expressions, @Nullable Template list) {
-    var trails = new Trails();
+  public static Set<List<String>> of(
+      Variable variable, List<Expression> expressions, @Nullable Template list) {
+    var trails = new Trails(variable);
     if (list != null) {
       trails.item = trails.select(trails.follow(list), EACH);
     }
@@ -82,11 +94,9 @@ public final class Trails {
 
   private List<Trail> follow(AccessPath access) {
     List<Trail> value =
-        switch (access.variable()) {
-          case STEPS -> List.of(new Trail(List.of(), List.of()));
-          case ITEM -> item;
-          default -> List.of();
-        };
+        access.variable() == root
+            ? List.of(new Trail(List.of(), List.of()))
+            : access.variable() == Variable.ITEM ? item : List.of();
     int left = access.hops().size();
     for (AccessPath.Hop hop : access.hops()) {
       boolean asks =

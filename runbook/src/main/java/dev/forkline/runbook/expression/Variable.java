@@ -19,7 +19,9 @@ public enum Variable {
   JOB_ID,
   STATUS,
   HEADERS,
-  BODY;
+  BODY,
+  FOUND,
+  ROUNDS;
 
   /** The name as an expression spells it. */
   public String word() {

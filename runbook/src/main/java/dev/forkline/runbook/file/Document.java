@@ -6,7 +6,8 @@ import java.util.Locale;
 /**
  * A tool or a runbook with no mistakes.
  *
- * @param source canonical, and ready for {@code Tool.of} or {@code Runbook.of}
+ * @param source canonical, and ready for {@code Tool.of} or {@code Runbook.of}. A runbook's has
+ *     those that it includes.
  */
 public record Document(Kind kind, String name, Json source, String file, int line) {
   public enum Kind {

@@ -1,17 +1,22 @@
 package dev.forkline.runbook.file;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.BareExpressions;
 import dev.forkline.runbook.Field;
+import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.KnownTools;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Mistake;
 import dev.forkline.runbook.PoolSecrets;
 import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Settle;
 import dev.forkline.runbook.StaleTime;
+import dev.forkline.runbook.StrayInputs;
 import dev.forkline.runbook.SuspectExpressions;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
@@ -20,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -40,7 +46,20 @@ public final class Documents {
   private final List<Document> documents = new ArrayList<>();
   private final List<Problem> problems = new ArrayList<>();
 
-  private Documents(KnownTools catalog, Consumer<Json> beforeCompiling) {
+  private final IncludedRunbooks included;
+
+  /** One that another includes is checked ahead of its place. */
+  private final IdentityHashMap<JsonNode, Checked> checked = new IdentityHashMap<>();
+
+  /** {@code source} is null if it is too large, or of no kind. */
+  private record Checked(@Nullable Json source, List<Problem> problems) {}
+
+  private Documents(
+      List<UncheckedDocument> drafts,
+      KnownTools catalog,
+      Function<String, @Nullable Json> runbooks,
+      Consumer<Json> beforeCompiling) {
+    included = new IncludedRunbooks(drafts, runbooks, this::soundSource);
     this.beforeCompiling = beforeCompiling;
     this.catalog = catalog;
   }
@@ -50,10 +69,18 @@ public final class Documents {
    * With null for that, a tool that the files do not define is taken on trust.
    */
   public static Reading read(List<SourceFile> files, @Nullable Map<String, ToolEffect> knownTools) {
+    return read(files, knownTools, _ -> null);
+  }
+
+  /** The same, and they may include the stored runbooks that {@code runbooks} gives. */
+  public static Reading read(
+      List<SourceFile> files,
+      @Nullable Map<String, ToolEffect> knownTools,
+      Function<String, @Nullable Json> runbooks) {
     List<Parsed> parsed = files.stream().map(Parsed::from).toList();
     List<UncheckedDocument> all = parsed.stream().flatMap(file -> drafts(file).stream()).toList();
     boolean whole = parsed.stream().allMatch(file -> file.stop() == null);
-    var reader = new Documents(catalog(all, knownTools, whole), _ -> {});
+    var reader = new Documents(all, catalog(all, knownTools, whole), runbooks, _ -> {});
     for (Parsed file : parsed) {
       List<UncheckedDocument> drafts = drafts(file);
       drafts.forEach(reader::check);
@@ -69,14 +96,23 @@ public final class Documents {
     return reader.reading();
   }
 
-  /** The expressions of these valid files that some values would make fail. */
-  public static List<Problem> suspects(List<SourceFile> files) {
+  /** What some values would make fail in these valid files, and inputs that seem misspelt. */
+  public static List<Problem> suspects(List<SourceFile> files, Reading reading) {
+    var runbooks = new HashMap<String, Json>();
+    reading.documents().forEach(it -> runbooks.put(label(it.kind(), it.name()), it.source()));
     return files.stream()
         .flatMap(file -> drafts(Parsed.from(file)).stream())
         .flatMap(
             draft -> {
               draft.dropExtensions();
-              return SuspectExpressions.in(draft.tree().root()).stream().map(draft::problem);
+              var found = new ArrayList<>(SuspectExpressions.in(draft.tree().root()));
+              Json source = runbooks.get(label(Document.Kind.RUNBOOK, draft.text("name")));
+              if (draft.kind() == Document.Kind.RUNBOOK
+                  && source != null
+                  && !Includes.of(source).isEmpty()) {
+                found.addAll(StrayInputs.in(Runbook.of(source)));
+              }
+              return found.stream().map(draft::problem);
             })
         .limit(Limits.MAX_PROBLEMS)
         .toList();
@@ -86,20 +122,18 @@ public final class Documents {
    * Reads the body of an apply, whose runbooks may use its own tools and those that are stored.
    * {@code beforeCompiling} may refuse a document by throwing.
    */
-  public static Reading readList(
-      byte[] body,
-      Map<String, ToolEffect> knownTools,
-      Function<String, @Nullable Tool> storedTools,
-      Consumer<Json> beforeCompiling) {
+  public static Reading readList(byte[] body, Surroundings stored, Consumer<Json> beforeCompiling) {
     var problems = new ArrayList<Problem>();
     UncheckedDocument whole = only(Parsed.fromJson(new SourceFile(BODY, body)), problems);
     List<UncheckedDocument> drafts = whole == null ? List.of() : listedIn(whole, problems);
     if (!problems.isEmpty()) {
       return new Reading(List.of(), problems.stream().limit(Limits.MAX_PROBLEMS).toList());
     }
-    var reader = new Documents(catalog(drafts, knownTools, true), beforeCompiling);
+    var reader =
+        new Documents(
+            drafts, catalog(drafts, stored.effects(), true), stored.runbooks(), beforeCompiling);
     drafts.forEach(reader::check);
-    reader.checkArgs(reader.toolsOr(storedTools));
+    reader.checkArgs(reader.toolsOr(stored.tools()));
     return reader.reading();
   }
 
@@ -151,7 +185,18 @@ public final class Documents {
       byte[] body,
       Map<String, ToolEffect> knownTools,
       Function<String, @Nullable Tool> tools) {
-    return readBody(kind, name, body, knownTools, tools, _ -> {});
+    return readBody(kind, name, body, new Surroundings(knownTools, tools, _ -> null), _ -> {});
+  }
+
+  /** Checks a runbook that has been read before against other tools, with what it included then. */
+  public static List<Problem> recheck(
+      String name,
+      Json source,
+      Map<String, ToolEffect> knownTools,
+      Function<String, @Nullable Tool> tools) {
+    var around = new Surroundings(knownTools, tools, Includes.of(source)::get);
+    return readBody(Document.Kind.RUNBOOK, name, Includes.written(source).bytes(), around, _ -> {})
+        .problems();
   }
 
   /** The same, and {@code beforeCompiling} may refuse the document by throwing. */
@@ -159,17 +204,20 @@ public final class Documents {
       Document.Kind kind,
       String name,
       byte[] body,
-      Map<String, ToolEffect> knownTools,
-      Function<String, @Nullable Tool> tools,
+      Surroundings stored,
       Consumer<Json> beforeCompiling) {
     var reader =
-        new Documents(new KnownTools(knownTools, knownTools.keySet(), true), beforeCompiling);
+        new Documents(
+            List.of(),
+            new KnownTools(stored.effects(), stored.effects().keySet(), true),
+            stored.runbooks(),
+            beforeCompiling);
     UncheckedDocument draft = only(Parsed.fromBody(new SourceFile(BODY, body)), reader.problems);
     if (draft != null) {
       reader.takeFromPath(draft, "kind", kind.word());
       reader.takeFromPath(draft, "name", name);
       reader.check(draft);
-      reader.checkArgs(tools);
+      reader.checkArgs(stored.tools());
     }
     return reader.problems.isEmpty()
         ? reader.reading()
@@ -290,6 +338,36 @@ public final class Documents {
   }
 
   private void check(UncheckedDocument draft) {
+    Checked alone = checkOnce(draft);
+    var found = new ArrayList<>(alone.problems());
+    if (alone.source() != null) {
+      Document.Kind kind = requireNonNull(draft.kind());
+      checkUnique(draft, kind, found);
+      if (found.isEmpty()) {
+        documents.add(
+            new Document(
+                kind, draft.text("name"), alone.source(), draft.file(), draft.tree().line()));
+      }
+    }
+    problems.addAll(
+        found.stream().distinct().sorted(Comparator.comparingInt(Problem::line)).toList());
+  }
+
+  private @Nullable Json soundSource(UncheckedDocument draft) {
+    Checked alone = checkOnce(draft);
+    return alone.problems().isEmpty() ? alone.source() : null;
+  }
+
+  private Checked checkOnce(UncheckedDocument draft) {
+    Checked known = draft.kind() == Document.Kind.RUNBOOK ? checked.get(draft.tree().root()) : null;
+    if (known == null) {
+      known = checkAlone(draft);
+      checked.put(draft.tree().root(), known);
+    }
+    return known;
+  }
+
+  private Checked checkAlone(UncheckedDocument draft) {
     var found = new ArrayList<>(draft.slips());
     Document.Kind kind = draft.kind();
     draft.dropExtensions();
@@ -303,23 +381,23 @@ public final class Documents {
                   : "unknown kind " + TextNode.valueOf(draft.text("kind")) + ".",
               "Start it with kind: tool or kind: runbook."));
     } else if (source != null) {
-      beforeCompiling.accept(source);
       JsonNode root = draft.tree().root();
-      List<Mistake> mistakes =
-          kind == Document.Kind.TOOL ? Tool.check(root) : Runbook.check(root, catalog);
-      mistakes.forEach(mistake -> found.add(draft.problem(mistake)));
-      checkUnique(draft, kind, found);
-      if (found.isEmpty()) {
-        documents.add(
-            new Document(kind, draft.text("name"), source, draft.file(), draft.tree().line()));
+      var mistakes = new ArrayList<Mistake>();
+      if (kind == Document.Kind.RUNBOOK) {
+        Json written = source;
+        source = included.join(Field.root(root, "a runbook", mistakes), written);
+        root = source.equals(written) ? root : source.tree();
       }
+      beforeCompiling.accept(source);
+      mistakes.addAll(kind == Document.Kind.TOOL ? Tool.check(root) : Runbook.check(root, catalog));
+      mistakes.forEach(mistake -> found.add(draft.problem(mistake)));
     }
-    problems.addAll(
-        found.stream().distinct().sorted(Comparator.comparingInt(Problem::line)).toList());
+    return new Checked(kind == null ? null : source, found);
   }
 
   private void checkArgs(Function<String, @Nullable Tool> tools) {
     for (Document document : List.copyOf(documents)) {
+<<<<<<< HEAD
       UncheckedDocument draft = defined.get(label(document.kind(), document.name()));
       if (draft != null) {
         var mistakes = new ArrayList<Mistake>();
@@ -330,6 +408,23 @@ public final class Documents {
         } else if (document.kind() == Document.Kind.TOOL && !draft.text("pool").isEmpty()) {
           mistakes.addAll(PoolSecrets.misusedBy(Tool.of(document.source())));
         }
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      UncheckedDocument draft = defined.get(label(Document.Kind.RUNBOOK, document.name()));
+      if (draft != null && document.kind() == Document.Kind.RUNBOOK) {
+        var mistakes = new ArrayList<>(UnusedArgs.in(document.source(), tools));
+        mistakes.addAll(StaleTime.in(document.source(), tools));
+=======
+      UncheckedDocument draft = defined.get(label(document.kind(), document.name()));
+      if (draft != null && document.kind() == Document.Kind.TOOL) {
+        for (Mistake mistake : Settle.misfits(document.source(), catalog, tools)) {
+          problems.add(draft.problem(mistake));
+          documents.remove(document);
+        }
+      }
+      if (draft != null && document.kind() == Document.Kind.RUNBOOK) {
+        var mistakes = new ArrayList<>(UnusedArgs.in(document.source(), tools));
+        mistakes.addAll(StaleTime.in(document.source(), tools));
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         for (Mistake mistake : mistakes) {
           problems.add(draft.problem(mistake));
           documents.remove(document);

@@ -48,12 +48,13 @@ record UncheckedDocument(String file, Tree tree) {
 
   private Problem problem(JsonPointer at, int line, String cause, String fix) {
     JsonNode step = MissingNode.getInstance();
-    if (at.matchesProperty("steps") && !at.tail().matches()) {
-      step = tree.root().path("steps").path(at.tail().getMatchingIndex());
-      JsonPointer within = at.tail().tail();
-      if (within.matchesProperty("together")) {
-        step = step.path("together").path(within.tail().getMatchingIndex());
-      }
+    JsonNode holder = tree.root();
+    for (JsonPointer rest = at;
+        (rest.matchesProperty("steps") || rest.matchesProperty("together"))
+            && !rest.tail().matches();
+        rest = rest.tail().tail()) {
+      step = holder.path(rest.getMatchingProperty()).path(rest.tail().getMatchingIndex());
+      holder = step;
     }
     JsonNode id = step.path("id");
     return new Problem(

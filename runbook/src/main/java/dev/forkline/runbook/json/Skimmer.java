@@ -85,7 +85,7 @@ final class Skimmer {
         return null;
       }
       if (part != null) {
-        object.set(key, value);
+        object.set(usage.shared(key), value);
       }
     }
     return object;

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Usage {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final int MAX_SKIMMED_BYTES = 256 << 10;
+  private static final int MAX_SHARED_KEYS = 8;
   private static final Usage WHOLE = new Usage(true, false, Map.of());
   private static final Usage KIND = new Usage(false, false, Map.of());
   private static final Usage SIZE = new Usage(false, true, Map.of());
@@ -39,10 +40,13 @@ public final class Usage {
   /** By key, or by an index's digits. Which of the two is meant depends on the value met. */
   private final Map<String, Usage> parts;
 
+  private final String[] keys;
+
   private Usage(boolean whole, boolean sized, Map<String, Usage> parts) {
     this.sized = sized;
     this.whole = whole;
     this.parts = parts;
+    keys = parts.keySet().toArray(String[]::new);
   }
 
   /** All of the value is read. */
@@ -72,6 +76,16 @@ public final class Usage {
   /** What may be read of one part, or null if nothing is. */
   public @Nullable Usage part(String key) {
     return isWhole() ? WHOLE : parts.get(key);
+  }
+
+  /** An equal key, which all views share if this has few. */
+  String shared(String key) {
+    for (int i = 0; i < Math.min(keys.length, MAX_SHARED_KEYS); i++) {
+      if (keys[i].equals(key)) {
+        return keys[i];
+      }
+    }
+    return key;
   }
 
   /** The usage of a value that holds this one under {@code key}. */
@@ -160,7 +174,7 @@ public final class Usage {
   ObjectNode newObject() {
     return whole
         ? NODES.objectNode()
-        : new ObjectNode(NODES, LinkedHashMap.newLinkedHashMap(parts.size()));
+        : new ObjectNode(NODES, LinkedHashMap.newLinkedHashMap(keys.length));
   }
 
   /** Null as soon as the tree passes a size, as {@link TreeSize} measures it. */

@@ -177,8 +177,8 @@ final class ConfigReader {
     try {
       String name = InetAddress.getLocalHost().getHostName();
       return NodeConfig.NAME.matcher(name).matches() ? name : name.split("\\.", -1)[0];
-    } catch (UnknownHostException e) {
-      mistake("id", "must be given, since this host's name does not resolve: " + e.getMessage());
+    } catch (UnknownHostException _) {
+      mistake("id", "must be given, since this host's name does not resolve");
       return "unknown";
     }
   }

@@ -56,6 +56,11 @@ public record NodeConfig(
     public Address advertisedReplication() {
       return new Address(advertise.host(), replication.port());
     }
+
+    /** Its API's address, with its advertised host if it listens on all. */
+    public Address advertisedApi() {
+      return api.host().matches("[0.:]+") ? new Address(advertise.host(), api.port()) : api;
+    }
   }
 
   /**

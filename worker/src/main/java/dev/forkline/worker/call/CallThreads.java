@@ -21,11 +21,19 @@ public final class CallThreads {
   /** The worker's own thread, for what is quick. */
   static final Executor INLINE = Runnable::run;
 
-  /** For what has proved slow, or may block. */
-  static final CallThreads ASIDE = new CallThreads("calls", 4);
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-  /** For replies that are large, or may turn out to be: their values take many times their size. */
-  private static final CallThreads ONE_BY_ONE = new CallThreads("large-replies", 1);
+  /** The JVM is told that it has one core, to keep it small. Its launcher knows better. */
+  private static final int CORES = Integer.getInteger("forkline.cores", 1);
+
+  /** For what has proved slow, or may block, so that even one core has several. */
+  static final CallThreads ASIDE = new CallThreads("calls", Math.max(4, oneFor(512L << 20)));
+
+  /**
+   * For replies that are large, or may turn out to be. Their values take many times their size, and
+   * a collection stops the worker while it copies them.
+   */
+  private static final CallThreads LARGE = new CallThreads("large-replies", oneFor(4L << 30));
 
   /** Its tasks hold room that those of the others may wait for. */
   private static final CallThreads FOR_SESSIONS = new CallThreads("mcp-replies", 1);
@@ -43,10 +51,15 @@ public final class CallThreads {
     threads = Executors.newFixedThreadPool(count, new DefaultThreadFactory(name, true));
   }
 
+  /** A thread for each part of the heap of this size, as far as there are cores. */
+  private static int oneFor(long bytes) {
+    return Math.clamp(Math.ceilDiv(HEAP_BYTES, bytes), 1, CORES);
+  }
+
   /** {@code usual} is the thread for this tool's small replies. */
   static Executor forReply(RequestEnding.Replied reply, ByteBudget.Line line, Executor usual) {
     if (reply.body().length > MAX_ASIDE_BYTES || !Codings.of(reply.headers()).isEmpty()) {
-      return ONE_BY_ONE.of(line);
+      return LARGE.of(line);
     }
     return reply.body().length > ByteBudget.SMALL_BYTES ? ASIDE.of(line) : usual;
   }

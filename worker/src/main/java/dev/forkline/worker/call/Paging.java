@@ -23,6 +23,7 @@ public final class Paging {
 
   private final PagedList list = new PagedList();
   private Verdicts verdicts;
+  private boolean cacheable;
 
   public Paging(Verdicts first) {
     verdicts = first;
@@ -67,6 +68,7 @@ public final class Paging {
     }
     try {
       list.add(output);
+      cacheable |= CacheHeaders.allowCaching(reply.headers());
       JsonNode next = verdicts.replies().nextPage(pages, reply);
       if (next == null) {
         return new End(whole());
@@ -87,7 +89,7 @@ public final class Paging {
   }
 
   private Outcome whole() {
-    return new Outcome.Succeeded(list.whole(), null);
+    return Outcome.Succeeded.with(list.whole(), cacheable);
   }
 
   Outcome failure(String why) {

@@ -33,7 +33,9 @@ final class Latencies {
 
   /** {@code kept} is the share of its weight that the past keeps. */
   Deviation add(int load, long millis, double kept) {
-    excess = Arrays.copyOf(excess, Math.max(excess.length, LogScale.rung(load) + 1));
+    if (LogScale.rung(load) >= excess.length) {
+      excess = Arrays.copyOf(excess, LogScale.rung(load) + 1);
+    }
     count = count * kept + 1;
     double weight = Math.sqrt((count - 1) / count);
     double height = StrictMath.log(load);

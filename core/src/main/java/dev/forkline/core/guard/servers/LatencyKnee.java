@@ -53,6 +53,13 @@ final class LatencyKnee {
     }
   }
 
+  /** Keeps only this share of the evidence that the server is no larger than fits best. */
+  void fade(double kept) {
+    for (int rung = misfit.length - 1; misfit[rung] > 0; rung--) {
+      misfit[rung] *= kept;
+    }
+  }
+
   private void grow(int rungs) {
     int known = misfit.length;
     if (rungs > known) {
@@ -95,6 +102,10 @@ final class LatencyKnee {
   /** Whether the replies refute that the server has no limit. */
   boolean isSeen() {
     return misfit[misfit.length - 1] > REFUTED * variance();
+  }
+
+  boolean isBeyondDoubt() {
+    return misfit[misfit.length - 1] > FIRMLY_REFUTED * variance();
   }
 
   /** That of a call's level, once its load is allowed for. */

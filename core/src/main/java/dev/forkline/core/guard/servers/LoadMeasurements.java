@@ -26,6 +26,7 @@ final class LoadMeasurements {
   private final RoundClock sent = new RoundClock();
   private final Throughput recent = new Throughput(CHANGE_ROUNDS / 2);
   private final Throughput usual = new Throughput(MEAN_ROUNDS);
+  private final BendTrial trial = new BendTrial(bend);
   private Latencies latencies = new Latencies();
   private double roundsPastBend;
   private double slowness;
@@ -42,7 +43,10 @@ final class LoadMeasurements {
   /** Takes in a call of this gauge's one path. */
   Latencies.Deviation timed(int load, long millis, double roundMillis, long now) {
     double rounds = timed.rounds(roundMillis, now);
-    Latencies.Deviation call = latencies.add(load, millis, 1 - rounds / MEAN_ROUNDS);
+    // The means must forget too, or each new call would prove the bend again from the same old
+    // ones.
+    double kept = Math.min(1 - rounds / MEAN_ROUNDS, trial.kept(load));
+    Latencies.Deviation call = latencies.add(load, millis, kept);
     fit(call, load, rounds);
     return call;
   }
@@ -59,6 +63,7 @@ final class LoadMeasurements {
       slowness = Math.max(0, slowness + call.level() - SLOWER);
     }
     bend.add(call);
+    trial.add(load);
     roundsPastBend = bend.isSeen() && load > bend.size() ? roundsPastBend + rounds : 0;
   }
 

@@ -26,6 +26,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +38,20 @@ public final class KeyLocks {
   /** How long a sharer's shard may be out of touch, and still get a receipt that came late. */
   private static final long LATE_RECEIPT_MILLIS = 24 * 3_600_000L;
 
+<<<<<<< HEAD
   /** A receipt from so far ahead was dated before the time was set back, so its age is unknown. */
   private static final long SET_BACK_MILLIS = 10_000;
 
   /** {@code echo} is the number of the first that can follow its claim. */
   private record Waiter(KeyMessage.Claim claim, long since, long echo) {}
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  private record Waiter(KeyMessage.Claim claim, long since) {}
+=======
+  /** By when those who wait have asked again, after a change of leader. */
+  private static final long RECLAIM_MILLIS = 5 * ShardMail.REPEAT_MILLIS;
+
+  private record Waiter(KeyMessage.Claim claim, long since) {}
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
   private final Context context;
   private final ShardMail mail;
@@ -56,11 +66,13 @@ public final class KeyLocks {
   private final Set<KeyMessage.Claim> surveying = new LinkedHashSet<>();
 
   private final Alarms.Alarm recheck;
+  private long reclaimedBy;
   public final OlderKeys older;
 
   public KeyLocks(Context context, ShardMail mail, BooleanSupplier hasOlderWorkflows) {
     this.context = context;
     this.mail = mail;
+    reclaimedBy = context.now() + RECLAIM_MILLIS;
     recheck = context.alarms.make(this::recheckHeld);
     older = new OlderKeys(context, mail, this::openKeys, hasOlderWorkflows);
     context.store.openKeys().forEach(key -> slot(key.id()).askHolder());
@@ -188,6 +200,7 @@ public final class KeyLocks {
         : since;
   }
 
+<<<<<<< HEAD
   private static boolean isFromBefore(long restoredAt, SharedKey.@Nullable Receipt receipt) {
     return receipt != null && (receipt.restored() != null || receipt.at() <= restoredAt);
   }
@@ -198,6 +211,15 @@ public final class KeyLocks {
         && context.node.catalog().holds(key.namespace(), claim.runbook(), key.tool());
   }
 
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  private boolean isHeld(KeyMessage.Claim claim) {
+    KeyId key = claim.key();
+    return claim.runbook() != null
+        && context.node.catalog().holds(key.namespace(), claim.runbook(), key.tool());
+  }
+
+=======
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   /**
    * A held write would keep the key from runbooks that are not held. It cannot give a key back,
    * since it could not tell a later grant from a repeat of this one.
@@ -216,7 +238,7 @@ public final class KeyLocks {
 
   private void recheckHeld() {
     for (KeyMessage.Claim claim : List.copyOf(held)) {
-      if (isHeld(claim)) {
+      if (context.holds(claim)) {
         recheck.ringBy(context.now() + Backoff.RECHECK_MILLIS);
       } else {
         held.remove(claim);
@@ -269,6 +291,7 @@ public final class KeyLocks {
   /** The shard's new leader claims again for those who still wait, and knows of no grant. */
   public void onNewLeader(int shard) {
     dropClaims(claim -> shardOf(claim.claimant()) == shard);
+    reclaimedBy = context.now() + RECLAIM_MILLIS;
     older.onNewLeader(shard);
     for (Slot slot : slots.values()) {
       slot.waiters.keySet().removeIf(waiter -> shardOf(waiter) == shard);
@@ -284,6 +307,17 @@ public final class KeyLocks {
   private void dropClaims(Predicate<KeyMessage.Claim> which) {
     held.removeIf(which);
     surveying.removeIf(which);
+  }
+
+  /** All of them just after a change of leader, when some who wait may be unknown. */
+  public List<Integer> shardsWaitingFor(KeyId id) {
+    if (context.now() < reclaimedBy) {
+      return IntStream.range(0, context.seat.shards()).boxed().toList();
+    }
+    Slot slot = slots.get(id);
+    return slot == null
+        ? List.of()
+        : slot.waiters.keySet().stream().map(this::shardOf).distinct().toList();
   }
 
   public int count() {
@@ -369,7 +403,7 @@ public final class KeyLocks {
     private void offer(
         KeyMessage.Claim claim, @Nullable SharedKey rival, OlderKeys.@Nullable Findings findings) {
       KeyMessage.Spelling spelling = claim.spelling();
-      if (isHeld(claim) || (spelling != null && !context.hasFormat(Formats.FOURTH))) {
+      if (context.holds(claim) || (spelling != null && !context.hasFormat(Formats.FOURTH))) {
         keepWaiting(claim);
       } else if (spelling != null && spelling.older()) {
         grant(claim, SharedKey.Ends.UNKNOWN, rival);

@@ -7,10 +7,9 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.shard.permits.Allowances;
 import dev.forkline.core.shard.reads.OpenReadAttempts;
+import dev.forkline.core.shard.reads.WorkflowReads;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Context;
-import dev.forkline.core.shard.workflow.Run;
-import dev.forkline.core.shard.workflow.Runs;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Uplink;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +37,12 @@ final class Adoption {
    */
   private static final long ASK_FOR_MILLIS = 300_000;
 
+  private static final long LOOK_AGAIN_MILLIS = 10;
+
   private final Context context;
   private final Allowances allowances;
   private final OpenReadAttempts attempts;
-  private final Runs runs;
+  private final Inheritors inheritors;
   private final @Nullable PoolId pool;
   private final long askUntil;
   private final boolean inherits;
@@ -51,6 +53,10 @@ final class Adoption {
   private final Set<WorkerId> awaited = new HashSet<>();
 
   private final Alarms.Alarm patience;
+  private final Alarms.Alarm lookingAgain;
+
+  /** Whether the workers of other nodes have come; null once they have. */
+  private @Nullable BooleanSupplier summons;
 
   /** Sends the first questions, which need nothing from the store. Returns who was asked. */
   static List<WorkerId> askAll(Context context) {
@@ -63,34 +69,44 @@ final class Adoption {
       Context context,
       Allowances allowances,
       OpenReadAttempts attempts,
-      Runs runs,
+      Inheritors inheritors,
       @Nullable PoolId pool,
       List<WorkerId> asked) {
     this.pool = pool;
     this.context = context;
     this.allowances = allowances;
     this.attempts = attempts;
-    this.runs = runs;
+    this.inheritors = inheritors;
     askUntil = context.now() + ASK_FOR_MILLIS;
     patience = context.alarms.make(this::finish);
+    lookingAgain = context.alarms.make(this::finishIfAllAnswered);
 
     asked.forEach(this::await);
-    inherits = runs.count() > 0;
+    inherits = inheritors.exist();
     attempts.setAdopting(pool, inherits && !awaited.isEmpty());
   }
 
   /** Starts the wait. Loading the shard took time, so it counts from the first event. */
   void begin() {
     Workers workers = context.node.workers();
+    if (pool == null) {
+      var named =
+          allowances.inheritance.unheard().filter(it -> it.pool() == null).distinct().toList();
+      summons = workers.summon(context.seat.shard(), context.seat.shards(), named);
+    }
     List<WorkerId> up = (pool == null ? workers : workers.pool(pool)).all();
-    up.stream().filter(worker -> !firstAskedAt.containsKey(worker)).forEach(this::onJoined);
+    askNewcomers(up);
     // No event tells of one that was lost while the shard was loaded.
     if (awaited.retainAll(up) && awaited.isEmpty()) {
-      finish();
+      finishIfAllAnswered();
     }
     if (attempts.isAdopting(pool)) {
       patience.ringBy(context.now() + PATIENCE_MILLIS);
     }
+  }
+
+  private void askNewcomers(List<WorkerId> up) {
+    up.stream().filter(worker -> !firstAskedAt.containsKey(worker)).forEach(this::onJoined);
   }
 
   /** One that was asked before is asked again, since its link may have lost the question. */
@@ -130,13 +146,13 @@ final class Adoption {
     holding.terms().forEach(each -> context.node.gate().heardOf(each.shard(), each.term()));
     long askedAt = requireNonNull(firstAskedAt.get(worker));
     for (FromWorker.HeldRead held : holding.reads()) {
-      Run run = runs.get(held.version().workflow());
+      WorkflowReads reads = inheritors.readsOf(held.version());
       // The worker measured the age after we asked, so this errs on the old side.
       long sentAt = askedAt - held.ageMillis();
-      if (run == null || run.isOver()) {
+      if (reads == null) {
         attempts.forget(worker, held.call());
       } else {
-        run.reads().guarded(() -> adopt(run, worker, held, sentAt));
+        reads.guarded(() -> adopt(reads, worker, held, sentAt));
       }
     }
     holding
@@ -147,10 +163,10 @@ final class Adoption {
     expectNothingFrom(worker);
   }
 
-  private void adopt(Run run, WorkerId worker, FromWorker.HeldRead held, long sentAt) {
+  private void adopt(WorkflowReads reads, WorkerId worker, FromWorker.HeldRead held, long sentAt) {
     boolean adopted = false;
     try {
-      adopted = run.reads().adopt(worker, held, sentAt);
+      adopted = reads.adopt(worker, held, sentAt);
     } finally {
       if (!adopted) {
         attempts.forget(worker, held.call());
@@ -164,16 +180,31 @@ final class Adoption {
 
   void expectNothingFrom(WorkerId worker) {
     if (awaited.remove(worker) && awaited.isEmpty()) {
+      finishIfAllAnswered();
+    }
+  }
+
+  private void finishIfAllAnswered() {
+    if (summons != null && attempts.isAdopting(pool)) {
+      if (!summons.getAsBoolean()) {
+        lookingAgain.ringBy(context.now() + LOOK_AGAIN_MILLIS);
+        return;
+      }
+      summons = null;
+      askNewcomers(context.node.workers().all()); // Their events may still be queued.
+    }
+    if (awaited.isEmpty()) {
       finish();
     }
   }
 
   private void finish() {
     patience.clear();
+    lookingAgain.clear();
     if (attempts.isAdopting(pool)) {
       attempts.setAdopting(pool, false);
       if (pool == null) {
-        runs.wakeAll(); // The few that wait for one pool look again by themselves.
+        inheritors.wakeAll(); // The few that wait for one pool look again by themselves.
       }
     }
   }

@@ -7,7 +7,6 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.shard.permits.Allowances;
 import dev.forkline.core.shard.reads.OpenReadAttempts;
 import dev.forkline.core.shard.term.Context;
-import dev.forkline.core.shard.workflow.Runs;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import java.util.ArrayList;
@@ -38,16 +37,17 @@ final class Adoptions {
       Context context,
       Allowances allowances,
       OpenReadAttempts attempts,
-      Runs runs,
+      Inheritors inheritors,
       List<WorkerId> asked) {
     this.context = context;
-    own = new Adoption(context, allowances, attempts, runs, null, asked);
-    Stream.concat(runs.pools(), allowances.inheritance.pools())
+    own = new Adoption(context, allowances, attempts, inheritors, null, asked);
+    Stream.concat(inheritors.pools(), allowances.inheritance.pools())
         .distinct()
         .forEach(
             pool ->
                 pools.put(
-                    pool, new Adoption(context, allowances, attempts, runs, pool, List.of())));
+                    pool,
+                    new Adoption(context, allowances, attempts, inheritors, pool, List.of())));
   }
 
   void begin(SeatLog log) {

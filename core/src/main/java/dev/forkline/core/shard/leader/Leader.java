@@ -2,6 +2,8 @@ package dev.forkline.core.shard.leader;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.LockMessage;
+import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.shard.Census;
 import dev.forkline.core.shard.Effect;
@@ -11,6 +13,8 @@ import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.shard.Urgency;
 import dev.forkline.core.shard.WorkflowBug;
 import dev.forkline.core.shard.keys.KeyLocks;
+import dev.forkline.core.shard.keys.LockLines;
+import dev.forkline.core.shard.keys.LockMail;
 import dev.forkline.core.shard.permits.Allowances;
 import dev.forkline.core.shard.permits.KeepersLog;
 import dev.forkline.core.shard.prepare.Preparations;
@@ -18,6 +22,7 @@ import dev.forkline.core.shard.reads.OpenReadAttempts;
 import dev.forkline.core.shard.reads.ReadParts;
 import dev.forkline.core.shard.requests.ClientRequests;
 import dev.forkline.core.shard.requests.Watchers;
+import dev.forkline.core.shard.settling.WriteSearches;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.PendingFacts;
 import dev.forkline.core.shard.term.ShardMail;
@@ -59,9 +64,11 @@ public final class Leader {
   private final Writes writes;
   private final ReportFilter filter;
   private final KeyLocks keys;
+  private final LockLines lines;
   private final Watchers watchers;
   private final Runs runs;
   private final Preparations preparations;
+  private final WriteSearches searches;
   private final KeepersLog keepersLog;
   private final Adoptions adoptions;
   private final ClientRequests requests;
@@ -93,9 +100,12 @@ public final class Leader {
     try {
       mail.start(this::onNewLeader);
       attempts = new OpenReadAttempts(context, allowances);
-      writes = new Writes(new WriteParts(context, held.portions, allowances, held.queue, mail));
+      writes =
+          new Writes(
+              new WriteParts(context, held.portions, allowances, held.queue, mail, this::check));
       filter = new ReportFilter(context, attempts, writes);
       keys = new KeyLocks(context, mail, this::hasOlderWorkflows);
+      lines = new LockLines(new LockMail(context, mail));
       watchers = new Watchers(context, writes, this::progress, this::run, this::parked);
       var reads =
           new ReadParts(
@@ -109,10 +119,13 @@ public final class Leader {
               held.sharers);
       var parts = new RunParts(context, scheduler, held.portions, mail, reads, writes, watchers);
       runs = new Runs(parts);
+      searches = new WriteSearches(reads, runs, mail, keys);
       OrphanedWrites.halt(context, writes, runs);
       preparations = new Preparations(reads);
       keepersLog = new KeepersLog(context);
-      adoptions = new Adoptions(context, allowances, attempts, runs, asked);
+      adoptions =
+          new Adoptions(
+              context, allowances, attempts, new Inheritors(runs, writes, searches), asked);
       requests = new ClientRequests(parts, runs, watchers, preparations);
     } catch (RuntimeException | StackOverflowError e) {
       held.giveBack(); // Nobody could resign it.
@@ -148,6 +161,7 @@ public final class Leader {
       adoptions.begin(keepersLog);
     }
     switch (event) {
+      case Event.Asked(long id, Request.ReadLock request) -> lines.answer(id, request);
       case Event.Asked(long id, var request) -> requests.handle(id, request);
       case Event.Abandoned(long id, var workflow) -> watchers.drop(id, workflow);
       case Event.Committed() -> context.pendingFacts.committed();
@@ -178,6 +192,10 @@ public final class Leader {
 
   private @Nullable Progress progress(WorkflowKey key) {
     return runs.progress(key);
+  }
+
+  private void check(WriteDriver write) {
+    searches.follow(write);
   }
 
   private boolean hasOlderWorkflows() {
@@ -217,6 +235,8 @@ public final class Leader {
           onKeyMessage(inner);
         }
       }
+      case KeyMessage.OfFind(var inner) -> searches.on(inner);
+      case KeyMessage.OfLock(var inner) -> onLockMessage(inner);
       case KeyMessage.Received receipt -> mail.onReceived(receipt);
       case KeyMessage.Withdrawn withdrawn -> keys.onWithdrawn(withdrawn);
       case KeyMessage.Claim claim -> keys.onClaim(claim);
@@ -235,9 +255,22 @@ public final class Leader {
     }
   }
 
-  /** Says again where each key stands that this shard has in common with that one. */
+  private void onLockMessage(LockMessage message) {
+    switch (message) {
+      case LockMessage.Wants wish -> lines.on(wish);
+      case LockMessage.Leaves news -> lines.on(news);
+      case LockMessage.Stays answer -> lines.on(answer);
+      case LockMessage.Awarded award -> runs.bids.on(award);
+      case LockMessage.InLine place -> runs.bids.on(place);
+      case LockMessage.Busy refusal -> runs.bids.on(refusal);
+    }
+  }
+
+  /** Says again where each key and lock stands that this shard has in common with that one. */
   private void onNewLeader(int shard) {
     keys.onNewLeader(shard);
+    lines.onNewLeader(shard);
+    runs.bids.onNewLeader(shard);
     writes.onNewLeader(shard);
     runs.claims().forEach(claim -> claim.onNewLeader(shard));
   }
@@ -295,6 +328,16 @@ public final class Leader {
     return context.pendingFacts.urgency();
   }
 
+  /** How many workflows and readers are held up until the next {@link #cut}. */
+  public int waiters() {
+    return context.pendingFacts.waiters();
+  }
+
+  /** Whether the next batch can gather no more. */
+  public boolean hasFullBatch() {
+    return context.pendingFacts.isOverflowing();
+  }
+
   /** Sets the size at which it ends a batch. A simulation makes it small, to have backlogs. */
   public void aimForBatchesOf(long bytes) {
     context.pendingFacts.aimFor(bytes);
@@ -314,6 +357,7 @@ public final class Leader {
       writes.resign();
       runs.resign();
       preparations.resign();
+      searches.resign();
     } finally {
       held.giveBack();
     }
@@ -326,7 +370,7 @@ public final class Leader {
         runs.calls() + preparations.calls(),
         attempts.count(),
         writes.count(),
-        keys.count(),
+        keys.count() + lines.count(),
         watchers.count());
   }
 }

@@ -105,11 +105,14 @@ public final class InheritedSlots {
     return allHeard;
   }
 
-  /** Those of the workers that have yet to say what they have open. */
+  /** The workers that have yet to say what they have open. */
+  public Stream<WorkerId> unheard() {
+    return rests.stream().flatMap(rest -> rest.unheard().stream());
+  }
+
+  /** Those of the same workers. */
   public Stream<PoolId> pools() {
-    return rests.stream()
-        .flatMap(rest -> rest.unheard().stream())
-        .flatMap(worker -> Stream.ofNullable(worker.pool()));
+    return unheard().flatMap(worker -> Stream.ofNullable(worker.pool()));
   }
 
   private void free(Rest rest, FromWorker.OpenRead read) {

@@ -49,6 +49,15 @@ public final class RationedLookahead implements Planner.Lookahead {
   }
 
   @Override
+  public void sleepsUntil(long time) {
+    ask(
+        it -> {
+          it.sleepsUntil(time);
+          return null;
+        });
+  }
+
+  @Override
   public @Nullable Integer refuterOf(Version version) {
     return ask(it -> it.refuterOf(version));
   }

@@ -15,15 +15,15 @@ import java.util.function.Predicate;
 
 /** Owns reads that belong to no submitted workflow. Nothing of it is logged. */
 public abstract class EarlyReader implements ReadsOwner {
-  final Context context;
-  final Prefix prefix;
-  final WorkflowReads reads;
+  protected final Context context;
+  protected final Prefix prefix;
+  protected final WorkflowReads reads;
   private final Alarms.Alarm alarm;
   private final TenantScheduler.Claimant claimant;
   private boolean awake;
   private boolean over;
 
-  EarlyReader(ReadParts parts, Submission submission, Program program) {
+  protected EarlyReader(ReadParts parts, Submission submission, Program program) {
     context = parts.context();
     prefix = new Prefix(context, submission, program, List.of());
     reads = new WorkflowReads(this, parts, prefix);
@@ -32,7 +32,7 @@ public abstract class EarlyReader implements ReadsOwner {
   }
 
   /** Looks at its calls, after one has ended or a time has come. */
-  abstract void advance();
+  protected abstract void advance();
 
   @Override
   public final void wake() {
@@ -70,7 +70,7 @@ public abstract class EarlyReader implements ReadsOwner {
     return prefix.submission();
   }
 
-  final boolean isOver() {
+  protected final boolean isOver() {
     return over;
   }
 
@@ -83,7 +83,7 @@ public abstract class EarlyReader implements ReadsOwner {
   }
 
   /** Stops, and lets all its calls go. */
-  final void end(Predicate<ReadCall> used) {
+  protected final void end(Predicate<ReadCall> used) {
     stop();
     Runnable retire =
         () -> reads.retire(Integer.MAX_VALUE, reads.calls().stream().filter(used).toList());

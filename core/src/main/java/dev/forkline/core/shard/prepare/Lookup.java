@@ -52,7 +52,7 @@ public final class Lookup extends EarlyReader {
   }
 
   @Override
-  void advance() {
+  protected void advance() {
     Step step = prefix.next();
     ReadCall call = reads.call(step, prefix.version(step, NO_ARGS, 0));
     Reply reply = result(call);

@@ -96,7 +96,7 @@ public final class Preparation extends EarlyReader {
   }
 
   @Override
-  void advance() {
+  protected void advance() {
     review.accept(this);
     if (isOver()) {
       return;

@@ -17,7 +17,12 @@ import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.TreeSize;
 import dev.forkline.runbook.json.Usage;
+<<<<<<< HEAD
 import java.util.concurrent.atomic.AtomicLong;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+import java.util.BitSet;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +46,14 @@ public final class ConfirmedValues {
   /** By step; 0 if the output reads as null. */
   private final int[] outputBytes;
 
+<<<<<<< HEAD
   private final AtomicLong keptSize = new AtomicLong();
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  /** The steps that have no entry. */
+  private final BitSet passed = new BitSet(0);
+
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private int length;
 
   /** Null while the store has every value, and none has been asked for. */
@@ -64,11 +76,17 @@ public final class ConfirmedValues {
   boolean add(Step step, @Nullable Json output, @Nullable JsonNode known) {
     JsonNode view =
         output == null ? NullNode.getInstance() : known != null ? known : step.view(output);
+<<<<<<< HEAD
     Usage usage = step.usage();
     if (output != null && usage != null && !mayKeep(view)) {
       view = LazyView.of(usage, output.size(), output::bytes, this::mayKeep);
     }
     scope = scope().with(length, view);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    scope = scope().with(length, view);
+=======
+    scope = scope().withNext(view);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     note(output);
     return LazyView.in(view) != null;
   }
@@ -82,6 +100,25 @@ public final class ConfirmedValues {
   void addCommitted(@Nullable Json output) {
     scope = null;
     note(output);
+  }
+
+  /** Adds a step of a round that does not run. */
+  void pass() {
+    scope = scope == null ? null : scope.withNext(Scope.PASSED);
+    passed.set(length++);
+  }
+
+  int lastWithEntry() {
+    return passed.previousClearBit(length - 1);
+  }
+
+  boolean hasEntry(int step) {
+    return !passed.get(step);
+  }
+
+  /** The place among the entries of the last step up to this one that has any. */
+  int entryOf(int step) {
+    return passed.isEmpty() ? step : step - passed.get(0, step + 1).cardinality();
   }
 
   private void note(@Nullable Json output) {
@@ -147,6 +184,9 @@ public final class ConfirmedValues {
   }
 
   private JsonNode storedView(int step) {
+    if (!hasEntry(step)) {
+      return Scope.PASSED;
+    }
     Usage usage = runbook.steps().get(step).usage();
     return usage == null || outputBytes[step] == 0
         ? NullNode.getInstance()
@@ -158,6 +198,7 @@ public final class ConfirmedValues {
   }
 
   private Supplier<byte[]> outputText(int step) {
-    return () -> stored.output(step).bytes();
+    int entry = entryOf(step);
+    return () -> stored.output(entry).bytes();
   }
 }

@@ -14,12 +14,15 @@ import dev.forkline.core.shard.term.OffThreadEvals;
 import dev.forkline.core.shard.term.ToolChoice;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.ItemRows;
 import dev.forkline.runbook.Json;
@@ -33,6 +36,7 @@ import dev.forkline.runbook.expression.Dialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A workflow's confirmed steps, and what follows from them. It holds real values only. */
@@ -41,6 +45,7 @@ public final class Prefix {
   private Submission submission;
   private final Program program;
   private final Runbook runbook;
+  private final boolean inherited;
 
   /** The confirmed writes, waits, approvals and polls that were not skipped. */
   private final List<Step> barriers = new ArrayList<>(0);
@@ -55,6 +60,8 @@ public final class Prefix {
   private boolean turnDidAny;
   private boolean turnFellShort;
 
+  private boolean mayHaveUndos;
+
   /** By step, the tools that have been looked up in this edition of the catalog. */
   private @Nullable Tool[] tools = {};
 
@@ -67,20 +74,26 @@ public final class Prefix {
   public Prefix(
       Context context, Submission submission, Program program, List<StepRecord> inherited) {
     this(context, submission, program, false);
-    inherited.forEach(step -> extend(step, null));
+    for (StepRecord step : inherited) {
+      passToTurnOf(step);
+      extend(step, null);
+    }
   }
 
   /** Of a workflow that an earlier leader left. None of its values is parsed or kept. */
-  public static Prefix stored(Context context, Submission submission, Program program, int length) {
+  public static Prefix stored(
+      Context context, Submission submission, Program program, Progress progress) {
     var prefix = new Prefix(context, ValueId.withoutLargeInput(submission), program, true);
     context.store.eachStep(
         submission.key(),
         0,
-        length,
+        progress.committed(),
         record -> {
+          prefix.passToTurnOf(record);
           prefix.values.addCommitted(prefix.readable(record));
           prefix.count(record);
         });
+    prefix.passTo(progress.nextStep());
     return prefix;
   }
 
@@ -88,6 +101,7 @@ public final class Prefix {
     this.context = context;
     this.submission = submission;
     this.program = program;
+    inherited = committed;
     confirmedAt = submission.startedAt();
     stopwatch = new TimeGained(submission.startedAt());
     runbook = Runbook.of(program.runbook());
@@ -131,6 +145,55 @@ public final class Prefix {
     count(record);
   }
 
+  /** Steps that lie before a logged step or item, and have no entry, did not run. */
+  public void passToTurnOf(StepRecord logged) {
+    int index = runbook.indexOf(logged.id());
+    WriteGroup group = index <= length ? null : runbook.groupOf(runbook.steps().get(index));
+    passTo(group == null ? index : group.steps().getFirst().index());
+  }
+
+  private void passTo(int step) {
+    while (length < step) {
+      var _ = pass();
+    }
+  }
+
+  /**
+   * Goes past the next step, whose round does not run. To a planner, it is like this skipped one.
+   */
+  public StepRecord pass() {
+    var timing =
+        new StepRecord.Timing(confirmedAt, confirmedAt, confirmedAt, confirmedAt, 0, false);
+    var record =
+        new StepRecord(
+            next().id(), StepRecord.Result.SKIPPED, null, null, null, null, null, false, timing);
+    values.pass();
+    stopwatch.add(next(), record, false);
+    length++;
+    return record;
+  }
+
+  /** False for a confirmed step whose round did not run. */
+  public boolean hasEntry(int step) {
+    return values.hasEntry(step);
+  }
+
+  /** Where the store has a step, or else the last one before it that has an entry. */
+  public int entryOf(int step) {
+    return values.entryOf(step);
+  }
+
+  /** With its steps numbered as clients see them. One that has no entry comes after all that do. */
+  public Phase.Discarded asShown(Phase.Discarded call) {
+    IntUnaryOperator shown = step -> hasEntry(step) ? entryOf(step) : entryOf(length - 1) + 1;
+    return new Phase.Discarded(
+        shown.applyAsInt(call.step()),
+        call.sentAt(),
+        call.repliedAt(),
+        call.refutedBy() == null ? null : Integer.valueOf(shown.applyAsInt(call.refutedBy())),
+        call.glimpse());
+  }
+
   /** The next step's output as later steps read it. */
   private @Nullable Json readable(StepRecord record) {
     boolean hasRows = record.result() == StepRecord.Result.IN_DOUBT && next().continuesPerItem();
@@ -145,6 +208,7 @@ public final class Prefix {
     if (record.result() != StepRecord.Result.SKIPPED && (!isRead(step) || step.poll() != null)) {
       barriers.add(step);
     }
+    mayHaveUndos |= step.undo() != null && record.output() != null;
     stopwatch.add(step, record, isRead(step));
     confirmedAt = Math.max(confirmedAt, record.timing().confirmedAt());
     bytes += record.bytes();
@@ -215,7 +279,7 @@ public final class Prefix {
 
   public Tool tool(Step step) {
     long edition = context.node.catalog().edition();
-    if (edition == Catalog.NO_EDITION) {
+    if (edition == Catalog.NO_EDITION || step.isUndo() || step.isHint()) {
       return tool(requireNonNull(step.tool()));
     }
     if (edition != toolsEdition) {
@@ -254,20 +318,26 @@ public final class Prefix {
     String restore = context.restoreId();
     String nonce = restore == null ? submission.nonce() : submission.nonce() + "/" + restore;
     return new Write.Order(
-        writeId(step, item),
-        submission.runbook(),
-        tool.source(),
-        args,
-        Digests.of(key.toString(), nonce, step, Integer.toString(item)),
-        sharedKey,
-        submission.traceParent(),
-        submission.startedAt(),
-        submission.priority(),
-        submission.rules());
+            writeId(step, item),
+            submission.runbook(),
+            tool.source(),
+            args,
+            Digests.of(key.toString(), nonce, step, Integer.toString(item)),
+            sharedKey,
+            submission.traceParent(),
+            submission.startedAt(),
+            submission.priority(),
+            submission.rules())
+        .within(runbook.includedAround(step));
   }
 
   public WriteId writeId(String step, int item) {
     return new WriteId(submission.key(), submission.nonce(), step, item);
+  }
+
+  /** Whether an earlier leader, or an earlier run, may have made calls for it. */
+  public boolean hasAPast() {
+    return inherited || submission.resumedFrom() != null;
   }
 
   public Submission submission() {
@@ -306,6 +376,12 @@ public final class Prefix {
     return length;
   }
 
+  /** No turn comes before its lock is won, so the wait for that uses up no step's time. */
+  public void beginAt(long time) {
+    confirmedAt = Math.max(confirmedAt, time);
+    stopwatch.beginAt(time);
+  }
+
   /** When the next step's turn came, under whichever leader. */
   public long confirmedAt() {
     return confirmedAt;
@@ -327,12 +403,31 @@ public final class Prefix {
 
   /** The last step, unless its turn did all that it asked for. */
   public @Nullable Step lastShortfall() {
+    if (!hasEntry(length - 1)) {
+      // Its last turn may have ended in time, whatever that did.
+      Step last = turnFellShort ? runbook.steps().get(values.lastWithEntry()) : null;
+      return last == null || last.tool() == null || isRead(last) ? null : last;
+    }
     return (turnDidAny && !turnFellShort) ? null : runbook.steps().get(length - 1);
+  }
+
+  /** False if no confirmed step can have applied a write that has an undo. */
+  public boolean mayHaveUndos() {
+    return mayHaveUndos;
   }
 
   /** Whether no step is left to run. */
   public boolean isWhole() {
     return earlyOutput != null || length == runbook.steps().size();
+  }
+
+  /** See {@link Runbook#afterLastStep}. Null while it is being worked out. */
+  public @Nullable Demand afterLastStep(OffThreadEvals offThreadEvals) {
+    Scope whole = scope();
+    return earlyOutput != null
+        ? new Demand.Pass(length)
+        : offThreadEvals.get(
+            length, Demand.class, Demand.class, () -> runbook.afterLastStep(whole));
   }
 
   /** The workflow's output, once it is whole; null while it is being worked out. */

@@ -1,5 +1,6 @@
 package dev.forkline.core.shard.progress;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.codec.Formats;
@@ -10,6 +11,8 @@ import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.GroupMember;
+import dev.forkline.core.state.KeptSignal;
+import dev.forkline.core.state.LockStanding;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.RequestPause;
@@ -17,6 +20,7 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.TurnState;
+import dev.forkline.core.state.Undoing;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
@@ -100,7 +104,7 @@ public final class ProgressLog {
   public void addStep(Step step, StepRecord record, Sequel sequel, IntSupplier discarded) {
     context.pendingFacts.record(
         namespace(),
-        new Fact.StepCommitted(submission.key(), step.index(), record),
+        new Fact.StepCommitted(submission.key(), progress.committed(), record),
         record.bytes());
     context.pendingFacts.eventually(
         namespace(),
@@ -112,14 +116,43 @@ public final class ProgressLog {
     if (sequel != Sequel.SAME_TURN) {
       progress = progress.withTurn(TurnState.NONE);
     }
+    if (progress.signals() != null && sequel != Sequel.FAILURE) {
+      progress = progress.withSignalBodies(it -> it.index() == step.index() ? null : it.body());
+    }
     // A failed step keeps its items, so that resuming it repeats none of their writes.
     List<StepRecord> items = sequel == Sequel.NEXT_TURN ? List.of() : progress.items();
-    update(step.index() + 1, Phase.RUNNING, items, progress.stop());
+    update(progress.committed() + 1, Phase.RUNNING, items, progress.stop());
   }
 
-  /** Logs one finished write of a {@code for_each} step. */
+  /** Logs that the steps before this one have no entries. No client sees a change. */
+  public void passTo(int step) {
+    progress = progress.passingTo(step);
+    log();
+  }
+
+  /** Logs one finished write of a {@code for_each} step, or one undo. */
   public void addItem(StepRecord item) {
     add(item, Phase.RUNNING);
+  }
+
+  public void addSignal(KeptSignal signal) {
+    progress =
+        progress.withSignals(
+            Stream.concat(progress.allSignals().stream(), Stream.of(signal)).toList());
+    log();
+    context.pendingFacts.eventually(namespace(), () -> lightenSignal(signal.step()));
+    wake.run();
+  }
+
+  /** With only the store's stand-in, no later progress logs its body again. */
+  private void lightenSignal(String signalled) {
+    Progress stored = context.store.progress(submission.key());
+    KeptSignal kept = stored == null ? null : stored.signalFor(signalled);
+    if (kept != null && kept.body() != null) {
+      progress =
+          progress.withSignalBodies(
+              it -> it.index() == kept.index() && it.body() != null ? kept.body() : it.body());
+    }
   }
 
   /** Logs one settled write of a group. The others' doubts stand. */
@@ -174,9 +207,9 @@ public final class ProgressLog {
     log();
   }
 
-  /** Whether the step is committed. If not, that is hurried, and the workflow is woken for it. */
-  public boolean awaitCommit(int step) {
-    if (step >= committedAt.size() && !hurried) {
+  /** Whether this entry is committed. If not, that is hurried, and the workflow is woken for it. */
+  public boolean awaitCommit(int entry) {
+    if (entry >= committedAt.size() && !hurried) {
       hurried = true;
       context.pendingFacts.then(
           namespace(),
@@ -185,7 +218,7 @@ public final class ProgressLog {
             wake.run();
           });
     }
-    return step < committedAt.size();
+    return entry < committedAt.size();
   }
 
   /** The phase that shows this doubt. Its arguments are read only if it is news. */
@@ -273,12 +306,44 @@ public final class ProgressLog {
     log();
   }
 
-  public void stop(@Nullable String by) {
+  /** {@code by} is null for its deadline. */
+  public void stop(@Nullable String by, boolean undo) {
+    Progress.UndoWish wish =
+        undo ? Progress.UndoWish.STANDS : progress.asksUndo() ? Progress.UndoWish.OVERRULED : null;
     update(
         progress.committed(),
         progress.phase(),
         progress.items(),
-        new Progress.Stop(by, context.now()));
+        new Progress.Stop(by, context.now(), wish));
+  }
+
+  public void winLock() {
+    progress =
+        progress.withLock(
+            new LockStanding(requireNonNull(progress.lock()).key(), context.now(), null));
+    update(progress.committed(), Phase.RUNNING, progress.items(), progress.stop());
+  }
+
+  /** It is logged with the end that follows. */
+  public void skipFor(String holder) {
+    progress =
+        progress.withLock(new LockStanding(requireNonNull(progress.lock()).key(), null, holder));
+  }
+
+  public void beginUndoing(Undoing.@Nullable Failure cause) {
+    numbering = null;
+    progress = progress.withTurn(TurnState.NONE).withUndoing(new Undoing(cause, null));
+    update(progress.committed(), Phase.RUNNING, progress.items(), progress.stop());
+  }
+
+  /** Like {@link #doubting}. Each step's undos number their attempts from 1. */
+  public Phase doubtingUndo(@Nullable Integer index, Doubt doubt, Supplier<Json> args) {
+    String step = doubt.write().step();
+    if (numbering != null && !numbering.write().step().equals(step)) {
+      numbering = null;
+    }
+    progress = progress.withUndoing(new Undoing(requireNonNull(progress.undoing()).cause(), index));
+    return doubting(step, doubt, args);
   }
 
   /**
@@ -286,10 +351,19 @@ public final class ProgressLog {
    * members of a group are not later, so they still ask.
    */
   public void clear() {
+<<<<<<< HEAD
     if (!isCleared() && progress.members() != null) {
       noteMembers(
           progress.openMembers().stream().map(it -> it.askingAfter(context.restoreId())).toList());
     }
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+    // That word covers no member that is open now. A parked workflow has not yet noted so.
+    if (!isCleared() && progress.members() != null) {
+      noteMembers(
+          progress.openMembers().stream().map(it -> it.askingAfter(context.restoreId())).toList());
+    }
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     progress = progress.withClearedFor(context.restoreId());
     log();
   }
@@ -301,6 +375,9 @@ public final class ProgressLog {
       boolean unrecorded,
       List<Phase.Discarded> discarded,
       long savedByGuessing) {
+    if (progress.lock() != null) {
+      context.pendingFacts.then(namespace(), () -> {}); // The next in line waits for this commit.
+    }
 
     enter(
         new Phase.Ended(

@@ -12,8 +12,16 @@ public final class ResumeIds {
 
   /** "inc-1" becomes "inc-1:r1", and that "inc-1:r2". */
   public static String next(Submission from) {
-    String id = from.key().id();
-    if (from.resumedFrom() != null) {
+    return next(from.key().id(), from.resumedFrom() != null);
+  }
+
+  /** The same for a workflow whose submission has gone, so that only its id tells what it was. */
+  public static String likelyNext(String id) {
+    return next(id, id.matches(".+" + MARK + "\\d{1,9}"));
+  }
+
+  private static String next(String id, boolean isResume) {
+    if (isResume) {
       int number = id.lastIndexOf(MARK) + MARK.length();
       return id.substring(0, number) + (Integer.parseInt(id.substring(number)) + 1);
     }

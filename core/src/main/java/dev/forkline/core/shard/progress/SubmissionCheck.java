@@ -13,6 +13,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.KeyDialect;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.RunbookLock;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.Dialect;
@@ -64,6 +65,15 @@ public final class SubmissionCheck {
     } catch (InvalidInputException e) {
       return invalid(String.valueOf(e.getMessage()));
     }
+  }
+
+  /**
+   * The key of its lock, or null if its runbook has none. Only for a request with no {@link
+   * #refusal}.
+   */
+  public static @Nullable String lockOf(Program program, Json input) {
+    RunbookLock lock = Runbook.of(program.runbook()).lock();
+    return lock == null ? null : lock.keyFor(input);
   }
 
   /** The result of work that compiles a program, or else {@code noRoom}. */

@@ -23,13 +23,18 @@ public final class TimeGained {
     }
   }
 
-  private final long startedAt;
+  private long startedAt;
   private final List<Lap> laps = new ArrayList<>();
   private long readyAt;
 
   TimeGained(long startedAt) {
     this.startedAt = startedAt;
     readyAt = startedAt;
+  }
+
+  void beginAt(long time) {
+    startedAt = time;
+    readyAt = Math.max(readyAt, time);
   }
 
   void add(Step step, StepRecord record, boolean isRead) {
@@ -63,12 +68,11 @@ public final class TimeGained {
       Step step = lap.step();
       Moment free = turn;
       if (Ordering.mayStartEarly(tools, step) && step.poll() == null) {
-        free =
-            barriers.reversed().stream()
-                .filter(barrier -> Ordering.holdsBack(tools, barrier, step))
-                .findFirst()
-                .map(barrier -> confirmed.get(barrier.index()))
-                .orElse(start);
+        int last = barriers.size() - 1;
+        while (last >= 0 && !Ordering.holdsBack(tools, barriers.get(last), step)) {
+          last--;
+        }
+        free = last < 0 ? start : confirmed.get(barriers.get(last).index());
         for (int input : step.dependencies()) {
           free = free.orLater(ends.get(input));
         }

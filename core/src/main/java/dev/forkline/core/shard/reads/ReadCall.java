@@ -1,5 +1,6 @@
 package dev.forkline.core.shard.reads;
 
+import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -66,6 +67,7 @@ public final class ReadCall implements Outlook.Call {
   private @Nullable SuspectRejection suspect;
   private @Nullable JsonNode view;
   private int unsent;
+  private boolean tried;
   private boolean inTurn;
   private boolean retired;
 
@@ -104,6 +106,7 @@ public final class ReadCall implements Outlook.Call {
   public void takeTurn(long freshFrom, long endsBy) {
     followPool();
     if (!inTurn) {
+      invariant(version.glimpse() == null, "a scout or a hint has no turn", version);
       inTurn = true;
       attempts.requireFreshFrom(freshFrom);
       attempts.all().stream().filter(it -> !attempts.isFresh(it)).forEach(reads::noteWaste);
@@ -395,11 +398,12 @@ public final class ReadCall implements Outlook.Call {
 
   /** Returns null if there is no worker. */
   @Nullable ReadAttempt send(ReadAttempt.Kind kind, boolean guessed, CallGate.Permit permit) {
-    WorkerId worker = workers().pick();
+    WorkerId worker = tried ? workers().pickForRetry() : workers().pick();
     if (worker == null) {
       permit.end(new Outcome.NotSent(), 0, context.now());
       return null;
     }
+    tried = true;
     CallId id = new Seals(context).nextRead(worker, version, limits.tool().source());
     var attempt = new ReadAttempt(id, worker, this, kind, guessed, context.now(), permit);
     add(attempt);
@@ -526,18 +530,26 @@ public final class ReadCall implements Outlook.Call {
   private void judge(ReadAttempt attempt, Outcome outcome, @Nullable Pause pause) {
     long now = context.now();
     switch (outcome) {
-      case Outcome.Succeeded(Json real, _) -> {
+      case Outcome.Succeeded(Json real, _, var cache) -> {
+        attempt.cacheable = cache != null;
         if (room.keeps(real, inTurn, !step.isForEach())) {
           end(ReadResult.of(attempt, real, null));
         }
       }
       case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
+<<<<<<< HEAD
       // It may have met another workflow's call, which is over by its turn.
       case Outcome.Rejected _ when attempt.guessed && hasTimeToAskAgain() -> awaitsTurn = true;
       case Outcome.Rejected(String reason, _) when retries.hasAbandonedOneAtTool() ->
           onFailed(attempt, reason, null);
       case Outcome.Rejected(_, boolean conflict) when mayBeForACopy(attempt, conflict) ->
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      case Outcome.Rejected(_, boolean conflict) when attempts.mayBeForACopy(attempt, conflict) ->
+=======
+      case Outcome.Rejected how when attempts.mayBeForACopy(attempt, how) ->
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
           retries.awaitCopy(attempt.id, attempts.copyGoneBy(attempt, now), now);
+<<<<<<< HEAD
       case Outcome.Rejected(String reason, _) when mayBeForAnOverdueCopy(attempt) ->
           onFailed(attempt, reason, null);
       case Outcome.Rejected rejection -> {
@@ -545,6 +557,11 @@ public final class ReadCall implements Outlook.Call {
         judgeSuspect();
       }
       case Outcome.NotApplied _ when outcome.equals(Outcome.awaitingItsTurn()) -> awaitsTurn = true;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      case Outcome.Rejected(String reason, _) -> end(ReadResult.of(attempt, null, reason));
+=======
+      case Outcome.Rejected(String reason, _, _) -> end(ReadResult.of(attempt, null, reason));
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       case Outcome.NotApplied(String reason, _, _) -> onFailed(attempt, reason, pause);
       case Outcome.Unknown(String reason, _) -> onFailed(attempt, reason, pause);
       case Outcome.NotSent() -> {
@@ -712,6 +729,8 @@ public final class ReadCall implements Outlook.Call {
   /** Its step is confirmed, on this call or on others. Returns the attempts to forget. */
   List<ReadAttempt> retire(boolean used) {
     retired = true;
+    // The collector takes an old object for live, and would copy whatever it still points to.
+    result = result == null ? null : result.withoutOutput();
     stopSeeking();
     account();
     // If a hedge won, the guess beside it was still needed: only one of the two is waste.
@@ -840,6 +859,14 @@ public final class ReadCall implements Outlook.Call {
     return retries.crowdedMillis(sentAt());
   }
 
+  @Override
+  public @Nullable Boolean cacheable() {
+    return (result == null || result.attempt() == null || result.output() == null)
+        ? null
+        : result.attempt().cacheable;
+  }
+
+  @Override
   public int tries() {
     return attempts.tries();
   }

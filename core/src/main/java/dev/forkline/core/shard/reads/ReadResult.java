@@ -35,6 +35,11 @@ record ReadResult(
         false);
   }
 
+  ReadResult withoutOutput() {
+    return new ReadResult(
+        null, error, attempt, sentAt, awaitedAt, repliedAt, tookMillis, guessed, shared);
+  }
+
   static ReadResult unsent(String error, long now) {
     return new ReadResult(null, error, null, now, now, now, 0, false, false);
   }

@@ -57,7 +57,9 @@ public final class RetryLog {
         retries.add(retry);
       }
     }
-    retries.addAll(inherited.values());
+    if (inherits()) {
+      retries.addAll(inherited.values());
+    }
     Progress.Round round = progressLog.progress().round();
     if (crowdedMillis > 0) {
       round =

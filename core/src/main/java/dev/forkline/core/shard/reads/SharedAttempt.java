@@ -77,7 +77,7 @@ final class SharedAttempt {
     long tookMillis = attempt.tookMillis;
     open.remove(attempt);
     attempt.offering = null;
-    if (outcome instanceof Outcome.Succeeded(Json output, _)) {
+    if (outcome instanceof Outcome.Succeeded(Json output, _, _)) {
       // The report may have been long on its way, so the worker's time counts, and not its arrival.
       conclude(new SharedCall.Success(output, attempt.sentAt + tookMillis, tookMillis));
     } else if (open.isEmpty()) {

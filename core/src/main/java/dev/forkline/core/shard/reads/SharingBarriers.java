@@ -39,10 +39,18 @@ final class SharingBarriers {
     boolean polls = prefix.runbook().steps().get(version.step()).poll() != null;
     // A new leader may not know of a poll's last rounds, though they have been answered.
     boolean goesOn = polls || prefix.submission().resumedFrom() != null;
+    // No call is wanted before the lock is won, so this milestone follows that.
+    boolean locks = prefix.runbook().lock() != null;
     return Stream.of(
             version.after() >= 0 ? ofBarrier(version.after()) : null,
+<<<<<<< HEAD
             goesOn || tool.sharesOnlyFresh() ? start() : null,
             polls ? firstLook(version.step()) : null,
+||||||| 60528240 (Set the unreleased features and speed work aside)
+            goesOn || tool.sharesOnlyFresh() ? start() : null,
+=======
+            goesOn || locks || tool.sharesOnlyFresh() ? start() : null,
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
             polls && version.round() > 0 ? lastRound() : null)
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(Milestone::number))
@@ -85,12 +93,11 @@ final class SharingBarriers {
 
   private int lastSharedStep(Prefix prefix) {
     if (lastSharedStep == null) {
-      lastSharedStep =
-          prefix.runbook().steps().reversed().stream()
-              .filter(step -> step.tool() != null && prefix.shares(prefix.tool(step)))
-              .map(Step::index)
-              .findFirst()
-              .orElse(-1);
+      int last = -1;
+      for (Step step : prefix.runbook().steps()) {
+        last = step.tool() != null && prefix.shares(prefix.tool(step)) ? step.index() : last;
+      }
+      lastSharedStep = last;
     }
     return lastSharedStep;
   }

@@ -1,7 +1,9 @@
 package dev.forkline.core.shard.requests;
 
 import static dev.forkline.core.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.protocol.Particulars;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.Effect;
@@ -25,9 +27,12 @@ import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Judges what clients ask for. A request that is not refused is answered with the state. */
@@ -70,6 +75,10 @@ public final class ClientRequests {
 
   private void judge(long id, Request request) {
     WorkflowKey key = request.key();
+    Run live = runs.get(key);
+    if (live != null && live.progress().status() == Status.IN_DOUBT) {
+      runs.caughtUp(key); // Only its turn knows all that a person needs to resolve it.
+    }
     if (request instanceof Request.Get get) {
       watchers.watch(id, get);
       return;
@@ -85,7 +94,14 @@ public final class ClientRequests {
       return;
     }
     Progress before = runs.progress(key);
-    answer(id, key, act(request, before), before == null);
+    Reply other = act(request, before);
+    boolean submits = request instanceof Request.Submit || request instanceof Request.Inherit;
+    Run run = other == null && submits ? runs.get(key) : null;
+    if (run != null && run.progress().awaitsPlace()) {
+      watchers.answerOncePlaced(id, key, before == null);
+    } else {
+      answer(id, key, other, before == null);
+    }
   }
 
   private void answer(long id, WorkflowKey key, @Nullable Reply other, boolean created) {
@@ -114,25 +130,17 @@ public final class ClientRequests {
       case Request.AlertAnswered news -> firings.on(news);
       case Request.Prepare prepare -> preparations.on(prepare, progress != null);
       case Request.ClaimPreparation claim -> preparations.on(claim);
+      case Request.Signal signal -> new Signalling(context, runs).judge(signal, progress);
       case Request _ when progress == null -> Watchers.notFound(request.key());
       case Request.Get _,
           Request.Look _,
+          Request.ReadLock _,
           Request.Resolve _,
           Request.ResolveShared _,
           Request.TryOutput _ ->
           null;
-      case Request.Cancel cancel -> {
-        if (run != null) {
-          run.stop(cancel.by());
-        }
-        ParkedRun parked = runs.parked(cancel.key());
-        if (parked != null) {
-          parked.cancel(cancel.by());
-        }
-        // Even an ended workflow can have these, and the person wants nothing more sent.
-        writes.unclearedNotices(cancel.key()).forEach(notice -> notice.halt(true));
-        yield null;
-      }
+      case Request.Cancel cancel ->
+          new Cancelling(context, runs, writes).judge(cancel, requireNonNull(progress));
       case Request.Decide decide -> run != null && run.take(decide) ? null : undecided(decide);
       case Request.AwaitVerdict notice -> awaitVerdict(notice);
       case Request.SendRest word -> sendRest(word);
@@ -151,32 +159,20 @@ public final class ClientRequests {
   private @Nullable Reply submit(
       Request.Submit submit, Request.@Nullable Inherit inherit, @Nullable Progress existing) {
     WorkflowKey key = submit.key();
-    String request =
-        Digests.of(
-            submit.runbook(),
-            Digests.ofValue(submit.input()),
-            submit.mode().name(),
-            Boolean.toString(submit.dryRun()),
-            inherit == null ? "" : inherit.from().nonce());
-    if (submit.priority() != null) {
-      request = Digests.of(request, submit.priority().name());
-    }
+    String request = digest(submit, inherit);
     if (existing != null) {
       return existing.request().equals(request)
           ? null
           : conflict("The id \"" + key.id() + "\" is taken by a different request.");
     }
-    Program program =
-        inherit != null
-            ? inherit.program()
-            : context.node.catalog().program(key.namespace(), submit.runbook());
-    Integer rules = inherit == null ? context.newestRules() : inherit.from().rules();
-    Reply unfit =
-        SubmissionCheck.refusal(context, key, submit.runbook(), program, submit.input(), rules);
-    if (program == null || unfit != null) {
-      return unfit;
+    Commission commission;
+    try {
+      commission =
+          inherit == null ? Commission.of(context, submit) : Commission.of(context, inherit);
+    } catch (Commission.RefusedException refused) {
+      return refused.reply;
     }
-
+    Program program = commission.program();
     if (inherit != null && OlderKeys.isTooLateFor(context, inherit)) {
       return conflict(
           "It began under release 0.1, whose shared keys later workflows no longer look for. Start a new workflow.");
@@ -212,8 +208,17 @@ public final class ClientRequests {
             submit.priority(),
             prepared == null ? null : prepared.submission().startedAt(),
             inherit == null ? null : Resumption.origin(context, inherit.from()),
+<<<<<<< HEAD
             inherit == null ? SubmissionCheck.rulesFor(context, key, program) : rules);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+            rules);
+=======
+            commission.rules(),
+            commission.labels(),
+            commission.version());
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     boolean cleared = submit.possibleRepeat() == null;
+    String lock = submit.dryRun() ? null : SubmissionCheck.lockOf(program, submit.input());
     if (inherit == null) {
       runs.start(
           submission.ledBy(
@@ -225,11 +230,37 @@ public final class ClientRequests {
           List.of(),
           List.of(),
           cleared,
+          lock,
           prepared == null ? null : prepared.release());
     } else {
-      runs.start(submission, program, request, inherit.steps(), inherit.items(), cleared, null);
+      runs.start(
+          submission, program, request, inherit.steps(), inherit.items(), cleared, lock, null);
+      if (inherit.signals() != null) {
+        inherit.signals().forEach(requireNonNull(runs.progressLog(key))::addSignal);
+      }
     }
     return null;
+  }
+
+  /** What a repeat must have too. It is stored, so a part that is not given adds nothing. */
+  private static String digest(Request.Submit submit, Request.@Nullable Inherit inherit) {
+    String request =
+        Digests.of(
+            submit.runbook(),
+            Digests.ofValue(submit.input()),
+            submit.mode().name(),
+            Boolean.toString(submit.dryRun()),
+            inherit == null ? "" : inherit.from().nonce());
+    if (submit.priority() != null) {
+      request = Digests.of(request, submit.priority().name());
+    }
+    Particulars given = submit.particulars();
+    if (given == null) {
+      return request;
+    }
+    var parts = new ArrayList<>(List.of(request, String.valueOf(given.version())));
+    new TreeMap<>(given.labels()).forEach((name, value) -> parts.add(name + "=" + value));
+    return Digests.of(parts.toArray(String[]::new));
   }
 
   private Reply awaitVerdict(Request.AwaitVerdict notice) {

@@ -1,14 +1,18 @@
 package dev.forkline.core.shard.requests;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.turns.StepWrite;
 import dev.forkline.core.shard.turns.WriteInTurn;
 import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +21,19 @@ import org.jspecify.annotations.Nullable;
 final class NextSteps {
   private NextSteps() {}
 
-  /** Null if the leader is ahead of its log, or it would tell of steps not yet committed. */
-  static @Nullable NextStep of(Context context, @Nullable Run run, Progress committed) {
+  /** A leader that is ahead of its log tells only of a group's committed doubts. */
+  static @Nullable NextStep of(
+      Context context, WorkflowKey key, @Nullable Run run, Progress committed) {
+    if (run != null && !run.isOver() && committed.undoing() != null) {
+      return ofUndo(context, run, committed);
+    }
+    if (committed.members() != null && committed.status() == Status.IN_DOUBT) {
+      return NextMembers.inDoubt(context.store, key, run, committed);
+    }
     if (run == null
-        || run.isOver()
+        || !run.takesSteps()
         || run.prefix().isWhole()
-        || run.prefix().length() != committed.committed()) {
+        || run.prefix().length() != committed.nextStep()) {
       return null;
     }
     if (run.prefix().runbook().groupOf(run.prefix().next()) != null) {
@@ -48,11 +59,29 @@ final class NextSteps {
                 : null,
             write != null && listed ? Integer.valueOf(write.rows()) : null,
             write == null || restored ? null : write.write().sending(),
-            committed.status() == Status.IN_DOUBT && !committed.wasCancelled()
-                ? step.neededOutput(write == null ? committed.items().size() : write.row())
+            committed.status() == Status.IN_DOUBT
+                ? committed.neededOf(step, write == null ? committed.items().size() : write.row())
                 : List.of(),
             write != null && listed ? Integer.valueOf(write.row()) : null,
             null);
+  }
+
+  private static @Nullable NextStep ofUndo(Context context, Run run, Progress committed) {
+    if (run.writes().isEmpty() || run.progress().items().size() != committed.items().size()) {
+      return null;
+    }
+    StepWrite write = run.writes().getFirst().write();
+    Step step = write.step();
+    Doubt doubt = committed.doubt();
+    return new NextStep(
+        step.id(),
+        requireNonNull(step.tool()),
+        committed.status() == Status.RUNNING ? obstacle(context.node.workers(), run, step) : null,
+        null,
+        doubt != null && doubt.restored() != null ? null : write.sending(),
+        List.of(),
+        null,
+        null);
   }
 
   private static NextStep.@Nullable Obstacle obstacle(Workers workers, Run run, Step step) {

@@ -9,6 +9,7 @@ import dev.forkline.core.shard.turns.StepWrite;
 import dev.forkline.core.shard.turns.WriteInTurn;
 import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.shard.workflow.Runs;
+import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Submission;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Those who go on to read the output of a write in doubt. They are gathered on the leader's turn,
  * and can then judge an output on any thread.
  */
-final class OutputReaders {
+public final class OutputReaders {
   static final OutputReaders NONE = new OutputReaders(_ -> Optional.empty());
 
   /** What compiling one byte of a runbook may cost of a {@link WorkRation}. */
@@ -50,22 +51,43 @@ final class OutputReaders {
   }
 
   /** See {@link OutputCheck#flawOf}. It can take long. */
-  Optional<String> flawOf(Json output) {
+  public Optional<String> flawOf(Json output) {
     return judge.apply(output);
   }
 
-  OutputReaders and(OutputReaders others) {
+  /** Its own workflow, if that waits for it, and those that may share its key. */
+  public static OutputReaders of(Context context, Runs runs, WriteDriver write) {
+    Write.Order order = write.order();
+    OutputReaders own =
+        !write.state().detached() && runs.awaits(order.id())
+            ? waiting(context, runs, order.id().workflow(), order.id())
+            : NONE;
+    return own.and(sharing(context, runs, order));
+  }
+
+  private OutputReaders and(OutputReaders others) {
     return new OutputReaders(output -> flawOf(output).or(() -> others.flawOf(output)));
   }
 
   /**
    * A live workflow that waits at the write. Past its deadline it still reads the output, in its
-   * notice and in a resume. Once cancelled, it reads nothing.
+   * notice and in a resume. Once cancelled, it reads it at most in an undo and in {@code on_end}.
    */
   static OutputReaders waiting(Context context, Runs runs, WorkflowKey key, WriteId write) {
+<<<<<<< HEAD
     ProgressLog progressLog = runs.progressLog(key);
     // If only the store has it, that is from a later leader, so no answer of this one will leave.
     if (progressLog == null || progressLog.isCancelled()) {
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    ProgressLog progressLog = requireNonNull(runs.progressLog(key));
+    if (progressLog.isCancelled()) {
+=======
+    ProgressLog progressLog = runs.progressLog(key);
+    if (progressLog == null) { // The store has it from a later leader, so no answer will leave.
+      return new OutputReaders(_ -> Optional.of("its shard has another leader now"));
+    }
+    if (write.isUndo()) {
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       return NONE;
     }
     Run run = runs.get(key);
@@ -77,6 +99,9 @@ final class OutputReaders {
               .map(WriteInTurn::outputCheck)
               .toList();
       return new OutputReaders(output -> firstFlaw(checks.stream(), output));
+    }
+    if (progressLog.progress().wasCancelledPlainly()) {
+      return NONE;
     }
     // It is parked, so its values cannot be relied on to load.
     Submission submission = requireNonNull(context.store.submission(key));

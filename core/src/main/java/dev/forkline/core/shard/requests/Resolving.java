@@ -96,7 +96,8 @@ final class Resolving {
           "Step \"%s\" has at_once, so give the \"index\" of the item.".formatted(word.step()));
     }
     if (word.index() != null
-        && progress.doubts().stream().anyMatch(it -> it.isAt(word.step(), null))) {
+        && progress.doubts().stream()
+            .anyMatch(it -> it.index() == null && it.isAt(word.step(), null))) {
       return SubmissionCheck.invalid(
           "Step \"%s\" has no at_once, so leave out \"index\".".formatted(word.step()));
     }
@@ -178,6 +179,14 @@ final class Resolving {
   private @Nullable Reply resolveCarriedOn(Request.Resolve word) {
     Reply refusal = notInDoubt(word);
     for (WriteDriver write : writes.of(word.key())) {
+      WriteId id = write.order().id();
+      if (write.state().stage() instanceof Write.Stage.Checking
+          && names(word, id.step(), id.item())) {
+        refusal =
+            conflict(
+                "Step \"%s\" is not in doubt yet: %s is still looking for its write."
+                    .formatted(word.step(), write.checkName()));
+      }
       Doubt doubt = write.doubt();
       if (doubt != null && names(word, doubt.write().step(), doubt.write().item())) {
         if (doubt.attemptOnceCarriedOn() == word.attempt()) {
@@ -211,7 +220,7 @@ final class Resolving {
       return conflict(
           "Its worker might still send this write. Stop that worker, or resolve with force.");
     }
-    Reply refusal = checkOutput(word, () -> readersOf(write));
+    Reply refusal = checkOutput(word, () -> OutputReaders.of(context, runs, write));
     if (refusal == null) {
       write.resolve(word);
       WriteId id = write.order().id();
@@ -221,15 +230,6 @@ final class Resolving {
       }
     }
     return refusal;
-  }
-
-  private OutputReaders readersOf(WriteDriver write) {
-    Write.Order order = write.order();
-    OutputReaders own =
-        !write.state().detached() && runs.awaits(order.id())
-            ? OutputReaders.waiting(context, runs, order.id().workflow(), order.id())
-            : OutputReaders.NONE;
-    return own.and(OutputReaders.sharing(context, runs, order));
   }
 
   /** Null if the word may stand. */

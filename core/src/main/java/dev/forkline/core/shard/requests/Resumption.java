@@ -1,5 +1,7 @@
 package dev.forkline.core.shard.requests;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.history.StoredValues;
@@ -56,7 +58,17 @@ final class Resumption {
     if (!(progress.phase() instanceof Phase.Ended ended) || ended.status() != Status.FAILED) {
       return ClientRequests.conflict("Only a failed workflow can be resumed.");
     }
+<<<<<<< HEAD
     Program program = context.programOf(from);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    Program program = context.store.program(from.program());
+=======
+    if (!progress.undone().isEmpty()) {
+      return ClientRequests.conflict(
+          "It had writes to undo, so its steps no longer stand. Start a new workflow.");
+    }
+    Program program = context.store.program(from.program());
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     if (program == null || context.now() - ended.at() > WITHIN_MILLIS) {
       return ClientRequests.conflict("It failed more than 23 hours ago. Start a new workflow.");
     }
@@ -114,7 +126,8 @@ final class Resumption {
             program,
             values.load(steps),
             values.load(
-                progress.items().stream().filter(item -> isInherited(item, steps)).toList())),
+                progress.items().stream().filter(item -> isInherited(item, steps)).toList()),
+            values.load(requireNonNull(plan).progress().withItems(List.of())).signals()),
         null);
   }
 

@@ -27,8 +27,10 @@ import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -50,6 +52,10 @@ public final class Watchers implements ProgressListener {
   private final Function<WorkflowKey, @Nullable ParkedRun> aside;
   private final Map<WorkflowKey, List<Watcher>> parked = new HashMap<>();
   private final Writes writes;
+
+  /** The submissions that wait for a place at a lock, and whether each has made its workflow. */
+  private final Map<WorkflowKey, Map<Long, Boolean>> unplaced = new HashMap<>();
+
   private final Endings endings = new Endings();
 
   /** {@code latest} gives the leader's own progress, which may not be committed yet. */
@@ -111,6 +117,11 @@ public final class Watchers implements ProgressListener {
 
   @Override
   public void onChange(WorkflowKey key, Progress progress) {
+    Map<Long, Boolean> submissions =
+        progress.lock() == null || progress.awaitsPlace() ? null : unplaced.remove(key);
+    if (submissions != null) {
+      submissions.forEach((id, created) -> answer(id, key, 0, created));
+    }
     release(key, watcher -> isMet(watcher, progress));
   }
 
@@ -125,6 +136,7 @@ public final class Watchers implements ProgressListener {
   }
 
   public void drop(long id, WorkflowKey key) {
+    Optional.ofNullable(unplaced.get(key)).ifPresent(submissions -> submissions.remove(id));
     unpark(key, watcher -> watcher.id() == id);
   }
 
@@ -137,9 +149,9 @@ public final class Watchers implements ProgressListener {
     if (watchers == null || !Iterables.any(watchers, which::test)) {
       return List.of();
     }
-    List<Watcher> leaving = watchers.stream().filter(which).toList();
+    var leaving = new ArrayList<Watcher>(1);
+    watchers.removeIf(watcher -> which.test(watcher) && leaving.add(watcher));
     leaving.forEach(watcher -> watcher.alarm().clear());
-    watchers.removeIf(which);
     if (watchers.isEmpty()) {
       parked.remove(key);
     }
@@ -148,7 +160,13 @@ public final class Watchers implements ProgressListener {
 
   /** Answers with what the store holds once everything decided so far is committed. */
   void answer(long id, WorkflowKey key, int fromStep, boolean created) {
-    context.pendingFacts.then(key.namespace(), () -> show(id, key, plan(key, fromStep, created)));
+    context.pendingFacts.acknowledge(
+        key.namespace(), () -> show(id, key, plan(key, fromStep, created)));
+  }
+
+  /** So that whoever is submitted after this answer comes after it in their lock's line. */
+  void answerOncePlaced(long id, WorkflowKey key, boolean created) {
+    unplaced.computeIfAbsent(key, _ -> new LinkedHashMap<>()).put(id, created);
   }
 
   /** Even a refusal waits for a commit: a deposed leader could be wrong about it. */
@@ -191,9 +209,15 @@ public final class Watchers implements ProgressListener {
         endings.committedAt(key),
         retrying(key, committed),
         left == null ? null : requireNonNull(left.doubt()).withArgs(left.args()).onceCarriedOn(),
+<<<<<<< HEAD
         groupDoubts(committed) != null
             ? new GroupDoubts(context.store, writes, key, live.apply(key), committed).describe()
             : NextSteps.of(context, live.apply(key), committed),
+||||||| 60528240 (Set the unreleased features and speed work aside)
+        NextSteps.of(context, live.apply(key), committed),
+=======
+        NextSteps.of(context, key, live.apply(key), committed),
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         left == null || !fourth ? null : describe(left),
         fourth ? noticesUnderWay(key, committed) : null,
         NextMembers.waits(context, live.apply(key), committed),
@@ -253,7 +277,7 @@ public final class Watchers implements ProgressListener {
       return setAside.why();
     }
     Run run = committed.status() == Status.RUNNING ? live.apply(key) : null;
-    return run != null && run.prefix().length() == committed.committed() ? run.retrying() : null;
+    return run != null && run.prefix().length() == committed.nextStep() ? run.retrying() : null;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.forkline.core.shard.term;
 
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.Event;
@@ -174,7 +175,20 @@ public final class Context {
 
   /** Whether an operator holds this write. */
   public boolean holds(Write.Order order, Tool tool) {
-    return node.catalog().holds(order.id().workflow().namespace(), order.runbook(), tool.name());
+    return holds(order.id().workflow().namespace(), order.runbook(), order.included(), tool.name());
+  }
+
+  /** The same, for one that is to have a shared key. */
+  public boolean holds(KeyMessage.Claim claim) {
+    return claim.runbook() != null
+        && holds(claim.key().namespace(), claim.runbook(), claim.included(), claim.key().tool());
+  }
+
+  private boolean holds(
+      String namespace, String runbook, @Nullable List<String> included, String tool) {
+    return node.catalog().holds(namespace, runbook, tool)
+        || (included != null
+            && included.stream().anyMatch(each -> node.catalog().holds(namespace, each, tool)));
   }
 
   /** Whether every node reads what only this format has. */

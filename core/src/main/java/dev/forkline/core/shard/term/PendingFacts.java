@@ -9,6 +9,7 @@ import dev.forkline.core.state.Fact;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,11 @@ public final class PendingFacts {
   private static final class Draft {
     final String namespace;
     final long number;
-    final Map<Object, Fact> facts = new LinkedHashMap<>();
+
+    /** One that has been replaced leaves a null. */
+    final List<@Nullable Fact> facts = new ArrayList<>();
+
+    final Map<Object, Integer> placeOfSubject = new HashMap<>();
     long bytes;
     boolean sealed;
     boolean committed;
@@ -59,7 +64,9 @@ public final class PendingFacts {
   private @Nullable List<Draft> inFlight;
   private long targetBytes = 4 << 20;
   private long drafts;
+  private boolean overflowing;
   private boolean urgent;
+  private int waiters;
 
   public void aimFor(long bytes) {
     targetBytes = bytes;
@@ -67,22 +74,35 @@ public final class PendingFacts {
 
   /** Adds a fact that nothing replaces. {@code payloadBytes} is the size of its JSON values. */
   public void record(String namespace, Fact fact, long payloadBytes) {
-    record(namespace, new Object(), fact, payloadBytes);
+    add(open(namespace), fact, payloadBytes);
   }
 
   /** Adds the latest fact about a subject. */
   public void record(String namespace, Object subject, Fact fact, long payloadBytes) {
     Draft open = open(namespace);
-    open.facts.remove(subject);
-    open.facts.put(subject, fact);
+    Integer replaced = open.placeOfSubject.put(subject, open.facts.size());
+    if (replaced != null) {
+      open.facts.set(replaced, null);
+    }
+    add(open, fact, payloadBytes);
+  }
+
+  private void add(Draft open, Fact fact, long payloadBytes) {
+    open.facts.add(fact);
     open.bytes += FACT_OVERHEAD_BYTES + payloadBytes;
-    if (open.bytes >= targetBytes && !namespace.equals(SHARD)) {
+    if (open.bytes >= targetBytes && !open.namespace.equals(SHARD)) {
       full.add(open);
     }
   }
 
   /** Runs the action once all that is decided so far in a namespace is committed, and hurries. */
   public void then(String namespace, Runnable action) {
+    waiters++;
+    acknowledge(namespace, action);
+  }
+
+  /** Like {@link #then}, for a receipt, which holds up no work. */
+  public void acknowledge(String namespace, Runnable action) {
     urgent = true;
     eventually(namespace, action);
   }
@@ -102,8 +122,14 @@ public final class PendingFacts {
   /** Marks a point at which the facts so far make sense without those that follow. */
   public void boundary() {
     full.forEach(draft -> draft.sealed = true);
-    urgent |= !full.isEmpty();
+    overflowing |= !full.isEmpty();
+    urgent |= overflowing;
     full.clear();
+  }
+
+  /** How many have asked for the next batch. */
+  public int waiters() {
+    return waiters;
   }
 
   public Urgency urgency() {
@@ -111,6 +137,11 @@ public final class PendingFacts {
       return Urgency.NONE;
     }
     return urgent ? Urgency.URGENT : Urgency.LAZY;
+  }
+
+  /** Whether a batch is full, or the last one has left some facts behind. */
+  public boolean isOverflowing() {
+    return overflowing;
   }
 
   /** Takes each namespace's first draft, but of the large ones only as many as fit a target. */
@@ -131,23 +162,32 @@ public final class PendingFacts {
         continue;
       }
       taken.add(queue.removeFirst());
-      facts.addAll(first.facts.values());
+      for (Fact fact : first.facts) {
+        if (fact != null) {
+          facts.add(fact);
+        }
+      }
       first.facts.clear();
+      first.placeOfSubject.clear();
       queues.remove(first.namespace);
       if (!queue.isEmpty()) {
         queues.put(first.namespace, queue);
       }
     }
     inFlight = taken;
-    urgent = !queues.isEmpty();
+    overflowing = !queues.isEmpty();
+    urgent = overflowing;
+    waiters = 0;
     return new Batch(List.copyOf(facts));
   }
 
   public void committed() {
     requireNonNull(inFlight, "no batch is in flight").forEach(draft -> draft.committed = true);
     inFlight = null;
-    long oldestLeft =
-        queues.values().stream().mapToLong(queue -> queue.getFirst().number).min().orElse(drafts);
+    long oldestLeft = drafts;
+    for (Deque<Draft> queue : queues.values()) {
+      oldestLeft = Math.min(oldestLeft, queue.getFirst().number);
+    }
     List<Action> waiting = actions;
     actions = new ArrayList<>();
     var due = new ArrayList<Action>();

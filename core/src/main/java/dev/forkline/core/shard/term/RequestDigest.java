@@ -27,6 +27,7 @@ public final class RequestDigest {
           "output",
           "replies",
           "retry_for",
+          "settle",
           "share_for",
           "timeout",
           "uncached");

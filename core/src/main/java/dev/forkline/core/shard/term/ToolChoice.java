@@ -35,11 +35,22 @@ public final class ToolChoice {
       Catalog catalog, String namespace, String runbook, @Nullable String source, Tool pinned) {
     Tool beside =
         source == null ? null : catalog.toolBeside(namespace, runbook, source, pinned.name());
+    return of(pinned, beside, catalog.tool(namespace, pinned.name()));
+  }
+
+  /** The same, from the three definitions. */
+  public static Tool of(Tool pinned, @Nullable Tool beside, @Nullable Tool current) {
     Tool shape = withEffectOf(pinned, beside);
+<<<<<<< HEAD
     Tool current = catalog.tool(namespace, pinned.name());
     Tool kept = RequestShape.keep(shape, withEffectOf(shape, current));
     boolean isAtOldPool = current != null && !Objects.equals(kept.pool(), current.pool());
     return isAtOldPool ? RequestShape.stranded(kept) : kept;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    return RequestShape.keep(shape, withEffectOf(shape, catalog.tool(namespace, pinned.name())));
+=======
+    return RequestShape.keep(shape, withEffectOf(shape, current));
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** The digest of the runbook that a notice is from, while the store has that. */

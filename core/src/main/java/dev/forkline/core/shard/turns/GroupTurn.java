@@ -161,7 +161,7 @@ final class GroupTurn implements Turn {
     int next = host.prefix().length();
     int place = next - group.steps().getFirst().index();
     // Large replies are brought back from the store one commit at a time.
-    if (records.areTooLarge() && !host.progressLog().awaitCommit(next - 1)) {
+    if (records.areTooLarge() && !host.progressLog().awaitCommit(host.prefix().entryOf(next - 1))) {
       return Verdict.RUNNING;
     }
     boolean last = place == records.size() - 1;

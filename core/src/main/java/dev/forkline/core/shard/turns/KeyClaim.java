@@ -13,6 +13,7 @@ import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.WriteId;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +56,19 @@ public final class KeyClaim {
     host = parts.host();
     this.place = place;
     String runbook = host.prefix().submission().runbook();
+    List<String> included = host.prefix().runbook().includedAround(write.step());
     claim =
         new KeyMessage.Claim(
-            key.id(), write, windowMillis, runbook, null, null, null, null, key.spelling());
+            key.id(),
+            write,
+            windowMillis,
+            runbook,
+            null,
+            null,
+            null,
+            null,
+            key.spelling(),
+            included.isEmpty() ? null : included);
     // An earlier leader may have shown a doubt, which stands until the key's shard says otherwise.
     doubt = place.shownDoubt();
     since = place.keyWaitedSince();
@@ -225,9 +236,7 @@ public final class KeyClaim {
   }
 
   boolean isHeld() {
-    KeyId key = claim.key();
-    String runbook = host.prefix().submission().runbook();
-    return context.node.catalog().holds(key.namespace(), runbook, key.tool());
+    return context.holds(claim);
   }
 
   /** Whether it has been asked for, by this leader or an earlier one. */

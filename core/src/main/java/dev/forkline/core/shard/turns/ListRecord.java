@@ -46,14 +46,19 @@ record ListRecord(
                 ? StepRecord.Result.COMPLETED
                 : StepRecord.Result.IN_DOUBT;
     StepRecord record =
-        entry.of(
-            result,
-            Json.array(args),
-            output(items),
-            failed ? failure(items) : remark(items),
-            first(items, StepRecord::sharedFrom),
-            resolutions(items),
-            timing(items));
+        entry
+            .of(
+                result,
+                Json.array(args),
+                output(items),
+                failed ? failure(items) : remark(items),
+                first(items, StepRecord::sharedFrom),
+                resolutions(items),
+                timing(items))
+            .withSettledBy(first(items, StepRecord::settledBy));
+    if (failed && entry.step().undo() != null) {
+      record = record.withGaps(placesOf(items, StepRecord.Result.FAILED));
+    }
     return cutShort ? record.ending() : record;
   }
 

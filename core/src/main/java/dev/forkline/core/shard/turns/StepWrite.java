@@ -100,7 +100,7 @@ public final class StepWrite {
       }
       if (delivery != null && stopping && !delivery.state().halted()) {
         // The leader that took the stop had parked this write, and another kept its workflow alive.
-        delivery.halt(host.progress().wasCancelled());
+        delivery.halt(host.progress().wasCancelledPlainly());
       }
       if (delivery == null) {
         listen();
@@ -143,14 +143,16 @@ public final class StepWrite {
     if (shared != null) {
       SharedKey.Receipt receipt = shared.receipt();
       return new Standing.Settled(
-          entry.of(
-              StepRecord.Result.COMPLETED,
-              receipt.args(),
-              receipt.output(),
-              receipt.error(),
-              shared.holder().workflow().id(),
-              receipt.resolved(),
-              entry.timing()));
+          entry
+              .of(
+                  StepRecord.Result.COMPLETED,
+                  receipt.args(),
+                  receipt.output(),
+                  receipt.error(),
+                  shared.holder().workflow().id(),
+                  receipt.resolved(),
+                  entry.timing())
+              .withSettledBy(receipt.settledBy()));
     }
     Doubt doubt = claim.doubt();
     // A held write does not ask for the key, which it would keep from runbooks that are not held.
@@ -178,11 +180,16 @@ public final class StepWrite {
     if (state.stage() instanceof Write.Stage.Due due && !due.reason().isEmpty()) {
       retrying = new Reply.Retrying(step.id(), state.attempts(), due.reason());
     }
+    if (state.stage() instanceof Write.Stage.Checking(String reason)) {
+      retrying = new Reply.Retrying(id.step(), state.attempts(), reason, delivery.checkName());
+    } else if (retrying != null && retrying.checkingWith() != null) {
+      retrying = null;
+    }
     return switch (state.stage()) {
       case Write.Stage.Due _ when delivery.isHeld() -> held();
-      case Write.Stage.Due _, Write.Stage.Released _ -> Standing.RUNNING;
+      case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.Checking _ -> Standing.RUNNING;
       case Write.Stage.InDoubt _
-          when host.progressLog().isCancelled() && delivery.isInDoubtForItsKeyAlone() ->
+          when host.progress().wasCancelledPlainly() && delivery.isInDoubtForItsKeyAlone() ->
           new Standing.Stopped();
       case Write.Stage.InDoubt _ -> new Standing.Doubted(requireNonNull(delivery.doubt()));
       case Write.Stage.Withdrawn _ -> new Standing.Stopped();
@@ -196,16 +203,18 @@ public final class StepWrite {
                   null,
                   state.resolved(),
                   timing));
-      case Write.Stage.Applied(Json output, var error, _, _) ->
+      case Write.Stage.Applied(Json output, var error, _, _, var settledBy) ->
           new Standing.Settled(
-              entry.of(
-                  StepRecord.Result.COMPLETED,
-                  delivery.args(),
-                  output,
-                  error,
-                  null,
-                  state.resolved(),
-                  timing));
+              entry
+                  .of(
+                      StepRecord.Result.COMPLETED,
+                      delivery.args(),
+                      output,
+                      error,
+                      null,
+                      state.resolved(),
+                      timing)
+                  .withSettledBy(settledBy));
     };
   }
 
@@ -218,6 +227,7 @@ public final class StepWrite {
       sentAt = released.at();
     }
     if (state.stage() instanceof Write.Stage.Applied applied
+        && applied.settledBy() == null
         && (state.resolved() == null || !state.resolved().applied())) {
       return entry.timing(applied.sentAt(), applied.at(), state.attempts(), false, null);
     }

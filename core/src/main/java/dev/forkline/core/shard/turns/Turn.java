@@ -5,6 +5,7 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.reads.ReadCall;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
 import java.util.List;
@@ -88,8 +89,21 @@ public interface Turn {
     record Grouped(StepRecord record, boolean last, @Nullable StepRecord failure)
         implements Verdict {}
 
+    /** The steps from its own up to {@code end} are of rounds that do not run. */
+    record Passed(int end) implements Verdict {}
+
+    /** A block fails the workflow. It has no entry, and the step has not begun. */
+    record BlockFailed(Demand.BlockFails failure) implements Verdict {}
+
     /** A dry run has come to this write, and ends. */
     record WouldWrite(Step step, Json args) implements Verdict {}
+
+    /**
+     * The undoing is over.
+     *
+     * @param shortfall why some writes were not undone, or null
+     */
+    record Undone(@Nullable String shortfall) implements Verdict {}
 
     /** Given up, and it changed nothing. */
     record Abandoned() implements Verdict {}

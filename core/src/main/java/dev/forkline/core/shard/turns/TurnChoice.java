@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the kind of {@link Turn} for a workflow's next step. Nothing else names the kinds. */
 public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMail mail) {
-  /** What an earlier leader logged of a wait, an approval or a single write needs no evaluation. */
+  /**
+   * What an earlier leader logged of a wait, an approval, a signal or a single write needs no
+   * evaluation.
+   */
   public @Nullable Demand loggedDemand() {
     BegunStep logged = begunStep();
     if (logged != null) {
@@ -24,6 +27,7 @@ public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMai
     return switch (host.progress().phase()) {
       case Phase.Sleeping wait -> new Demand.Wait(wait.until() - wait.since());
       case Phase.Approving approval -> new Demand.Approval(approval.message(), 0);
+      case Phase.Listening _ -> new Demand.Listen(0);
       default -> null;
     };
   }
@@ -39,6 +43,11 @@ public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMai
 
   private @Nullable WriteGroup group() {
     return host.prefix().runbook().groupOf(host.prefix().next());
+  }
+
+  /** The turn that follows the last step's, in a workflow that takes back its writes. */
+  public Turn undoing() {
+    return new UndoTurn(new TurnParts(context, host, writes, mail));
   }
 
   /** {@code kept} has the calls of a read, and is null for any other step. */
@@ -57,12 +66,15 @@ public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMai
       return WriteTurn.goingOnWith(logged, parts, entry, demand);
     }
     return switch (demand) {
+      case Demand.Pass(int end) -> new PassingTurn(end);
+      case Demand.BlockFails failure -> () -> new Turn.Verdict.BlockFailed(failure);
       case Demand.Skip() -> () -> new Turn.Verdict.Confirmed(entry.skipped());
       case Demand.Invalid(String error) ->
           () -> new Turn.Verdict.Confirmed(entry.failed(null, error, entry.timing()));
       case Demand.Finish(Json output) ->
           () -> new Turn.Verdict.Confirmed(entry.completed(null, output, entry.timing()));
       case Demand.Wait wait -> new WaitTurn(host, entry, wait);
+      case Demand.Listen listen -> new SignalTurn(host, entry, listen);
       case Demand.Approval approval -> new ApprovalTurn(host, entry, approval);
       case Demand.Calls calls when prefix.isRead(step) ->
           new ReadTurn(host, entry, calls, requireNonNull(kept));

@@ -15,6 +15,7 @@ record TurnParts(Context context, TurnHost host, Writes writes, ShardMail mail) 
     Prefix prefix = host.prefix();
     var tools =
         prefix.runbook().tools().stream().collect(Collectors.toMap(name -> name, prefix::tool));
-    return OutputCheck.of(step, scope, place, new TrialRequests(tools, prefix.dialect()));
+    var check = OutputCheck.of(step, scope, place, new TrialRequests(tools, prefix.dialect()));
+    return host.progress().wasCancelled() ? check.afterCancel(host.progress().asksUndo()) : check;
   }
 }

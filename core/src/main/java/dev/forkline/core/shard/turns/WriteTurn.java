@@ -64,7 +64,11 @@ final class WriteTurn implements Turn, WriteInTurn {
     items = demand.items().size();
     List<ItemRows.Item> listed = demand.roster() == null ? List.of() : demand.roster().items();
     uncalled =
-        IntStream.range(0, listed.size()).filter(i -> listed.get(i).error() != null).toArray();
+        listed.isEmpty()
+            ? new int[0]
+            : IntStream.range(0, listed.size())
+                .filter(i -> listed.get(i).error() != null)
+                .toArray();
     write = nextItem(demand);
   }
 
@@ -281,11 +285,13 @@ final class WriteTurn implements Turn, WriteInTurn {
     var args = new ArrayList<>(demand.items().stream().map(Invocation::args).toList());
     var outputs = new ArrayList<Json>();
     String sharedFrom = null;
+    String settledBy = null;
     List<StepRecord> finished = host.prefix().stored().load(done());
     for (StepRecord item : finished) {
       args.set(outputs.size(), requireNonNull(item.args()));
       outputs.add(Objects.requireNonNullElse(item.output(), Json.NULL));
       sharedFrom = sharedFrom != null ? sharedFrom : item.sharedFrom();
+      settledBy = settledBy != null ? settledBy : item.settledBy();
       error = error != null ? error : item.error();
     }
     ItemRows roster = demand.roster();
@@ -307,7 +313,9 @@ final class WriteTurn implements Turn, WriteInTurn {
         tried.isEmpty() ? now : Math.max(entry.readyAt(), tried.getFirst().timing().sentAt());
     var timing = entry.timing(firstAt, now, attempts, false, new StepRecord.Sums(toolMillis, 0));
     return new Verdict.Confirmed(
-        entry.of(result, demand.args(args), output, error, sharedFrom, resolutions(tried), timing));
+        entry
+            .of(result, demand.args(args), output, error, sharedFrom, resolutions(tried), timing)
+            .withSettledBy(settledBy));
   }
 
   /** The first, which lists them all. */

@@ -10,18 +10,26 @@ import dev.forkline.core.shard.term.OffThreadEvals;
 import dev.forkline.core.shard.writes.LostNotices;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Progress.OwedNotice;
+import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Notice;
 import dev.forkline.runbook.Scope;
+<<<<<<< HEAD
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.UnusedArgs;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+import dev.forkline.runbook.Undo;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells someone, through a runbook's own tool, that a workflow has failed or is in doubt. The batch
- * of its cause logs the notice as a write of its own or, while that is being worked out, as owed.
+ * Tells someone, through a runbook's own tool, that a workflow has failed, is in doubt or has
+ * ended. The batch of its cause logs the notice as a write of its own or, while that is being
+ * worked out, as owed.
  */
 final class Notices {
   private final ProgressLog progressLog;
@@ -120,10 +128,13 @@ final class Notices {
     if (notice == null) {
       return;
     }
-    String name = WriteId.NOTICE_PREFIX + context.nextName();
+    boolean ofUndo = news.step().startsWith(Undo.PREFIX);
+    String name =
+        news.ending() != null
+            ? WriteId.END_NOTICE
+            : (ofUndo ? WriteId.UNDO_NOTICE_PREFIX : WriteId.NOTICE_PREFIX) + context.nextName();
     Evaluated ready = args(notice, news);
-    Evaluated args =
-        ready != null ? ready : notice.args(prefix.scopeOfNotices(), news.step(), news.reason());
+    Evaluated args = ready != null ? ready : evaluate(notice, prefix.scopeOfNotices(), news);
     offThreadEvals.drop(Integer.MAX_VALUE, errand(notice, news));
     room.giveBack();
     if (args.value() == null) {
@@ -149,6 +160,9 @@ final class Notices {
     if (prefix.submission().dryRun()) {
       return null;
     }
+    if (news.ending() != null) {
+      return prefix.runbook().onEnd();
+    }
     return news.ofFailure() ? prefix.runbook().onFailure() : prefix.runbook().onDoubt();
   }
 
@@ -159,10 +173,18 @@ final class Notices {
         Integer.MAX_VALUE,
         errand(notice, news),
         Evaluated.class,
-        () -> notice.args(scope, news.step(), news.reason()));
+        () -> evaluate(notice, scope, news));
+  }
+
+  private static Evaluated evaluate(Notice notice, Scope scope, OwedNotice news) {
+    Status ending = news.ending();
+    Scope seen = ending == null ? scope : scope.endedAs(ending.name().toLowerCase(Locale.ROOT));
+    return ending == null || ending == Status.FAILED
+        ? notice.args(seen, news.step(), news.reason())
+        : notice.args(seen);
   }
 
   private static Object errand(Notice notice, OwedNotice news) {
-    return List.of(notice, news.step(), news.reason());
+    return List.of(notice, news.step(), news.reason(), String.valueOf(news.ending()));
   }
 }

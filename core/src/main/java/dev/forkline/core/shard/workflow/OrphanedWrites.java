@@ -21,7 +21,11 @@ public final class OrphanedWrites {
     // The leader that answered the cancel could not stop a notice that it had parked.
     for (WriteDriver notice : writes.unhaltedNotices()) {
       Progress progress = runs.progress(notice.order().id().workflow());
-      if (progress != null && progress.wasCancelled()) {
+      if (progress != null
+          && !notice.order().id().step().equals(WriteId.END_NOTICE)
+          && (notice.order().id().servesUndoing()
+              ? progress.wasCancelledPlainly()
+              : progress.wasCancelled())) {
         notice.halt(true);
       }
     }

@@ -42,13 +42,24 @@ final class ParkedNotices {
     if (waiting) {
       return false;
     }
+    sendNow(news);
+    return true;
+  }
+
+  /** Few workflows are parked, so their ends do not wait for another thread. */
+  void sendOfEnd(OwedNotice news) {
+    if (notices.isWanted(news) && !send(news)) {
+      sendNow(news);
+    }
+  }
+
+  private void sendNow(OwedNotice news) {
     if (!muted) {
       quarantine.blaming(key, null, () -> notices.sendNow(news));
     } else if (notices.isWanted(news)) {
       WriteId notice = prefix.writeId(WriteId.NOTICE_PREFIX + context.nextName(), 0);
       LostNotices.loseUnsent(context, notice, null, "it makes its leader meet a bug");
     }
-    return true;
   }
 
   /** The workflow has asked for every notice that it still wants. */

@@ -27,6 +27,8 @@ import dev.forkline.core.state.TurnState;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Undo;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A live workflow that this leader has set aside, because it throws. It takes no step and releases
- * no step's write, and leaves that to a leader that can. A cancel or its deadline ends it.
+ * no step's write, and leaves that to a leader that can. A plain cancel ends it, and so does its
+ * deadline, unless an undoing is under way or asked for.
  */
 public final class ParkedRun {
   private static final String ITEMS_SHOWN = "; the writes of its next step are under \"members\"";
@@ -49,11 +52,13 @@ public final class ParkedRun {
   private final WorkflowKey key;
   private final ProgressLog progressLog;
   private final boolean hasParkedWrite;
+  private final boolean mayHaveUndos;
   private final String step;
   private final String reason;
   private final long deadline;
   private final Alarms.Alarm alarm;
   private final @Nullable ParkedNotices notices;
+  private final @Nullable Runbook runbook;
   private final UnloadedProgram unloaded;
   private final String nonce;
   private final Runnable onEndCommitted;
@@ -72,6 +77,7 @@ public final class ParkedRun {
       Runnable onEndCommitted) {
     this.onEndCommitted = onEndCommitted;
     this.unloaded = unloaded;
+    runbook = prefix == null ? null : prefix.runbook();
     nonce = submission.nonce();
     context = parts.context();
     writes = parts.writes();
@@ -79,6 +85,7 @@ public final class ParkedRun {
     this.submission = ValueId.withoutLargeInput(submission);
     key = submission.key();
     hasParkedWrite = writes.whyParked(submission) != null;
+    mayHaveUndos = prefix != null && prefix.mayHaveUndos();
     progressLog = parts.progressLog(submission, progress, () -> {});
     step = prefix == null ? "" : prefix.isWhole() ? "output" : prefix.next().id();
     reason = "it is set aside, because it makes its leader meet a bug (" + cause + ")";
@@ -107,10 +114,10 @@ public final class ParkedRun {
     return !isEnded();
   }
 
-  public void cancel(String by) {
-    if (!progressLog.isCancelled() && !isEnded()) {
-      progressLog.stop(by);
-      writes.of(key).forEach(write -> write.halt(true));
+  public void cancel(String by, boolean undo) {
+    if (!progressLog.progress().wasCancelledPlainly() && !isEnded()) {
+      progressLog.stop(by, undo);
+      writes.halt(key, progressLog.progress());
       wake();
     }
   }
@@ -136,12 +143,13 @@ public final class ParkedRun {
     }
     List<WriteDriver> open =
         writes.of(key).stream().filter(write -> !write.state().detached()).toList();
-    boolean late = context.now() >= deadline;
+    Progress progress = progressLog.progress();
+    boolean late = context.now() >= deadline && progress.undoing() == null && !progress.asksUndo();
     if (late && !open.isEmpty() && progressLog.progress().stop() == null) {
-      progressLog.stop(null);
+      progressLog.stop(null, false);
       open.forEach(write -> write.halt(false));
     }
-    boolean cancelled = progressLog.isCancelled();
+    boolean cancelled = progress.wasCancelledPlainly();
     List<WriteDriver> doubted =
         open.stream()
             .filter(
@@ -162,12 +170,14 @@ public final class ParkedRun {
     if (owed == null) {
       return true;
     }
-    if (!progressLog.isCancelled() && !tell(false, owed.ofFailure(), owed.step(), owed.reason())) {
+    if (owed.ending() == null
+        && !progressLog.progress().silences(owed.step())
+        && !tell(false, owed.ofFailure(), owed.step(), owed.reason())) {
       return false;
     }
     progressLog.owe(null);
     if (owed.ofFailure()) {
-      end(owed.reason(), false);
+      end(owed.step(), owed.reason(), false);
     }
     return !isEnded();
   }
@@ -194,9 +204,23 @@ public final class ParkedRun {
     }
     WriteDriver write = doubted.getFirst();
     Doubt doubt = requireNonNull(write.doubt());
-    if (isTold(step, doubt)) {
-      progressLog.enter(progressLog.doubting(doubt.write().step(), doubt, write::args));
+    WriteId id = doubt.write();
+    if (isTold(id.step(), doubt)) {
+      progressLog.enter(
+          id.isUndo()
+              ? progressLog.doubtingUndo(indexOfUndo(id), doubt, write::args)
+              : progressLog.doubting(id.step(), doubt, write::args));
     }
+  }
+
+  /** Without its runbook, a list's first item cannot be told from a single write. */
+  private @Nullable Integer indexOfUndo(WriteId undo) {
+    boolean ofList =
+        runbook == null
+            ? undo.item() > 0
+            : runbook.steps().stream()
+                .anyMatch(it -> it.isForEach() && undo.step().equals(Undo.PREFIX + it.id()));
+    return ofList ? Integer.valueOf(undo.item()) : null;
   }
 
   private void showGroup(List<GroupMember> members, List<WriteDriver> doubted) {
@@ -219,7 +243,7 @@ public final class ParkedRun {
   /** A later leader takes a doubt that is shown for one that has had its notice. */
   private boolean isTold(String at, Doubt doubt) {
     boolean untold =
-        !progressLog.isCancelled()
+        !progressLog.progress().silences(at)
             && progressLog.progress().doubts().stream()
                 .noneMatch(shown -> Notices.isSame(shown.ofWrite(), doubt))
             && (doubt.restored() == null || progressLog.isCleared());
@@ -236,11 +260,16 @@ public final class ParkedRun {
     boolean hasItems = !made.isEmpty() || !progressLog.progress().items().isEmpty();
     String error = reason + (showsWrites ? (hasItems ? ITEMS_SHOWN : "") : unshown(unrecorded));
     if (!progressLog.isCancelled()) {
-      error = Run.DEADLINE_PASSED + " while " + error;
+      error =
+          Run.DEADLINE_PASSED
+              + (mayHaveUndos ? ", and nothing was undone," : "")
+              + " while "
+              + error;
       if (!tell(false, true, step, error)) {
         return;
       }
     }
+<<<<<<< HEAD
     if (showsWrites) {
       boolean grouped = progressLog.progress().turn() instanceof TurnState.Grouped;
       UnrecordedWrites.of(context, made, grouped).forEach(progressLog::addMember);
@@ -267,8 +296,16 @@ public final class ParkedRun {
 
   private String withCaveat(String error) {
     return progressLog.isCancelled() ? error : error + progressLog.caveat();
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    open.forEach(WriteDriver::detach);
+    end(error, unrecorded);
+=======
+    open.forEach(WriteDriver::detach);
+    end(step, error, unrecorded);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
+<<<<<<< HEAD
   private void end(String error, boolean unrecorded) {
     progressLog.end(
         endStatus(), null, unrecorded ? error : withCaveat(error), unrecorded, List.of(), 0);
@@ -277,6 +314,35 @@ public final class ParkedRun {
 
   private void onEnded() {
     alarm.clear();
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  private void end(String error, boolean unrecorded) {
+    alarm.clear();
+    progressLog.end(
+        progressLog.isCancelled() ? Status.CANCELLED : Status.FAILED,
+        null,
+        error,
+        unrecorded,
+        List.of(),
+        0);
+=======
+  private void end(String at, String error, boolean unrecorded) {
+    Progress progress = progressLog.progress();
+    boolean cancelled =
+        progress.undoing() == null ? progress.wasCancelled() : progress.wasCancelledPlainly();
+    alarm.clear();
+    Status status = cancelled ? Status.CANCELLED : Status.FAILED;
+    var news = OwedNotice.ofEnd(status, at, error, progressLog.isCleared());
+    if (notices != null) {
+      notices.sendOfEnd(news);
+    } else if (unloaded.wants(news)) {
+      LostNotices.loseUnsent(
+          context,
+          new WriteId(key, nonce, WriteId.END_NOTICE, 0),
+          null,
+          "its workflow cannot be loaded");
+    }
+    progressLog.end(status, null, error, unrecorded, List.of(), 0);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     for (KeyMessage.Granted grant : grants) {
       mail.tellKeyShard(grant.key(), new KeyMessage.Settled(grant.key(), grant.holder(), null));
     }

@@ -1,12 +1,15 @@
 package dev.forkline.core.shard.workflow;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.base.Strings;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.shard.planning.RationedLookahead;
+import dev.forkline.core.shard.planning.WaitScouting;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.progress.ProgressLog;
 import dev.forkline.core.shard.reads.EarlyReads;
@@ -22,7 +25,6 @@ import dev.forkline.core.shard.turns.Turn;
 import dev.forkline.core.shard.turns.TurnChoice;
 import dev.forkline.core.shard.turns.TurnHost;
 import dev.forkline.core.shard.turns.WriteInTurn;
-import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
@@ -30,6 +32,7 @@ import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Undoing;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Demand;
@@ -100,6 +103,9 @@ public final class Run implements ReadsOwner, TurnHost {
 
   private boolean over;
 
+  /** Until the log says that it has won its lock. */
+  private boolean awaitsLock;
+
   Run(
       RunParts parts,
       Prefix prefix,
@@ -138,6 +144,29 @@ public final class Run implements ReadsOwner, TurnHost {
 
     turns = new TurnChoice(context, this, parts.writes(), parts.mail());
     claimant = parts.scheduler().enter(prefix.submission().key().namespace());
+    if (progress.lock() != null) {
+      heedLock();
+    }
+  }
+
+  /** Only while what its progress says of its lock is committed. */
+  void heedLock() {
+    Long wonAt = requireNonNull(progress().lock()).wonAt();
+    awaitsLock = wonAt == null;
+    if (wonAt != null) {
+      prefix.beginAt(wonAt);
+      wake();
+    }
+  }
+
+  void skipFor(String holder) {
+    blamed(
+        () -> {
+          progressLog.skipFor(holder);
+          // No later move would come to this end again, and its notice can read only the input.
+          notices.sendNow(Progress.OwedNotice.ofEnd(Status.COMPLETED, "", null, isCleared()));
+          close(Status.COMPLETED, Json.NULL, null);
+        });
   }
 
   @Override
@@ -174,7 +203,7 @@ public final class Run implements ReadsOwner, TurnHost {
 
   /** An earlier leader may have begun its turn, so news of that cannot wait for an evaluation. */
   void catchUp() {
-    if (!begun && !isOver() && !prefix.isWhole()) {
+    if (!begun && takesSteps() && !prefix.isWhole()) {
       blamed(this::beginNow);
     }
   }
@@ -259,7 +288,7 @@ public final class Run implements ReadsOwner, TurnHost {
 
   @Override
   public boolean awaitCommit(int step) {
-    return progressLog.awaitCommit(step);
+    return progressLog.awaitCommit(prefix.entryOf(step));
   }
 
   @Override
@@ -280,6 +309,7 @@ public final class Run implements ReadsOwner, TurnHost {
     if (!over) {
       reads.logPauses(progressLog);
     }
+<<<<<<< HEAD
     if (!over && progress().stop() != null) {
       // An open or doubted write can put the end off for long.
       reads.retire(call -> !call.isInTurn(), List.of());
@@ -289,9 +319,23 @@ public final class Run implements ReadsOwner, TurnHost {
       return;
     }
     if (over || readsBug != null || progress().stop() != null || progress().owedNotice() != null) {
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    if (over || readsBug != null || progress().stop() != null || progress().owedNotice() != null) {
+=======
+    if (!takesSteps()
+        || readsBug != null
+        || progress().stop() != null
+        || progress().owedNotice() != null) {
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       return;
     }
+<<<<<<< HEAD
     if (turn != null ? turn.nature().rests() : messageRoom.isAwaited()) {
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    if (turn != null && turn.nature().rests()) {
+=======
+    if (turn != null && turn.nature().rests() && !scoutsMeanwhile()) {
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       rest();
     } else if (turn == null && kept != null) {
       if (kept.waitsForRoom()) {
@@ -309,6 +353,16 @@ public final class Run implements ReadsOwner, TurnHost {
       }
       wakeAt(Math.max(plan.againAt(), context.now() + 1));
     }
+  }
+
+  private boolean scoutsMeanwhile() {
+    long from = WaitScouting.beginsAt(progress().phase(), prefix);
+    if (context.now() >= from && progress().phase() instanceof Phase.Sleeping sleep) {
+      lookahead().sleepsUntil(sleep.until());
+      return true;
+    }
+    wakeAt(from);
+    return false;
   }
 
   /**
@@ -338,6 +392,9 @@ public final class Run implements ReadsOwner, TurnHost {
 
   /** Whether this is a write that its turn is at. */
   public boolean awaits(WriteId write) {
+    if (isUndoing()) {
+      return write.isUndo() && write.nonce().equals(prefix.submission().nonce());
+    }
     if (progress().members() != null) {
       return progress().openMembers().stream()
           .anyMatch(member -> write.equals(prefix.writeId(member.step(), member.item())));
@@ -352,7 +409,12 @@ public final class Run implements ReadsOwner, TurnHost {
       return false;
     }
     checkDeadline();
-    if (prefix.isWhole()) {
+    if (isUndoing()) {
+      turn = turn != null ? turn : turns.undoing();
+    } else if (awaitsLock) {
+      awaitLock();
+      return false;
+    } else if (prefix.isWhole()) {
       finish();
       return false;
     }
@@ -363,7 +425,13 @@ public final class Run implements ReadsOwner, TurnHost {
     switch (progress().stop() == null ? current.poll() : current.stop()) {
       case Turn.Verdict.Pending(Phase phase) -> progressLog.enter(phase);
       case Turn.Verdict.Abandoned() -> endStopped();
+      case Turn.Verdict.Undone(var shortfall) -> endUndone(shortfall);
       case Turn.Verdict.WouldWrite(Step step, Json args) -> endDryRun(step, args);
+      case Turn.Verdict.BlockFailed(var failure) -> failOnceReady(failure);
+      case Turn.Verdict.Passed(int end) -> {
+        passTo(end);
+        return true;
+      }
       case Turn.Verdict.Confirmed(StepRecord record, List<ReadCall> calls) -> {
         if (!record.endsWorkflow() || mayFail(prefix.next().id(), failure(record))) {
           confirmLast(record, calls, record.endsWorkflow() ? record : null);
@@ -391,16 +459,29 @@ public final class Run implements ReadsOwner, TurnHost {
     if (owed == null) {
       return true;
     }
-    if (isCancelled()) {
+    if (owed.ending() != null) {
+      endAsOwed(owed, owed.ending());
+      return false;
+    }
+    if (progress().silences(owed.step())) {
       progressLog.owe(null);
       room.giveBack();
     } else if (!notices.pay(owed)) {
-      return !owed.ofFailure() && (turn != null || (!prefix.isWhole() && turns.hasLoggedWrite()));
+      return !owed.ofFailure()
+          && (turn != null || isUndoing() || (!prefix.isWhole() && turns.hasLoggedWrite()));
     }
     if (owed.ofFailure()) {
-      endFailed(owed.reason());
+      endFailed(owed.step(), owed.reason());
     }
-    return !over;
+    return !isOver();
+  }
+
+  private void awaitLock() {
+    if (progress().stop() == null) {
+      prefix.rest();
+    } else {
+      endStopped();
+    }
   }
 
   private @Nullable Turn tryToBegin() {
@@ -487,6 +568,17 @@ public final class Run implements ReadsOwner, TurnHost {
     reads.retire(step.index(), calls);
   }
 
+  private void passTo(int end) {
+    Planner.Lookahead planner = lookahead();
+    endTurn();
+    while (prefix.length() < end) {
+      Step step = prefix.next();
+      planner.confirmed(step, prefix.pass(), List.of(), context.now());
+      reads.retire(step.index(), List.of());
+    }
+    progressLog.passTo(end);
+  }
+
   /**
    * Confirms the step that ends a turn. {@code failed} is the turn's step that ends the workflow.
    */
@@ -516,31 +608,36 @@ public final class Run implements ReadsOwner, TurnHost {
         || notices.isReady(new Progress.OwedNotice(true, step, error, isCleared()));
   }
 
+  private void failOnceReady(Demand.BlockFails failure) {
+    failOnceReady(failure.block(), "step " + failure.block() + " failed: " + failure.error());
+  }
+
   private void failOnceReady(String step, String error) {
     if (mayFail(step, error)) {
       fail(step, error);
     }
   }
 
-  /** Releases no further write. The workflow ends once those already released are settled. */
-  public void stop(@Nullable String by) {
+  /**
+   * Releases no further step's write. The workflow ends once those already released are settled.
+   */
+  public void stop(@Nullable String by, boolean undo) {
     // A cancel outranks a deadline that has passed, since it stops the notices too.
-    if (!over && !isCancelled()) {
-      progressLog.stop(by);
-      for (WriteDriver delivery : parts.writes().of(prefix.submission().key())) {
-        if (by != null || !delivery.order().id().isNotice()) {
-          delivery.halt(by != null);
-        }
-      }
+    if (!over && !progress().wasCancelledPlainly()) {
+      progressLog.stop(by, undo);
+      parts.writes().halt(prefix.submission().key(), progress());
       wake();
     }
   }
 
   private void checkDeadline() {
     long deadline = prefix.deadline();
-    if (deadline != Alarms.NEVER && progress().stop() == null && !prefix.isWhole()) {
+    if (deadline != Alarms.NEVER
+        && progress().stop() == null
+        && (awaitsLock || !prefix.isWhole())
+        && !isUndoing()) {
       if (context.now() >= deadline) {
-        stop(null);
+        stop(null, false);
       } else {
         wakeAt(deadline);
       }
@@ -548,11 +645,20 @@ public final class Run implements ReadsOwner, TurnHost {
   }
 
   @Override
+<<<<<<< HEAD
   public boolean noticeDoubt(String step, Doubt doubt) {
     if (!hasNoticed(doubt) && !isCancelled()) {
       if (progress().owedNotice() != null) {
         return false;
       }
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  public void noticeDoubt(String step, Doubt doubt) {
+    if (noticed.stream().noneMatch(told -> Notices.isSame(told, doubt)) && !isCancelled()) {
+=======
+  public void noticeDoubt(String step, Doubt doubt) {
+    if (noticed.stream().noneMatch(told -> Notices.isSame(told, doubt))
+        && !progress().silences(step)) {
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       noticed =
           Stream.concat(
                   noticed.stream().filter(told -> !told.write().equals(doubt.write())),
@@ -585,7 +691,10 @@ public final class Run implements ReadsOwner, TurnHost {
     // Past its deadline it completes only if the write that it waited for took effect.
     Step shortfall = progress().stop() == null ? null : prefix.lastShortfall();
     if (shortfall != null) {
-      failOnceReady(shortfall.id(), DEADLINE_PASSED);
+      failLate(shortfall);
+      return;
+    }
+    if (prefix.runbook().endsInABlock() && !leavesLastBlock()) {
       return;
     }
     Evaluated output =
@@ -594,19 +703,86 @@ public final class Run implements ReadsOwner, TurnHost {
       return;
     }
     if (output.value() == null) {
+<<<<<<< HEAD
       failOnceReady("output", "output failed: " + output.error());
     } else if (room.admits(output.value())) {
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      failOnceReady("output", "output failed: " + output.error());
+    } else {
+=======
+      // Every step has done its work, so nothing is undone.
+      String error = "output failed: " + output.error();
+      if (mayFail("output", error)) {
+        tellAndFail("output", error);
+      }
+    } else {
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       end(Status.COMPLETED, output.value(), null);
     } else {
       reads.offThreadEvals().forget(prefix.length());
     }
   }
 
+  /** Returns false if that fails the workflow, or is still being worked out. */
+  private boolean leavesLastBlock() {
+    Demand after = orPark(() -> prefix.afterLastStep(reads.offThreadEvals()));
+    if (after instanceof Demand.BlockFails failure) {
+      failOnceReady(failure);
+    }
+    return after instanceof Demand.Pass;
+  }
+
+  private void failLate(@Nullable Step step) {
+    failOnceReady(step == null ? "output" : step.id(), DEADLINE_PASSED + whatWasAwaited(step));
+  }
+
+  private String whatWasAwaited(@Nullable Step step) {
+    if (progress().phase() instanceof Phase.Locking) {
+      return " before it had its lock";
+    }
+    if (step == null) {
+      return "";
+    }
+    String call = step.tool() == null ? "" : ", which calls " + step.tool();
+    return " at step " + step.id() + (step.isApproval() ? ", which needs an approval" : call);
+  }
+
   private void endStopped() {
-    if (isCancelled()) {
+    if (!isCancelled()) {
+      failLate(prefix.isWhole() ? null : prefix.next());
+    } else if (!progress().asksUndo() || !beginsUndoing(null)) {
       end(Status.CANCELLED, null, null);
+    }
+  }
+
+  private boolean isUndoing() {
+    return progress().undoing() != null;
+  }
+
+  /** Returns false if there is nothing to undo. */
+  private boolean beginsUndoing(Undoing.@Nullable Failure cause) {
+    if (!prefix.mayHaveUndos()) {
+      return false;
+    }
+    endTurn();
+    dropPlans();
+    progressLog.beginUndoing(cause);
+    wake();
+    return true;
+  }
+
+  private void endUndone(@Nullable String shortfall) {
+    payDoubtsNotice();
+    Undoing.Failure cause = requireNonNull(progress().undoing()).cause();
+    if (cause == null) {
+      end(Status.CANCELLED, null, shortfall);
+      return;
+    }
+    String error = cause.reason() + (shortfall == null ? "" : "; " + shortfall);
+    if (isCancelled()) {
+      endFailed(cause.step(), error);
     } else {
-      failOnceReady(prefix.next().id(), DEADLINE_PASSED);
+      tellAndFail(cause.step(), error);
     }
   }
 
@@ -617,34 +793,104 @@ public final class Run implements ReadsOwner, TurnHost {
   }
 
   private void fail(String step, String error) {
-    Progress.OwedNotice doubt = progress().owedNotice();
-    if (doubt != null) {
-      notices.payNow(doubt);
+    if (!beginsUndoing(new Undoing.Failure(step, error))) {
+      tellAndFail(step, error);
     }
+  }
+
+  private void tellAndFail(String step, String error) {
+    payDoubtsNotice();
     if (notices.send(new Progress.OwedNotice(true, step, error, isCleared()))) {
-      endFailed(error);
+      endFailed(step, error);
     } else {
       endTurn();
     }
   }
 
+<<<<<<< HEAD
   private void endFailed(String error) {
 
     if (isCancelled()) {
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  private void endFailed(String error) {
+    String caveat = isCleared() ? "" : " (after a restore; the old cluster may have got further)";
+    if (isCancelled()) {
+=======
+  private void payDoubtsNotice() {
+    Progress.OwedNotice doubt = progress().owedNotice();
+    if (doubt != null) {
+      notices.payNow(doubt);
+    }
+  }
+
+  private void endFailed(String step, String error) {
+    String caveat = isCleared() ? "" : " (after a restore; the old cluster may have got further)";
+    if (isCancelled() && !isUndoing()) {
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       endStopped();
     } else {
+<<<<<<< HEAD
       end(Status.FAILED, null, error + progressLog.caveat());
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      end(Status.FAILED, null, error + caveat);
+=======
+      end(
+          progress().wasCancelledPlainly() ? Status.CANCELLED : Status.FAILED,
+          null,
+          error + caveat,
+          step);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     }
   }
 
   private void end(Status status, @Nullable Json output, @Nullable String error) {
+    end(status, output, error, "");
+  }
+
+  private void endAsOwed(Progress.OwedNotice owed, Status ending) {
+    if (ending == Status.FAILED && isCancelled() && !isUndoing()) {
+      progressLog.owe(null);
+      endStopped();
+    } else {
+      end(
+          progress().wasCancelledPlainly() ? Status.CANCELLED : ending,
+          null,
+          Strings.emptyToNull(owed.reason()),
+          owed.step());
+    }
+  }
+
+  /** Returns false if its end must wait while the notice is worked out. */
+  private boolean tellsOfEnd(Progress.OwedNotice news) {
+    Progress.OwedNotice owed = progress().owedNotice();
+    if (notices.isReady(news)) {
+      notices.payNow(news);
+      return true;
+    }
+    // A completion follows from its steps, so any leader comes to it again.
+    if (news.ending() != Status.COMPLETED && !news.equals(owed)) {
+      endTurn();
+      progressLog.owe(news);
+    }
+    return false;
+  }
+
+  private void end(
+      Status status, @Nullable Json output, @Nullable String error, String failedStep) {
+    if (prefix.runbook().onEnd() == null
+        || tellsOfEnd(Progress.OwedNotice.ofEnd(status, failedStep, error, isCleared()))) {
+      close(status, output, error);
+    }
+  }
+
+  private void close(Status status, @Nullable Json output, @Nullable String error) {
     letGo();
     progressLog.end(
         status,
         output,
         error,
         false,
-        reads.discarded(),
+        reads.discarded().stream().map(prefix::asShown).toList(),
         prefix.stopwatch().savedByGuessing(prefix::tool));
     context.pendingFacts.eventually(prefix.submission().key().namespace(), onEndCommitted);
   }
@@ -667,7 +913,7 @@ public final class Run implements ReadsOwner, TurnHost {
   /** Returns false if a client's request is not what its turn waits for. */
   public boolean take(Request request) {
     catchUp();
-    if (isOver()) {
+    if (!takesSteps()) {
       return false;
     }
     checkDeadline(); // Its alarm may be late, and would drop a decision that we had accepted.
@@ -699,7 +945,15 @@ public final class Run implements ReadsOwner, TurnHost {
     return warming.worker();
   }
 
-  /** Whether it will take no further step. */
+  /**
+   * False while it waits for its lock, and once it has failed or ended, or has begun to undo its
+   * writes.
+   */
+  public boolean takesSteps() {
+    return !awaitsLock && !isOver() && !isUndoing();
+  }
+
+  /** Whether nothing is left of it but its notices. */
   public boolean isOver() {
     Progress.OwedNotice owed = progress().owedNotice();
     return over || (owed != null && owed.ofFailure());

@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.shard.WorkflowBug;
+import dev.forkline.core.shard.keys.LockMail;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.progress.ProgressLog;
 import dev.forkline.core.shard.reads.WorkflowReads;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.turns.KeyClaim;
+import dev.forkline.core.shard.turns.WriteInTurn;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.LockStanding;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Program;
@@ -21,6 +24,7 @@ import dev.forkline.core.state.Store;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class Runs {
   private final RunParts parts;
   private final Context context;
+  public final LockBids bids;
   private final Map<WorkflowKey, Run> live = new LinkedHashMap<>();
   private final Map<WorkflowKey, ParkedRun> parked = new HashMap<>();
   private final Map<WorkflowKey, Runnable> programHolds = new HashMap<>();
@@ -49,6 +54,7 @@ public final class Runs {
   public Runs(RunParts parts) {
     this.parts = parts;
     this.context = parts.context();
+    bids = new LockBids(new LockMail(context, parts.mail()), this);
     Store store = context.store;
     var programs = new HashMap<String, Program>();
     for (WorkflowKey key : store.live()) {
@@ -57,9 +63,17 @@ public final class Runs {
       add(
           submission,
           progress,
+<<<<<<< HEAD
           () ->
               requireNonNull(programs.computeIfAbsent(submission.program(), _ -> load(submission))),
           program -> Prefix.stored(context, submission, program, progress.committed()),
+||||||| 60528240 (Set the unreleased features and speed work aside)
+          () -> requireNonNull(programs.computeIfAbsent(submission.program(), store::program)),
+          program -> Prefix.stored(context, submission, program, progress.committed()),
+=======
+          () -> requireNonNull(programs.computeIfAbsent(submission.program(), store::program)),
+          program -> Prefix.stored(context, submission, program, progress),
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
           null);
     }
   }
@@ -88,6 +102,7 @@ public final class Runs {
       List<StepRecord> steps,
       List<StepRecord> items,
       boolean cleared,
+      @Nullable String lock,
       @Nullable WorkflowReads prepared) {
     String namespace = submission.key().namespace();
     log(namespace, program);
@@ -98,12 +113,16 @@ public final class Runs {
           namespace, new Fact.StepCommitted(submission.key(), index, step), step.bytes());
     }
     var progress = new Progress(request, steps.size(), Phase.RUNNING, items, null);
+    if (lock != null) {
+      progress = progress.withLock(new LockStanding(lock, null, null));
+    }
     add(
             submission,
             progress.withClearedFor(cleared ? context.restoreId() : null),
             () -> program,
             _ -> {
               var prefix = new Prefix(context, submission, program, steps);
+              items.stream().limit(1).forEach(prefix::passToTurnOf);
               prefix.onLogged();
               return prefix;
             },
@@ -123,14 +142,14 @@ public final class Runs {
 
   private ProgressLog add(
       Submission submission,
-      Progress progress,
+      Progress given,
       Supplier<Program> program,
       Function<Program, Prefix> load,
       @Nullable WorkflowReads prepared) {
     WorkflowKey key = submission.key();
     Function<String, Optional<Prefix>> unloaded =
         cause -> {
-          park(submission, progress, null, outline(submission, program), cause);
+          park(submission, given, null, outline(submission, program), cause);
           return Optional.empty();
         };
     Optional<Prefix> prefix =
@@ -138,8 +157,16 @@ public final class Runs {
             .node
             .quarantine()
             .surviving(key, () -> Optional.of(load.apply(program.get())), unloaded);
+    Progress progress =
+        prefix
+            .filter(it -> it.length() > given.nextStep())
+            .map(it -> given.passingTo(it.length()))
+            .orElse(given);
     prefix.ifPresent(
         _ -> programHolds.put(key, context.node.programs().hold(key.namespace(), program.get())));
+    if (progress.lock() != null) {
+      bids.open(submission, progress.lock(), prefix.map(it -> it.runbook().lock()).orElse(null));
+    }
     String cause = parts.writes().whyParked(submission);
     if (prefix.isPresent() && cause != null) {
       park(submission, progress, prefix.get(), UnloadedProgram.UNREADABLE, cause);
@@ -204,6 +231,7 @@ public final class Runs {
     live.remove(key);
     parked.remove(key);
     Optional.ofNullable(programHolds.remove(key)).ifPresent(Runnable::run);
+    bids.onEndCommitted(key);
     parts.listener().onEndCommitted(key);
   }
 
@@ -270,6 +298,7 @@ public final class Runs {
       if (programs.add(namespace + "/" + prefix.submission().program())) {
         prefix.runbook().steps().stream()
             .filter(step -> step.tool() != null)
+            .flatMap(Step::withUndo)
             .map(prefix::pinnedTool)
             .flatMap(tool -> Stream.of(tool, latest(namespace, tool)))
             .flatMap(tool -> Stream.ofNullable(PoolId.of(namespace, tool)))
@@ -281,6 +310,14 @@ public final class Runs {
 
   private Tool latest(String namespace, Tool pinned) {
     return requireNonNullElse(context.node.catalog().tool(namespace, pinned.name()), pinned);
+  }
+
+  /** The writes that wait for this key. */
+  public List<WriteInTurn> claiming(KeyId key) {
+    return live.values().stream()
+        .flatMap(run -> run.writes().stream())
+        .filter(it -> it.write().claim() != null && it.write().claim().isOf(it.write().id(), key))
+        .toList();
   }
 
   public List<KeyClaim> claims() {

@@ -8,18 +8,20 @@ import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Runbook;
 
 /** What can be read of a workflow that cannot be loaded, with nothing compiled. */
-record UnloadedProgram(long deadline, boolean tellsOfFailure, boolean tellsOfDoubt) {
-  static final UnloadedProgram UNREADABLE = new UnloadedProgram(Alarms.NEVER, false, false);
+record UnloadedProgram(
+    long deadline, boolean tellsOfFailure, boolean tellsOfDoubt, boolean tellsOfEnd) {
+  static final UnloadedProgram UNREADABLE = new UnloadedProgram(Alarms.NEVER, false, false, false);
 
   static UnloadedProgram of(Context context, Submission submission, Program program) {
     var source = program.runbook().tree();
     return new UnloadedProgram(
         context.deadline(submission, Runbook.deadlineMillisOf(program.runbook())),
         !submission.dryRun() && source.hasNonNull("on_failure"),
-        !submission.dryRun() && source.hasNonNull("on_doubt"));
+        !submission.dryRun() && source.hasNonNull("on_doubt"),
+        !submission.dryRun() && source.hasNonNull("on_end"));
   }
 
   boolean wants(OwedNotice news) {
-    return news.ofFailure() ? tellsOfFailure : tellsOfDoubt;
+    return news.ending() != null ? tellsOfEnd : news.ofFailure() ? tellsOfFailure : tellsOfDoubt;
   }
 }

@@ -8,7 +8,9 @@ import dev.forkline.core.shard.term.RequestDigest;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Settle;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +37,12 @@ final class KeptOrder {
   KeptOrder(Context context, ArgsPortions portions, Write.Order order, boolean stored) {
     this.context = context;
     this.portions = portions;
-    this.order = order;
     this.stored = stored;
     tool = Tool.of(order.tool());
+    this.order = order;
+    if (!stored) {
+      pinCheck();
+    }
     shed();
   }
 
@@ -110,8 +115,24 @@ final class KeptOrder {
                 current.source(),
                 request.equals(RequestDigest.of(tool)) ? key : Digests.of(key, request));
     tool = current;
+    pinCheck();
     definitions++;
     stored = false;
+  }
+
+  /** Only the catalog's own {@code settle} is known to fit the catalog's read tool. */
+  private void pinCheck() {
+    Settle settle = tool.settle();
+    if (settle == null) {
+      order = order.check() == null ? order : order.withCheck(null);
+      return;
+    }
+    Tool current = context.node.catalog().tool(namespace(), tool.name());
+    Tool read = context.node.catalog().tool(namespace(), settle.tool());
+    boolean fits = current != null && settle.isSameAs(current.settle());
+    order =
+        order.withCheck(
+            fits && read != null && read.effect() != ToolEffect.WRITE ? read.source() : null);
   }
 
   void log(Write.State state) {
@@ -121,9 +142,10 @@ final class KeptOrder {
           namespace(), order.id(), new Fact.WriteMoved(order.id(), state), output);
       return;
     }
+    long check = order.check() == null ? 0 : order.check().size();
     var fact = new Fact.WriteChanged(new Write(whole(), state));
     context.pendingFacts.record(
-        namespace(), order.id(), fact, order.args().size() + order.tool().size() + output);
+        namespace(), order.id(), fact, order.args().size() + order.tool().size() + check + output);
     int logged = definitions;
     context.pendingFacts.eventually(
         namespace(),

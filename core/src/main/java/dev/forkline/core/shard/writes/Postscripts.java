@@ -37,6 +37,8 @@ public final class Postscripts {
       }
       case Write.Stage.Released _ ->
           write.state().attempts() == 1 ? null : sending(tool, "it is being tried again");
+      case Write.Stage.Checking(String reason) ->
+          sending(tool, reason + "; " + write.checkName() + " is looking for it");
       case Write.Stage.InDoubt(String reason, _) ->
           new Postscript.Undelivered(tool, Postscript.Fate.IN_DOUBT, reason);
       case Write.Stage.Failed(String error) ->

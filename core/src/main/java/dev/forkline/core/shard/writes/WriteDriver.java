@@ -346,6 +346,19 @@ public final class WriteDriver {
     change(m -> m.resolve(resolve.output(), resolve.force(), resolve.by(), context.now()));
   }
 
+  /** The name of the read tool that looks for it. */
+  public String checkName() {
+    return requireNonNull(tool().settle()).tool();
+  }
+
+  public void onFound(Json output) {
+    change(machine -> machine.onFound(output, checkName(), context.now()));
+  }
+
+  public void onNotFound(String why) {
+    change(machine -> machine.onNotFound(why));
+  }
+
   void onRecorded() {
     recorded = true;
     wake();
@@ -355,6 +368,7 @@ public final class WriteDriver {
     return new WriteMachine(
         tool(),
         mayResend(),
+        order().check() != null,
         state,
         context.skewAt(state.firstAt()),
         context.node.catalog().restore());
@@ -417,12 +431,17 @@ public final class WriteDriver {
       change(machine -> machine.review(context.now()));
       dateOlderDoubt();
     }
+    // First, since a release may take up a definition that has no check.
+    if (order().check() != null) {
+      parts.checker().accept(this);
+    }
     if (state.stage() instanceof Write.Stage.Due(long at, _, _)) {
       releaseFrom(Math.max(at, notBefore));
     } else if (!(state.stage() instanceof Write.Stage.Released)) {
       leaveQueue();
       kept.putDown();
     }
+
     if (order().sharedKey() != null && !reported) {
       reportToKeyShard();
     }
@@ -576,9 +595,18 @@ public final class WriteDriver {
     boolean first = state.attempts() == 0;
     WorkerId chosen =
         first && preferred != null && workers.takesCalls(preferred) ? preferred : bound;
+<<<<<<< HEAD
     WorkerId worker = chosen != null ? chosen : workers.pick();
     // A pick can lag behind a link's end. Such an attempt would be taken back and made again.
     if (worker == null || !workers.takesCalls(worker)) {
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    WorkerId worker = chosen != null ? chosen : workers.pick();
+    if (worker == null) {
+=======
+    WorkerId worker = chosen != null ? chosen : first ? workers.pick() : workers.pickForRetry();
+    // A pick can lag behind a link's end. Such an attempt would be taken back and made again.
+    if (worker == null || !workers.takesCalls(worker)) {
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       leaveQueue();
       alarm.ringBy(context.now() + Backoff.RECHECK_MILLIS);
       return;
@@ -820,11 +848,14 @@ public final class WriteDriver {
     reported = true;
     KeyMessage report =
         switch (state.stage()) {
-          case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.InDoubt _ ->
+          case Write.Stage.Due _,
+              Write.Stage.Released _,
+              Write.Stage.Checking _,
+              Write.Stage.InDoubt _ ->
               new KeyMessage.Unsettled(key, order().id(), state.revision(), doubt);
           case Write.Stage.Failed _, Write.Stage.Withdrawn _ ->
               new KeyMessage.Settled(key, order().id(), null);
-          case Write.Stage.Applied(Json output, var error, _, long at) ->
+          case Write.Stage.Applied(Json output, var error, _, long at, var settledBy) ->
               new KeyMessage.Settled(
                   key,
                   order().id(),
@@ -835,7 +866,8 @@ public final class WriteDriver {
                       state.resolved(),
                       at,
                       madeBeforeRestore(),
-                      earliestAt()));
+                      earliestAt(),
+                      settledBy));
         };
     int revision = state.revision();
     context.pendingFacts.then(
@@ -857,7 +889,7 @@ public final class WriteDriver {
     return state.detached()
         && !senders.holdPlaces()
         && switch (state.stage()) {
-          case Write.Stage.Due _, Write.Stage.Released _ -> false;
+          case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.Checking _ -> false;
           case Write.Stage.Failed _, Write.Stage.Withdrawn _ -> true;
           case Write.Stage.InDoubt _ ->
               order().sharedKey() == null && !isNoticeKeptBack() && !awaitsItsSender();

@@ -35,9 +35,12 @@ import org.jspecify.annotations.Nullable;
  * any three -> Applied    any attempt succeeded, or a person says so
  * </pre>
  *
- * After a restore, a write that the old cluster may have made goes to InDoubt in place of Released.
- * Only a person's resolve clears it, or a cancel if that frees no shared key. A write that may
- * repeat one from before an upgrade begins in InDoubt.
+ * A write with a check reaches InDoubt only by way of Checking, which takes a sender's report as
+ * InDoubt does. The check itself can only move it to Applied, or on to InDoubt.
+ *
+ * <p>After a restore, a write that the old cluster may have made goes to InDoubt in place of
+ * Released. Only a person's resolve clears it, or a cancel if that frees no shared key. A write
+ * that may repeat one from before an upgrade begins in InDoubt.
  */
 final class WriteMachine {
   private static final String NOT_RESENT =
@@ -56,6 +59,7 @@ final class WriteMachine {
 
   private final Tool tool;
   private final boolean mayResend;
+  private final boolean checks;
   private final long skewMillis;
   private final @Nullable Restore restore;
   private final List<Write.Attempt> senders;
@@ -78,7 +82,12 @@ final class WriteMachine {
 
   /** {@code skewMillis} is how far this clock may be from the one that timed the first attempt. */
   WriteMachine(
-      Tool tool, boolean mayResend, Write.State state, long skewMillis, @Nullable Restore restore) {
+      Tool tool,
+      boolean mayResend,
+      boolean hasCheck,
+      Write.State state,
+      long skewMillis,
+      @Nullable Restore restore) {
     this.restore = restore;
     this.tool = tool;
     this.mayResend = mayResend;
@@ -99,7 +108,12 @@ final class WriteMachine {
     original = state.original();
     firstToLeave = state.firstToLeave();
     digest = state.digest();
+<<<<<<< HEAD
     answeredLate = state.answeredLate();
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+    checks = hasCheck && isCleared();
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   static Write.State fresh(boolean detached, @Nullable String clearedFor) {
@@ -156,7 +170,11 @@ final class WriteMachine {
 
   static boolean isSettled(Write.Stage stage) {
     return switch (stage) {
-      case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.InDoubt _ -> false;
+      case Write.Stage.Due _,
+          Write.Stage.Released _,
+          Write.Stage.Checking _,
+          Write.Stage.InDoubt _ ->
+          false;
       case Write.Stage.Applied _, Write.Stage.Failed _, Write.Stage.Withdrawn _ -> true;
     };
   }
@@ -192,6 +210,8 @@ final class WriteMachine {
       maybeApplied = true;
       doubted = true;
       stage = new Write.Stage.InDoubt(Write.RESTORED);
+    } else if (stage instanceof Write.Stage.Checking(String reason)) {
+      stage = new Write.Stage.InDoubt(reason);
     }
   }
 
@@ -359,7 +379,7 @@ final class WriteMachine {
     if (stage instanceof Write.Stage.Released(var attempt, long at)
         && attempt.call().equals(call)) {
       retryUntil += Math.max(0, now - at - toolMillis);
-    } else if (stage instanceof Write.Stage.InDoubt
+    } else if (isUnknown()
         && lastSentAt != null
         && senders.stream().anyMatch(sender -> sender.call().equals(call))) {
       retryUntil += Math.max(0, now - lastSentAt - toolMillis);
@@ -396,9 +416,9 @@ final class WriteMachine {
     // Only an attempt's first report counts, except that a success may follow a time-out. Once it
     // is acknowledged its worker forgets it, and would answer a late inquiry with "not sent".
     boolean first = senders.removeIf(sender -> sender.call().equals(call));
-    boolean decides = first && (current || stage instanceof Write.Stage.InDoubt);
+    boolean decides = first && (current || isUnknown());
     switch (outcome) {
-      case Outcome.Succeeded(var output, var error) -> {
+      case Outcome.Succeeded(var output, var error, _) -> {
         long sentAt = stage instanceof Write.Stage.Released r ? r.at() : firstAt;
         stage = new Write.Stage.Applied(output, error, sentAt, Math.max(sentAt, now));
       }
@@ -407,24 +427,24 @@ final class WriteMachine {
         doubted = true;
         if (current) {
           retry(call, reason, pause, now);
-        } else if (hasOneUnknownAttempt() && stage instanceof Write.Stage.InDoubt) {
-          stage = new Write.Stage.InDoubt(reason);
+        } else if (hasOneUnknownAttempt() && isUnknown()) {
+          stage = unknown(reason);
         }
       }
       // A refusal after the time-out.
-      case Outcome.Unknown(var reason, _)
-          when hasOneUnknownAttempt() && stage instanceof Write.Stage.InDoubt ->
-          stage = new Write.Stage.InDoubt(reason);
+      case Outcome.Unknown(var reason, _) when hasOneUnknownAttempt() && isUnknown() ->
+          stage = unknown(reason);
       case Outcome.NotApplied(var reason, long pause, _) when decides ->
           retry(call, refusal(reason, current), pause, now);
       // Our own delay never uses up the tool's retry time.
       case Outcome.NotSent() when decides ->
           sendAt(now, isUnsure() ? NOT_RESENT : OlderTexts.NOT_SENT, !isUnsure());
-      case Outcome.Rejected(var reason, boolean conflict) when decides -> {
-        boolean suspect = mayBeAboutOtherBytes(reason, conflict);
+      case Outcome.Rejected rejected when decides -> {
+        String reason = rejected.reason();
+        boolean suspect = mayBeAboutOtherBytes(rejected);
         doubted |= suspect;
         // No attempt of a backup's cluster is still running, so a retry would be refused alike.
-        if (conflict && isResend() && !(suspect && restore != null)) {
+        if (rejected.conflict() && isResend() && !(suspect && restore != null)) {
           retry(call, refusal(reason, current), 0, now);
         } else if (suspect) {
           maybeApplied = true;
@@ -442,12 +462,22 @@ final class WriteMachine {
 
   /**
    * An attempt that a person wrote off had the same key, and maybe a secret that has been rotated
-   * since. These are the statuses by which a tool says that it knows the key for another request.
+   * since.
    */
+<<<<<<< HEAD
   private boolean mayBeAboutOtherBytes(String reason, boolean conflict) {
     return resolved != null
         && tool.hasSecretInBytes()
         && (conflict || reason.startsWith(Outcome.naming(422)));
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  private boolean mayBeAboutOtherBytes(String reason, boolean conflict) {
+    return resolved != null
+        && tool.hasSecretInBytes()
+        && (conflict || reason.startsWith("HTTP 422"));
+=======
+  private boolean mayBeAboutOtherBytes(Outcome.Rejected rejected) {
+    return resolved != null && tool.hasSecretInBytes() && rejected.maySayKeyReused();
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** Alone, one attempt's refusal would read as proof that the write was not applied. */
@@ -514,8 +544,31 @@ final class WriteMachine {
   }
 
   private void giveUp(String reason) {
-    stage =
-        doubted || isUnsure() ? new Write.Stage.InDoubt(reason) : new Write.Stage.Failed(reason);
+    stage = doubted || isUnsure() ? unknown(reason) : new Write.Stage.Failed(reason);
+  }
+
+  private boolean isUnknown() {
+    return stage instanceof Write.Stage.Checking || stage instanceof Write.Stage.InDoubt;
+  }
+
+  /** A doubt that has been shown is not taken back for another check. */
+  private Write.Stage unknown(String reason) {
+    return checks && !(stage instanceof Write.Stage.InDoubt)
+        ? new Write.Stage.Checking(reason)
+        : new Write.Stage.InDoubt(reason);
+  }
+
+  void onFound(Json output, String readTool, long now) {
+    if (stage instanceof Write.Stage.Checking) {
+      stage = new Write.Stage.Applied(output, null, firstAt, Math.min(now, appliedBy()), readTool);
+    }
+  }
+
+  /** That proves nothing: the tool may be slow to show it, or its sender may still send it. */
+  void onNotFound(String why) {
+    if (stage instanceof Write.Stage.Checking(String reason)) {
+      stage = new Write.Stage.InDoubt(reason + "; " + why);
+    }
   }
 
   private void sendAt(long at, String reason) {
@@ -524,12 +577,15 @@ final class WriteMachine {
 
   private void sendAt(long at, String reason, boolean unsent) {
     if (halted) {
+<<<<<<< HEAD
       stage = mayBeWithdrawn() ? new Write.Stage.Withdrawn() : new Write.Stage.InDoubt(reason);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      stage = isUnsure() ? new Write.Stage.InDoubt(reason) : new Write.Stage.Withdrawn();
+=======
+      stage = isUnsure() ? unknown(reason) : new Write.Stage.Withdrawn();
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     } else {
-      stage =
-          at < lastSafeAt()
-              ? new Write.Stage.Due(at, reason, unsent)
-              : new Write.Stage.InDoubt(reason);
+      stage = at < lastSafeAt() ? new Write.Stage.Due(at, reason, unsent) : unknown(reason);
     }
   }
 
@@ -544,7 +600,7 @@ final class WriteMachine {
     } else if (stage instanceof Write.Stage.Due(long at, String reason, _)
         && (halted || now >= lastSafeAt())) {
       sendAt(Math.max(at, now), reason);
-    } else if (stage instanceof Write.Stage.InDoubt && halted && !detached && isRefuted()) {
+    } else if (isUnknown() && halted && !detached && isRefuted()) {
       stage = new Write.Stage.Withdrawn();
     }
   }

@@ -11,7 +11,12 @@ import dev.forkline.core.shard.Quarantine;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Postscript;
+<<<<<<< HEAD
 import dev.forkline.core.state.Priority;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+import dev.forkline.core.state.Progress;
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
@@ -93,7 +98,7 @@ public final class Writes {
 
   /** Null unless a write of one of its steps is parked, and so the workflow must be. */
   public @Nullable String whyParked(Submission workflow) {
-    return parkedOf(workflow).map(Parked::cause).findFirst().orElse(null);
+    return parked.isEmpty() ? null : parkedOf(workflow).map(Parked::cause).findFirst().orElse(null);
   }
 
   /** Whether a parked write of one of its steps may be at its tool, or is in doubt. */
@@ -171,9 +176,30 @@ public final class Writes {
     return List.copyOf(byWorkflow.getOrDefault(workflow, List.of()));
   }
 
+  /** Halts those that a workflow's stop bars. */
+  public void halt(WorkflowKey workflow, Progress stopped) {
+    for (WriteDriver write : of(workflow)) {
+      WriteId id = write.order().id();
+      if (stopped.wasCancelledPlainly()) {
+        write.halt(true);
+      } else if (!id.servesUndoing() && (!id.isNotice() || stopped.wasCancelled())) {
+        // What is undone turns on whether a backup's cluster made a step's write, so that stays
+        // open.
+        write.halt(id.isNotice());
+      }
+    }
+  }
+
   /** Those that the log says a step waits for. */
   public List<WriteDriver> attached() {
     return deliveries.values().stream().filter(write -> !write.state().detached()).toList();
+  }
+
+  /** Those that their tools' checks are looking for. */
+  public Stream<Write.Order> beingChecked() {
+    return deliveries.values().stream()
+        .filter(write -> write.state().stage() instanceof Write.Stage.Checking)
+        .map(WriteDriver::order);
   }
 
   public List<WriteDriver> unhaltedNotices() {

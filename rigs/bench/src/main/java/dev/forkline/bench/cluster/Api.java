@@ -17,6 +17,7 @@ public final class Api {
   private final Coordinators nodes;
   private final Map<String, String> headers;
   private final LongAdder retries = new LongAdder();
+  private final LongAdder refusals = new LongAdder();
 
   public Api(Http http, Cluster cluster) {
     this(new Coordinators(http, cluster.apis()), cluster.token());
@@ -37,6 +38,11 @@ public final class Api {
     return retries.sum();
   }
 
+  /** Those of them that had got 429. */
+  public long refusals() {
+    return refusals.sum();
+  }
+
   /** The first 2xx answer to a request below {@code /v1/namespaces/}; any refusal is thrown. */
   public Http.Answer ask(HttpMethod method, String path, @Nullable Object body, long deadline)
       throws IOException {
@@ -50,6 +56,7 @@ public final class Api {
         throw answer.status() == 410 ? new HistoryDropped(problem) : new IOException(problem);
       }
       retries.increment();
+      refusals.add(answer.status() == 429 ? 1 : 0);
       // After a 503 another node may do better at once. A 429 speaks for them all.
       if (answer.status() == 429 || tries % nodes.size() == 0) {
         Micros.sleep(retryAfter(answer));

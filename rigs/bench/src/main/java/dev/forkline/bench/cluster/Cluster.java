@@ -1,10 +1,14 @@
 package dev.forkline.bench.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.bench.workload.Documents;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,28 @@ public record Cluster(List<String> apis, String token, List<Node> nodes, @Nullab
     }
     var secrets = Files.createDirectories(dir.resolve("config/secrets").resolve(namespace));
     Files.writeString(secrets.resolve(name), value);
+  }
+
+  /** The one that has used the most CPU, as {@code kill -9} would. Returns its process id. */
+  public long killBusiestWorker() {
+    var busiest =
+        nodes.stream()
+            .filter(node -> node.role().equals("worker"))
+            .flatMap(node -> ProcessHandle.of(node.pid()).stream())
+            // The id of one that has died may be another program's by now.
+            .filter(
+                process ->
+                    process
+                        .info()
+                        .commandLine()
+                        .orElse("")
+                        .contains(requireNonNull(dir).toString()))
+            .max(
+                Comparator.comparing(
+                    process -> process.info().totalCpuDuration().orElse(Duration.ZERO)))
+            .orElseThrow();
+    busiest.destroyForcibly();
+    return busiest.pid();
   }
 
   public String describe() {

@@ -140,7 +140,7 @@ final class Coordinators {
   private void ask(Node node, long now) {
     node.askedAt = now;
     node.asking = true;
-    http.start(HttpMethod.GET, node.url + "/healthz?leads=true", Map.of(), null)
+    http.probe(node.url + "/healthz?leads=true")
         .whenComplete(
             (answer, failure) -> {
               node.avoided = failure != null || answer.sick();

@@ -13,7 +13,11 @@ public record WorkflowState(
     List<Entry> steps,
     @Nullable Object output,
     @Nullable String startedAt,
-    @Nullable String preparedAt) {
+    @Nullable String preparedAt,
+    @Nullable List<Doubt> doubts) {
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  public record Doubt(String step, @Nullable Object args) {}
 
   @JsonIgnoreProperties(ignoreUnknown = true)
   public record Entry(
@@ -23,7 +27,8 @@ public record WorkflowState(
       @Nullable Object output,
       @Nullable Object error,
       @Nullable String sharedFrom,
-      boolean shared) {
+      boolean shared,
+      @Nullable String settledBy) {
 
     /** Which of the tool's replies this entry claims to hold. */
     public String requestId() {

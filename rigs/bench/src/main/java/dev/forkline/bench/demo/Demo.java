@@ -25,9 +25,9 @@ public final class Demo {
   private static final Map<String, String> SMALL =
       Map.of(
           "services", "3",
-          "rate", "2",
-          "warmup", "84",
-          "measure", "24",
+          "rate", "4",
+          "warmup", "72",
+          "measure", "36",
           "drift", "0",
           "tools.page.loses", "0",
           "tools.scale.loses", "0");
@@ -43,7 +43,18 @@ public final class Demo {
   public Demo(PrintWriter out, double timeScale) {
     this.out = out;
     plan =
-        new Plan(workload, SerialLoad.of(workload), 1, timeScale, "demo", null, PATIENCE_SECONDS);
+        new Plan(
+            workload,
+            SerialLoad.of(workload),
+            1,
+            timeScale,
+            "demo",
+            null,
+            PATIENCE_SECONDS,
+            false,
+            List.of(),
+            0,
+            false);
   }
 
   /** Whether every workflow passed its audit. */

@@ -44,6 +44,8 @@ public final class Http implements AutoCloseable {
   private static final int MAX_UNANSWERED_PINGS = 4;
 
   private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOPS));
+  private final Vertx aside = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+  private final HttpClient probing;
   private final HttpClient watching;
   private final HttpClient patient;
 
@@ -70,14 +72,15 @@ public final class Http implements AutoCloseable {
     if (authority != null) {
       options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
     }
-    watching = builder(options, MAX_CONNECTIONS, this::closeWhenSilent).build();
+    watching = builder(vertx, options, MAX_CONNECTIONS, it -> closeWhenSilent(vertx, it)).build();
+    probing = builder(aside, options, 1, it -> closeWhenSilent(aside, it)).build();
     // One connection, kept however long it is idle. A server out of files would accept no other.
     var lasting = new HttpClientOptions(options).setHttp2KeepAliveTimeout(0);
-    patient = builder(lasting, 1, _ -> {}).build();
+    patient = builder(vertx, lasting, 1, _ -> {}).build();
   }
 
-  private HttpClientBuilder builder(
-      HttpClientOptions options, int maxConnections, Handler<HttpConnection> setUp) {
+  private static HttpClientBuilder builder(
+      Vertx vertx, HttpClientOptions options, int maxConnections, Handler<HttpConnection> setUp) {
     return vertx
         .httpClientBuilder()
         .with(options)
@@ -97,6 +100,11 @@ public final class Http implements AutoCloseable {
   public CompletableFuture<Answer> start(
       HttpMethod method, String url, Map<String, String> headers, @Nullable Object body) {
     return start(watching, method, url, headers, body);
+  }
+
+  /** A GET with a thread and a connection apart, so that our own backlog cannot make it late. */
+  public CompletableFuture<Answer> probe(String url) {
+    return start(probing, HttpMethod.GET, url, Map.of(), null);
   }
 
   public static Answer await(CompletableFuture<Answer> answer) throws IOException {
@@ -173,7 +181,7 @@ public final class Http implements AutoCloseable {
   }
 
   // To a long poll, a paused node looks just like a slow workflow. Pings tell them apart.
-  private void closeWhenSilent(HttpConnection connection) {
+  private static void closeWhenSilent(Vertx vertx, HttpConnection connection) {
     var unanswered = new AtomicInteger();
     long timer =
         vertx.setPeriodic(
@@ -190,6 +198,7 @@ public final class Http implements AutoCloseable {
 
   @Override
   public void close() {
+    aside.close().await();
     vertx.close().await();
   }
 }

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  * @param unchecked the checks that could not be made, which fail a run as a mismatch does
  * @param uncheckedExamples why, for the first few
  * @param inDoubtAfterLostReply the doubts that a tool caused by losing a write's reply
+ * @param settled the steps whose write a check has found
  */
 public record Checks(
     long checked,
@@ -18,7 +19,8 @@ public record Checks(
     long unchecked,
     List<String> uncheckedExamples,
     long inDoubt,
-    long inDoubtAfterLostReply) {
+    long inDoubtAfterLostReply,
+    long settled) {
 
   public boolean passed() {
     return mismatches == 0 && unchecked == 0;

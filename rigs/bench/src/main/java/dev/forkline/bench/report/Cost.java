@@ -10,6 +10,7 @@ import java.util.Map;
  * @param bytesPerLiveWorkflow growth in resident memory since before the run
  * @param generatorCores what the load generator itself used
  * @param apiRetries requests sent again after a 429, a 503 or a lost connection, in the whole run
+ * @param apiRefusals those after a 429
  */
 public record Cost(
     double stepsPerSecond,
@@ -17,7 +18,8 @@ public record Cost(
     Map<String, Double> cpuMillisByRole,
     double bytesPerLiveWorkflow,
     double generatorCores,
-    long apiRetries) {
+    long apiRetries,
+    long apiRefusals) {
 
   @JsonProperty("cpu_millis_per_step")
   public double cpuMillisPerStep() {

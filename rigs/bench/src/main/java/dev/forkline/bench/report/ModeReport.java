@@ -17,7 +17,8 @@ public record ModeReport(
     Figures high,
     Cost cost,
     List<Window> windows,
-    long[] speculativeCallsBySecond) {
+    long[] speculativeCallsBySecond,
+    List<Slice> slices) {
 
   /** The arrivals from {@code from} workload seconds after the warm-up; negative within it. */
   public record Window(double from, Figures figures) {}

@@ -97,6 +97,9 @@ public final class ReportText {
     row("could not be checked", mode -> "" + mode.checks().unchecked());
     row("in doubt", mode -> "" + mode.checks().inDoubt());
     row("  as a tool lost a reply", mode -> "" + mode.checks().inDoubtAfterLostReply());
+    if (last.checks().settled() > 0) {
+      row("found by a check", mode -> "" + mode.checks().settled());
+    }
     row("mismatches", mode -> "" + mode.checks().mismatches());
     return table.toString();
   }

@@ -21,12 +21,14 @@ public final class Tally {
   private final Counts nearBursts;
   private final Counts high;
   private final Map<Long, Counts> windows = new TreeMap<>();
+  private final Map<Integer, Slice.Sum> slices = new TreeMap<>();
   private final long[] speculativeCallsBySecond;
   private final List<String> examples = new ArrayList<>();
   private final Map<String, String> unchecked = new LinkedHashMap<>();
   private long checked;
   private long mismatches;
   private long doubts;
+  private long settled;
   private long doubtsAfterLostReply;
   private long stepsWhileMeasuring;
 
@@ -43,6 +45,7 @@ public final class Tally {
 
   public synchronized void add(Outcome outcome) {
     checked++;
+    sliceOf(outcome.arrival()).add(outcome);
     var id = outcome.arrival().id();
     if (!outcome.verdict().problems().isEmpty()) {
       mismatch(id, String.join("; ", outcome.verdict().problems()));
@@ -62,6 +65,15 @@ public final class Tally {
         outcome.verdict().committed().stream().filter(call -> second(call.ended()) >= 0).count();
   }
 
+  public synchronized void submitted(Arrival arrival, long tookMicros) {
+    sliceOf(arrival).submitted(tookMicros / 1e6);
+  }
+
+  private Slice.Sum sliceOf(Arrival arrival) {
+    return slices.computeIfAbsent(
+        ((int) arrival.seconds()) / Slice.SECONDS * Slice.SECONDS, _ -> new Slice.Sum());
+  }
+
   /** Calls that no audit saw: they came after their workflow's, or it had none. */
   public synchronized void addLate(String workflow, List<CallRecord> calls) {
     countsFor(workflow).forEach(counts -> counts.add(calls));
@@ -72,6 +84,10 @@ public final class Tally {
     } else if (written.stream().distinct().count() < written.size()) {
       mismatch(workflow, "a write took effect more than once");
     }
+  }
+
+  public synchronized void addSettled(long steps) {
+    settled += steps;
   }
 
   public synchronized void mismatch(String subject, String problem) {
@@ -103,7 +119,8 @@ public final class Tally {
         unchecked.size(),
         reasons,
         doubts,
-        doubtsAfterLostReply);
+        doubtsAfterLostReply,
+        settled);
   }
 
   /** Committed steps whose tool answered during the measured time, whenever they had arrived. */
@@ -129,7 +146,8 @@ public final class Tally {
         high.figures(),
         cost,
         spans,
-        speculativeCallsBySecond.clone());
+        speculativeCallsBySecond.clone(),
+        slices.entrySet().stream().map(it -> it.getValue().from(it.getKey())).toList());
   }
 
   private List<Counts> countsFor(String workflow) {

@@ -6,12 +6,14 @@ import dev.forkline.bench.http.Http;
 import dev.forkline.bench.report.ModeReport;
 import dev.forkline.bench.report.Outcome;
 import dev.forkline.bench.report.Report;
+import dev.forkline.bench.tools.Micros;
 import dev.forkline.bench.tools.ToolProcess;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -95,14 +97,33 @@ public final class Benchmark {
           rig.prepare(
               mode, name + "-" + mode, servers, setup, outcome -> observer.accept(mode, outcome)));
     }
+    awaitStart();
     nextProgress = 0;
-    reports.addAll(new Round(rig, trials).run(progress -> show(modes, progress)));
+    var kills = new PriorityQueue<>(plan.workerKills());
+    reports.addAll(
+        new Round(rig, trials)
+            .run(
+                progress -> {
+                  show(modes, progress);
+                  if (!kills.isEmpty() && progress.seconds() >= kills.element()) {
+                    log.printf(
+                        "At %.0f s: killed the worker process %d%n",
+                        kills.remove(), cluster.killBusiestWorker());
+                  }
+                }));
     // Other generators may still be using the tools of a shared namespace.
     if (site.namespace() == null) {
       for (var trial : trials) {
         trial.stopTools();
       }
     }
+  }
+
+  private void awaitStart() throws IOException {
+    if (site.startAt() > 0 && Micros.now() > Micros.of((double) site.startAt())) {
+      throw new IOException("--start-at had passed before the run was ready. Give a later time.");
+    }
+    Micros.sleepUntil(Micros.of((double) site.startAt()));
   }
 
   private List<String> toolServers(Cleanup cleanup) throws IOException {
@@ -133,7 +154,7 @@ public final class Benchmark {
 
   private Report.Settings settings(boolean together, Map<String, String> overrides) {
     var workload = plan.workload();
-    int namespaces = plan.namespaces(toolServerCount());
+    int lanes = plan.lanes(toolServerCount());
     return new Report.Settings(
         workload.name(),
         overrides,
@@ -147,8 +168,8 @@ public final class Benchmark {
         workload.learning() != null,
         together,
         clusterDescription,
-        namespaces,
-        plan.slots(namespaces),
+        plan.oneNamespace() ? 1 : lanes,
+        plan.slots(lanes),
         plan.declaresLimits());
   }
 }

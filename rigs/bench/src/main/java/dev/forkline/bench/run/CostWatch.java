@@ -13,6 +13,7 @@ final class CostWatch {
   private final Meter meter;
   private final Sample atRest;
   private final long retriesBefore;
+  private final long refusalsBefore;
   private final LongSummaryStatistics live = new LongSummaryStatistics();
   private final LongSummaryStatistics resident = new LongSummaryStatistics();
   private Sample first;
@@ -24,6 +25,7 @@ final class CostWatch {
     this.rig = rig;
     meter = rig.meter();
     retriesBefore = rig.api().retries();
+    refusalsBefore = rig.api().refusals();
     atRest = read();
     first = atRest;
     last = atRest;
@@ -55,7 +57,8 @@ final class CostWatch {
         cpuMillis,
         (resident.getAverage() - atRest.nodes().residentBytes()) / live.getAverage(),
         last.ownCpu().minus(first.ownCpu()).toMillis() / 1e3 / seconds,
-        rig.api().retries() - retriesBefore);
+        rig.api().retries() - retriesBefore,
+        rig.api().refusals() - refusalsBefore);
   }
 
   private Sample read() {

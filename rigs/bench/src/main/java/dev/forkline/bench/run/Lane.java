@@ -14,9 +14,20 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 
-/** One namespace, and its simulated tools. Only a workload's server is shared with others. */
-record Lane(Api api, String namespace, RemoteTools tools, Auditor auditor) {
+/** One set of runbooks, and its simulated tools. Only a workload's server is shared with others. */
+record Lane(Api api, String namespace, Suffix suffix, RemoteTools tools, Auditor auditor) {
   private static final double SETUP_SECONDS = 30;
+  private static final String CHECK = "find-write";
+  private static final Map<String, Object> SETTLE =
+      Map.of(
+          "tool",
+          CHECK,
+          "args",
+          Map.of("key", "${{ idempotency_key }}"),
+          "applied",
+          "size(found) > 0",
+          "output",
+          "found[0]");
 
   /** Starts the tools, and tells the cluster about them and the runbooks. */
   void prepare(Plan plan, Setup setup, Cluster cluster) throws IOException {
@@ -30,6 +41,9 @@ record Lane(Api api, String namespace, RemoteTools tools, Auditor auditor) {
       cluster.putSecret(namespace, "TOOLS_CA", tls.certificate());
       cluster.putSecret(namespace, "TOOLS_TOKEN", setup.token());
     }
+    if (setup.findsWrites()) {
+      define("/tools/" + CHECK, Map.of("effect", "live-read", "url", tools.urlOfCheck()));
+    }
     for (var name : workload.tools().keySet()) {
       var url = (tls == null ? tools.url(name) : tools.url(name, tls)) + workload.pathOf(namespace);
       int slots = setup.slots().getOrDefault(name, 0);
@@ -38,10 +52,13 @@ record Lane(Api api, String namespace, RemoteTools tools, Auditor auditor) {
         document.put("tls", Map.of("ca", "TOOLS_CA"));
         document.put("headers", Map.of("Authorization", "Bearer ${{ secrets.TOOLS_TOKEN }}"));
       }
-      put("/tools/" + name, document);
+      if (setup.findsWrites() && workload.tool(name).writes()) {
+        document.put("settle", SETTLE);
+      }
+      define("/tools/" + name, document);
     }
     for (var runbook : workload.runbooks()) {
-      put("/runbooks/" + runbook.name(), runbook.document(workload, plan.timeScale()));
+      define("/runbooks/" + runbook.name(), runbook.document(workload, plan.timeScale()));
     }
     if (plan.guessing() != null) {
       put("/guessing", plan.guessing());
@@ -58,10 +75,16 @@ record Lane(Api api, String namespace, RemoteTools tools, Auditor auditor) {
     api.ask(HttpMethod.PUT, path(arrival) + "/preparation", body(arrival, mode), deadline);
   }
 
-  private static Map<String, Object> body(Arrival arrival, String mode) {
+  private Map<String, Object> body(Arrival arrival, String mode) {
     var body =
         new HashMap<>(
-            Map.of("runbook", arrival.runbook().name(), "input", arrival.input(), "mode", mode));
+            Map.of(
+                "runbook",
+                suffix.after(arrival.runbook().name()),
+                "input",
+                arrival.input(),
+                "mode",
+                mode));
     if (arrival.high()) {
       body.put("priority", "high");
     }
@@ -72,15 +95,31 @@ record Lane(Api api, String namespace, RemoteTools tools, Auditor auditor) {
   WorkflowState await(Arrival arrival, long deadline) throws IOException {
     while (true) {
       long seconds = Math.clamp((deadline - Micros.now()) / 1_000_000, 1, 60);
-      var answer =
-          api.ask(HttpMethod.GET, path(arrival) + "?wait=" + seconds + "s", null, deadline);
-      var state = Documents.JSON.readValue(answer.body(), WorkflowState.class);
+      var state = get(path(arrival) + "?wait=" + seconds + "s", deadline);
       if (!state.open() || Micros.now() > deadline) {
         return state;
       }
       // A long poll on a waiting workflow comes back at once.
       Micros.sleep(state.status().equals("waiting") ? 0.05 : 0);
     }
+  }
+
+  /** The state as soon as it has more than so many steps, or else after a while. */
+  WorkflowState glimpse(Arrival arrival, long steps, long deadline) throws IOException {
+    return get(path(arrival) + "?wait=30s&after=" + steps, deadline);
+  }
+
+  WorkflowState read(Arrival arrival, long deadline) throws IOException {
+    return get(path(arrival), deadline);
+  }
+
+  private WorkflowState get(String path, long deadline) throws IOException {
+    var answer = api.ask(HttpMethod.GET, path, null, deadline);
+    return Documents.JSON.readValue(answer.body(), WorkflowState.class);
+  }
+
+  private void define(String path, Object definition) throws IOException {
+    put(suffix.after(path), suffix.in(definition));
   }
 
   private String path(Arrival arrival) {

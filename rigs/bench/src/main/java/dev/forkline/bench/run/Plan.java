@@ -6,6 +6,7 @@ import dev.forkline.bench.tools.Setup;
 import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Arrivals;
 import dev.forkline.bench.workload.Workload;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param prefix what workflow ids start with
  * @param guessing the settings to give each namespace, if not the defaults
  * @param patienceSeconds how long a workflow may take, in real time, before it counts as lost
+ * @param settles whether each write tool has a check
+ * @param workerKills the workload's times at which a worker process is killed
+ * @param recheckSeconds if not 0, each workflow is also read midway, and so long after its end
+ * @param oneNamespace whether the lanes of all tool servers share a namespace
  */
 public record Plan(
     Workload workload,
@@ -24,7 +29,11 @@ public record Plan(
     double timeScale,
     String prefix,
     @Nullable Object guessing,
-    double patienceSeconds) {
+    double patienceSeconds,
+    boolean settles,
+    List<Double> workerKills,
+    double recheckSeconds,
+    boolean oneNamespace) {
 
   /** With guessing, calls and idle connections come to about this many per serial workflow. */
   private static final double SOCKETS_PER_WORKFLOW = 1.6;
@@ -48,17 +57,17 @@ public record Plan(
     return (int) Math.ceil(rate() * load.seconds() * SOCKETS_PER_WORKFLOW / SOCKETS_PER_PROCESS);
   }
 
-  /** A tool has one URL, so each tool server needs a namespace of its own. */
-  public int namespaces(int toolServers) {
+  /** A tool has one URL, so each tool server needs tools and runbooks of its own. */
+  public int lanes(int toolServers) {
     if (workload.server() != null) {
       return workload.server().namespaces();
     }
     return workload.learning() == null ? toolServers : workload.learning().trials();
   }
 
-  public Map<String, Integer> slots(int namespaces) {
+  public Map<String, Integer> slots(int lanes) {
     var capacity = workload.capacity();
-    return capacity == null ? Map.of() : load.slots(rate() / namespaces, capacity.factor());
+    return capacity == null ? Map.of() : load.slots(rate() / lanes, capacity.factor());
   }
 
   public boolean declaresLimits() {
@@ -66,7 +75,7 @@ public record Plan(
   }
 
   public Setup setup(int toolServers, boolean keepsArgs) {
-    return new Setup(workload, seed, timeScale, slots(namespaces(toolServers)), 0, keepsArgs);
+    return new Setup(workload, seed, timeScale, slots(lanes(toolServers)), 0, keepsArgs, settles);
   }
 
   public Arrivals arrivals() {

@@ -37,16 +37,20 @@ public final class Rig {
   public Trial prepare(
       String mode, String name, List<String> toolServers, Setup setup, Consumer<Outcome> observer)
       throws IOException {
-    int count = plan.namespaces(toolServers.size());
+    int count = plan.lanes(toolServers.size());
     var lanes = new ArrayList<Lane>();
     var shared = new RemoteTools(http, toolServers.getFirst(), name);
     for (int i = 0; i < count; i++) {
-      var namespace = count == 1 ? name : name + "-" + i;
+      var own = count == 1 ? name : name + "-" + i;
       var tools =
           plan.workload().server() != null
               ? shared
-              : new RemoteTools(http, toolServers.get(i % toolServers.size()), namespace);
-      var lane = new Lane(api, namespace, tools, new Auditor(oracle, plan.timeScale()));
+              : new RemoteTools(http, toolServers.get(i % toolServers.size()), own);
+      var auditor = new Auditor(oracle, plan.timeScale());
+      var lane =
+          plan.oneNamespace()
+              ? new Lane(api, name, new Suffix("-" + i), tools, auditor)
+              : new Lane(api, own, Suffix.NONE, tools, auditor);
       lane.prepare(plan, setup, cluster);
       lanes.add(lane);
     }

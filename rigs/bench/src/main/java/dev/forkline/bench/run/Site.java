@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param cluster a running cluster, or null to start one as {@code own} says
  * @param toolServers running tool servers, or none to start {@code toolProcesses} for each mode
  * @param namespace a name shared with other load generators, or null for a fresh one
+ * @param startAt the second since the epoch at which arrivals begin, or 0 for at once
  */
 public record Site(
     @Nullable Cluster cluster,
     Own own,
     List<String> toolServers,
     int toolProcesses,
-    @Nullable String namespace) {
+    @Nullable String namespace,
+    long startAt) {
 
   /** With no {@code launcher}, the cluster is of this build. */
   public record Own(

@@ -1,5 +1,7 @@
 package dev.forkline.bench.run;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.bench.cluster.HistoryDropped;
 import dev.forkline.bench.cluster.WorkflowState;
 import dev.forkline.bench.report.Outcome;
@@ -8,6 +10,8 @@ import dev.forkline.bench.tools.CallRecord;
 import dev.forkline.bench.tools.Micros;
 import dev.forkline.bench.tools.RemoteTools;
 import dev.forkline.bench.workload.Arrival;
+import dev.forkline.bench.workload.Documents;
+import dev.forkline.bench.workload.Draw;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -30,7 +34,7 @@ public final class Trial {
   private final List<Lane> lanes;
   private final Consumer<Outcome> observer;
   private final AtomicInteger live = new AtomicInteger();
-  private final ExecutorService doubts = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService laterLooks = Executors.newVirtualThreadPerTaskExecutor();
   private final CountDownLatch onlyDoubtsLeft = new CountDownLatch(1);
 
   private record Seen(Arrival arrival, long due, long began, long ended) {}
@@ -100,7 +104,7 @@ public final class Trial {
   /** Audits what had to wait for the end of the run. */
   void finish(Tally tally) {
     onlyDoubtsLeft.countDown();
-    doubts.close();
+    laterLooks.close();
     for (var tools : distinctTools()) {
       try {
         tools.leftovers(plan.prefix() + "-", deadline(Micros.now())).forEach(tally::addLate);
@@ -142,14 +146,36 @@ public final class Trial {
       throws IOException, ExecutionException, InterruptedException {
     long began = Micros.now();
     submit(arrival, deadline(due));
-    var state = lane(arrival).await(arrival, deadline(due));
+    tally.submitted(arrival, Micros.now() - began);
+    var state =
+        plan.recheckSeconds() > 0
+            ? awaitAndRecheck(arrival, deadline(due), tally)
+            : lane(arrival).await(arrival, deadline(due));
     var seen = new Seen(arrival, due, began, Micros.now());
     if (state.inDoubt()) {
-      doubts.execute(
+      laterLooks.execute(
           () -> attempt(arrival, tally, () -> audit(seen, awaitSettling(arrival), true, tally)));
     } else {
       audit(seen, state, false, tally);
     }
+  }
+
+  /** A cluster that lost a confirmed step could make it again, and end with a right answer. */
+  private WorkflowState awaitAndRecheck(Arrival arrival, long deadline, Tally tally)
+      throws IOException {
+    var lane = lane(arrival);
+    long steps = arrival.index() % arrival.runbook().steps().size();
+    var midway = Shown.of(lane.glimpse(arrival, steps, deadline));
+    var state = lane.await(arrival, deadline);
+    midway.mustHoldIn(state);
+    var last = Shown.of(state);
+    Check recheck =
+        () -> {
+          Micros.sleep(plan.recheckSeconds());
+          last.mustHoldIn(lane.read(arrival, deadline(Micros.now())));
+        };
+    laterLooks.execute(() -> attempt(arrival, tally, recheck));
+    return state;
   }
 
   /**
@@ -198,8 +224,26 @@ public final class Trial {
         && calls.stream().anyMatch(CallRecord::speculative)) {
       tally.mismatch(arrival.id(), "a call rested on a guess in " + mode + " mode");
     }
+    if (plan.settles()) {
+      auditChecks(arrival, state, calls, tally);
+    }
     tally.add(outcome);
     observer.accept(outcome);
+  }
+
+  private static void auditChecks(
+      Arrival arrival, WorkflowState state, List<CallRecord> calls, Tally tally) {
+    tally.addSettled(state.steps().stream().filter(step -> step.settledBy() != null).count());
+    for (var doubt : requireNonNullElse(state.doubts(), List.<WorkflowState.Doubt>of())) {
+      if (calls.stream()
+          .filter(call -> call.applied() && call.step().equals(doubt.step()))
+          .anyMatch(
+              call ->
+                  doubt.args() == null
+                      || call.argsHash() == Draw.hash(Documents.object(doubt.args())))) {
+        tally.mismatch(arrival.id(), "step " + doubt.step() + " arrived, but waits for a person");
+      }
+    }
   }
 
   private Lane lane(Arrival arrival) {

@@ -60,6 +60,10 @@ public final class RemoteTools {
     return "https://" + server.getHost() + ":" + tls.port() + server.getPath() + "/tools/" + tool;
   }
 
+  public String urlOfCheck() {
+    return base + "/finds";
+  }
+
   public String url(String tool) {
     return base + "/tools/" + tool;
   }

@@ -11,6 +11,7 @@ import java.util.Map;
  * @param slots how many calls each tool works on at once; a tool that is absent has no limit
  * @param holdSeconds real seconds added to each workflow's first call
  * @param keepsArgs whether the record has each call's arguments, and not only their hash
+ * @param findsWrites whether it keeps its writes for a check to find
  */
 public record Setup(
     Workload workload,
@@ -18,7 +19,17 @@ public record Setup(
     double timeScale,
     Map<String, Integer> slots,
     double holdSeconds,
-    boolean keepsArgs) {
+    boolean keepsArgs,
+    boolean findsWrites) {
+  public Setup(
+      Workload workload,
+      long seed,
+      double timeScale,
+      Map<String, Integer> slots,
+      double holdSeconds,
+      boolean keepsArgs) {
+    this(workload, seed, timeScale, slots, holdSeconds, keepsArgs, false);
+  }
 
   /** What the tools of a secured workload ask for. It guards nothing. */
   public String token() {

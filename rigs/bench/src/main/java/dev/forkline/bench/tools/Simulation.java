@@ -29,6 +29,7 @@ final class Simulation {
   private final Map<String, CallRecord> writesByKey = new ConcurrentHashMap<>();
   private final AtomicLong historiesBegun = new AtomicLong();
   private final ServiceWrites services;
+  final AppliedWrites applied = new AppliedWrites();
 
   /** When the workload's time began. The first call says so, by its workflow's id. */
   private final AtomicLong origin = new AtomicLong();
@@ -140,6 +141,7 @@ final class Simulation {
         history.forgotten = Math.clamp(receipt.count(), history.forgotten, history.calls.size());
         if (history.forgotten == history.calls.size()) {
           history.removed = true;
+          applied.forget(workflow);
           histories.remove(workflow, history);
         }
       }

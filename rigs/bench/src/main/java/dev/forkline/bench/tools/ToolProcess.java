@@ -4,11 +4,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** A tool server in a process of its own, on loopback. */
+/** A tool server in a process of its own. */
 public record ToolProcess(Process process, String url) implements AutoCloseable {
 
   /** An {@code attached} server ends with this process, however that ends. */
   public static ToolProcess start(boolean attached) throws IOException {
+    return start("127.0.0.1", 0, attached);
+  }
+
+  static ToolProcess start(String host, int port, boolean attached) throws IOException {
     var command =
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -26,6 +30,8 @@ public record ToolProcess(Process process, String url) implements AutoCloseable 
             "-cp",
             System.getProperty("java.class.path"),
             ToolsCommand.class.getName(),
+            "--host=" + host,
+            "--port=" + port,
             "--attached=" + attached);
     // A server that outlives us must not hold on to the pipe or terminal that we write to.
     var errors = attached ? ProcessBuilder.Redirect.INHERIT : ProcessBuilder.Redirect.DISCARD;

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * <pre>
  * PUT, DELETE                 start the simulation of a {@link Setup}, or drop it
  * POST /tools/{tool}          a tool call; one more segment may follow, and is ignored
+ * POST /finds                 a check: the reply of the write that has this key, in a list
  * POST /records               the records of some workflows
  * POST /receipts              forget the calls that their receipts are for
  * GET /leftovers/{prefix}     the calls not forgotten, of every workflow whose id has this prefix
@@ -77,6 +78,14 @@ final class ToolRoutes {
     }
     switch (route) {
       case "POST tools/" -> call(simulation, path[4], request, body);
+      case "POST finds" -> {
+        var key = Documents.JSON.readTree(body).path("key").asText();
+        send(
+            response,
+            200,
+            simulation.applied.find(
+                requireNonNullElse(request.getHeader("Forkline-Workflow"), ""), key));
+      }
       case "POST records" -> {
         var records = new HashMap<String, WorkflowRecord>();
         for (var workflow : Documents.JSON.readValue(body, String[].class)) {
@@ -134,7 +143,16 @@ final class ToolRoutes {
     if (trip > 0 && work.record().status() == 200) {
       atEnd(work, jobs.start(work, () -> simulation.reply(call, work), trip, response));
     } else {
-      atEnd(work, () -> answer(simulation, call, work, response));
+      var key = request.getHeader("Idempotency-Key");
+      atEnd(
+          work,
+          () -> {
+            if (setup.findsWrites() && key != null && work.record().applied()) {
+              simulation.applied.add(
+                  workflow, key.replace("\"", ""), () -> simulation.reply(call, work));
+            }
+            answer(simulation, call, work, response);
+          });
     }
   }
 

@@ -21,6 +21,11 @@ public final class ToolServer implements AutoCloseable {
   private static final int EVENT_LOOPS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
 
+  /**
+   * A cold handshake takes milliseconds, and a caller whose time runs out in the queue adds one.
+   */
+  private static final int TLS_LOOPS = Runtime.getRuntime().availableProcessors();
+
   private static final String TLS_PATH = "/tls/";
 
   private final Vertx vertx = Vertx.vertx();
@@ -33,10 +38,11 @@ public final class ToolServer implements AutoCloseable {
   /** Port 0 takes any free port. */
   public ToolServer(String host, int port) {
     this.host = host;
-    this.port = listen(new HttpServerOptions(), port).onFailure(_ -> vertx.close()).await();
+    this.port =
+        listen(new HttpServerOptions(), port, EVENT_LOOPS).onFailure(_ -> vertx.close()).await();
   }
 
-  private Future<Integer> listen(HttpServerOptions options, int wanted) {
+  private Future<Integer> listen(HttpServerOptions options, int wanted, int loops) {
     options
         .setAcceptBacklog(8192)
         .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(10_000));
@@ -54,7 +60,7 @@ public final class ToolServer implements AutoCloseable {
                     .listen(shared, host)
                     .onSuccess(server -> actual.set(server.actualPort()));
     return vertx
-        .deployVerticle(listener, new DeploymentOptions().setInstances(EVENT_LOOPS))
+        .deployVerticle(listener, new DeploymentOptions().setInstances(loops))
         .map(_ -> actual.get());
   }
 
@@ -79,7 +85,8 @@ public final class ToolServer implements AutoCloseable {
                             .setSsl(true)
                             .setUseAlpn(true)
                             .setKeyCertOptions(own.key()),
-                        0)
+                        0,
+                        TLS_LOOPS)
                     .map(opened -> new TlsPort(opened, own.certificate())));
   }
 

@@ -3,6 +3,7 @@ package dev.forkline.bench.tools;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,6 +24,11 @@ public final class ToolsCommand implements Callable<Integer> {
   @Option(names = "--port", description = "The port; 0 takes a free one.")
   int port;
 
+  @Option(
+      names = "--processes",
+      description = "So many servers, on consecutive ports. Each has its own limit of open files.")
+  int processes = 1;
+
   // Ends with standard input, so that even a benchmark that was killed leaves no server behind.
   @Option(names = "--attached", hidden = true)
   boolean attached;
@@ -33,6 +39,9 @@ public final class ToolsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (processes > 1) {
+      return serveInProcesses();
+    }
     try (var server = new ToolServer(host, port)) {
       System.out.println(server.url());
       if (attached) {
@@ -42,5 +51,17 @@ public final class ToolsCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** They end with this process, and it ends with the first of them. */
+  private int serveInProcesses() throws IOException {
+    var exits = new CompletableFuture<?>[processes];
+    for (int i = 0; i < processes; i++) {
+      var server = ToolProcess.start(host, port == 0 ? 0 : port + i, true);
+      System.out.println(server.url());
+      exits[i] = server.process().onExit();
+    }
+    CompletableFuture.anyOf(exits).join();
+    return 1;
   }
 }

@@ -77,6 +77,9 @@ public final class Arrivals {
     double seconds = previous;
     for (var draw = seed.and(index).and("gap"); ; draw = draw.and("again")) {
       seconds += draw.exponential() / (rate * factor);
+      if (draw.and("ramp").fraction() * workload.pace().ramp() > seconds) {
+        continue;
+      }
       if (bursts == null || draw.and("kind").fraction() * factor < 1) {
         return ordinary(index, seconds);
       }

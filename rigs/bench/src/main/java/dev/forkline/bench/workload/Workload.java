@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A workload file, as docs/workloads.md describes it. Times are seconds of workload time, which a
- * quick run shrinks.
+ * A workload file, as rigs/bench/README.md describes it. Times are seconds of workload time, which
+ * a quick run shrinks.
  *
  * @param share the arrival rate as a share of peak, used when {@code rate} is 0
  * @param latency the least and the most that a call takes
@@ -60,7 +60,7 @@ public record Workload(
 
   public Workload {
     shareFor = shareFresh ? Double.valueOf(0) : shareFor;
-    pace = pace == null ? new Pace(false, 0) : pace;
+    pace = pace == null ? new Pace(false, 0, 0) : pace;
     require(runbooks != null && !runbooks.isEmpty(), "it has no runbooks");
     require(tools != null && answers != null && modes != null, "it needs tools, answers and modes");
     require(latency != null && latency.size() == 2, "latency must be [least, most]");
@@ -76,6 +76,9 @@ public record Workload(
         server == null || tools.keySet().containsAll(server.tools()),
         "server.tools names an unknown tool");
     require(!pace.even() || bursts == null, "an even pace has no bursts");
+    require(
+        pace.ramp() == 0 || (!pace.even() && incidents == null && learning == null),
+        "only random arrivals can have a ramp");
     require(changes >= 0, "changes must be 0 or more");
     require(changes == 0 || outage == null, "an outage goes by the workflow, so it has no changes");
     require(
@@ -111,8 +114,9 @@ public record Workload(
    *
    * @param even at equal intervals, and not at random
    * @param rush how many more arrive at once, after all the others
+   * @param ramp the seconds over which the rate rises from 0
    */
-  public record Pace(boolean even, int rush) {}
+  public record Pace(boolean even, int rush, double ramp) {}
 
   /**
    * Arrivals are the alerts of incidents, and answers follow those.

@@ -1,7 +1,6 @@
 # As triage, with each notice above the reads that it does not use, writes side by side, and a hint
 # for each search that a later read needs. This file was fixed before any tuning.
 extends: triage
-without: [hint] # Forkline has no hints.
 runbooks:
   - name: crash-loop
     input: pod

@@ -91,7 +91,7 @@ class AuditorTest {
               step.id()));
     }
     var entries = run.turns().stream().map(AuditorTest::entry).toList();
-    var state = new WorkflowState("completed", entries, null, null, null);
+    var state = new WorkflowState("completed", entries, null, null, null, null);
     return new Auditor(oracle, 1).audit(arrival, 0, state, records).problems();
   }
 
@@ -105,7 +105,8 @@ class AuditorTest {
               reply.put("request_id", step.id());
               return reply;
             });
-    return new WorkflowState.Entry(turn.spec().id(), "completed", args, output, null, null, false);
+    return new WorkflowState.Entry(
+        turn.spec().id(), "completed", args, output, null, null, false, null);
   }
 
   private static @Nullable Object shown(

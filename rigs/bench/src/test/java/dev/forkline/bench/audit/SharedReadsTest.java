@@ -126,7 +126,7 @@ class SharedReadsTest {
     var moment = new ReadMoment(Math.round(asked * 1e3), 0);
     var stamp = world.stamp(call, Micros.of(asked), Micros.of(answered), moment);
     var reply = world.reply(call, world.answer(call, OwnWrites.NONE, moment), step, stamp);
-    return new WorkflowState.Entry(step, "completed", shown, reply, null, null, shared);
+    return new WorkflowState.Entry(step, "completed", shown, reply, null, null, shared, null);
   }
 
   private List<String> audit(WorkflowState.Entry before, WorkflowState.Entry after) {
@@ -152,7 +152,7 @@ class SharedReadsTest {
         .audit(
             arrival,
             Micros.of(100),
-            new WorkflowState("completed", steps, Map.of(), null, null),
+            new WorkflowState("completed", steps, Map.of(), null, null, null),
             List.of(record))
         .problems();
   }

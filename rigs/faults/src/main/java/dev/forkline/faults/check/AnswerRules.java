@@ -87,7 +87,13 @@ record AnswerRules(History history, long retention) {
             .allMatch(index -> state.steps().get(index).equals(steps.get(index)));
     history.check(
         Rule.ENTRIES_NEVER_CHANGE,
-        same && state.body().path("input").equals(history.submission().path("input")),
+        same
+            && state.body().path("input").equals(history.submission().path("input"))
+            && state
+                .body()
+                .path("labels")
+                .properties()
+                .equals(history.submission().path("labels").properties()),
         "had",
         steps,
         "and also",

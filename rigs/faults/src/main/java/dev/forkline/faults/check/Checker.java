@@ -99,7 +99,8 @@ public final class Checker {
       new AnswerRules(history, retention).check();
       new PostscriptRules(history, cohort).check();
       var run = new SerialRun(history, cohort);
-      if (history.runbook().equals(Runbook.DECLARE)) {
+      new LockRules(history, cohort).check();
+      if (history.runbook().equals(Runbook.DECLARE) || history.runbook().locks()) {
         new GroupRules(history, cohort).check();
         new RetryAfterRule(history, cohort, faults).check();
         history.calls().forEach(new HoldRules(history, run, holds, faults)::checkWasOnItsWay);

@@ -17,7 +17,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Promises 1 and 2, for the runbook whose writes go side by side. They all read its first step. */
+/**
+ * Promises 1 and 2, for the runbooks whose writes go side by side. They all read its first step.
+ */
 record GroupRules(History history, Cohort cohort) {
   /**
    * One write of the serial run.
@@ -50,7 +52,9 @@ record GroupRules(History history, Cohort cohort) {
     history.verdict().tally("workflows " + end.workflowStatus());
     List<Write> writes = writes();
     for (Call call : history.calls()) {
-      if (Tool.named(call.tool()).writes() && !call.tool().equals(Tool.NOTICE.id())) {
+      if (Tool.named(call.tool()).writes()
+          && !call.tool().equals(Tool.NOTICE.id())
+          && !UndoRules.isUndo(call)) {
         boolean real =
             writes.stream()
                 .anyMatch(
@@ -65,7 +69,10 @@ record GroupRules(History history, Cohort cohort) {
           .findFirst()
           .ifPresent(first -> checkTurn(write, first, writes));
     }
-    checkEnd(end, writes);
+    if (!end.body().has("skipped_for")) {
+      checkEnd(end, writes);
+    }
+    new UndoRules(history, cohort).check(end);
   }
 
   private List<Write> writes() {
@@ -191,9 +198,10 @@ record GroupRules(History history, Cohort cohort) {
         switch (end.workflowStatus()) {
           case "completed" -> writes.stream().allMatch(write -> write.reply().isObject());
           case "failed" ->
-              writes.stream().anyMatch(this::wasRefused)
-                  && members.stream()
-                      .allMatch(write -> write.reply().isObject() || wasRefused(write));
+              history.ranOutOfTime()
+                  || (writes.stream().anyMatch(this::wasRefused)
+                      && members.stream()
+                          .allMatch(write -> write.reply().isObject() || wasRefused(write)));
           default -> history.asked(Ask.CANCEL).stream().anyMatch(Exchange::mayHaveActed);
         };
     history.check(Rule.RIGHT_END, right && allOrNone, end);

@@ -3,6 +3,7 @@ package dev.forkline.faults.check;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.faults.record.Ask;
 import dev.forkline.faults.record.Call;
+import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Exchange;
 import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.Rule;
@@ -81,7 +82,27 @@ record History(
             .filter(
                 end ->
                     end.workflowStatus().equals("failed")
-                        && end.body().path("error").asText().equals("its deadline passed"))
+                        && end.body()
+                            .path("error")
+                            .asText()
+                            .matches(
+                                "its deadline passed( before it had its lock| at step [\\w.]+(, which (needs an approval|calls [\\w-]+))?)?"))
+            .isPresent();
+  }
+
+  /**
+   * Whether its error blames its deadline, as that of a stopped group does too, and that was due.
+   */
+  boolean ranOutOfTime() {
+    return !runbook().deadline().isZero()
+        && states().stream()
+            .filter(Exchange::showsEnd)
+            .findFirst()
+            .filter(end -> end.body().path("error").asText().contains("its deadline"))
+            .filter(
+                end ->
+                    end.answered() - firstAsked()
+                        >= Clock.micros(runbook().deadline()) - TimeRules.DRIFT_MICROS)
             .isPresent();
   }
 

@@ -10,7 +10,7 @@ import dev.forkline.faults.workload.ToolStep;
 /** Promise 1: deadlines and time-outs fall when they are due, and a person's decision stands. */
 record TimeRules(History history, SerialRun run) {
   /** By how much the documents let a change of leader move a deadline. */
-  private static final long DRIFT_MICROS = 400_000;
+  static final long DRIFT_MICROS = 400_000;
 
   void check() {
     if (!history.runbook().deadline().isZero()) {

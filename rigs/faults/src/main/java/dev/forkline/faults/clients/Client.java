@@ -13,6 +13,8 @@ import dev.forkline.faults.workload.Pledge;
 import dev.forkline.faults.workload.Runbook;
 import dev.forkline.faults.workload.Tool;
 import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -28,7 +30,7 @@ public final class Client {
   private final String namespace;
   private final Recorder recorder;
   private volatile boolean stopped;
-  private volatile boolean hasGroups;
+  private final Set<Runbook> offered = ConcurrentHashMap.newKeySet();
 
   public Client(Api api, String namespace, Recorder recorder) {
     this.api = api;
@@ -51,14 +53,14 @@ public final class Client {
     }
   }
 
-  /** Defines {@link Runbook#DECLARE}, unless the cluster has it or cannot take it yet. */
-  boolean offersGroups() {
-    if (!hasGroups) {
-      String path = namespace + "/runbooks/" + Runbook.DECLARE.name();
-      hasGroups =
-          api.send(api.anyNode(), "PUT", path, Runbook.DECLARE.document(0)).status() / 100 == 2;
+  /** Defines a runbook that needs the upgrade, unless the cluster has it or cannot take it yet. */
+  boolean offers(Runbook runbook) {
+    String path = namespace + "/runbooks/" + runbook.name();
+    if (!offered.contains(runbook)
+        && api.send(api.anyNode(), "PUT", path, runbook.document(0)).status() / 100 == 2) {
+      offered.add(runbook);
     }
-    return hasGroups;
+    return offered.contains(runbook);
   }
 
   /** Ends all retrying. */

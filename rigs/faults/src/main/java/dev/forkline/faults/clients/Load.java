@@ -26,6 +26,7 @@ public final class Load {
   private static final int MAX_OPEN_WORKFLOWS = 20_000;
 
   private static final int GROUPS_ONE_IN = 13;
+  private static final int LOCKS_ONE_IN = 11;
   private static final int READERS = 96;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -64,8 +65,15 @@ public final class Load {
         () -> {
           try {
             ObjectNode submission = draws.submission(number);
-            if (number % GROUPS_ONE_IN == 0 && client.offersGroups()) {
+            Runbook locking = number % 4 == 0 ? Runbook.REFRESH : Runbook.RENEW;
+            if (number % GROUPS_ONE_IN == 0 && client.offers(Runbook.DECLARE)) {
               submission.put("runbook", Runbook.DECLARE.name());
+            } else if (number % LOCKS_ONE_IN == 0 && client.offers(locking)) {
+              submission.put("runbook", locking.name());
+            }
+            if (number % 2 == 0
+                && client.offers(Runbook.DECLARE)) { // Labels came with the same release.
+              submission.putObject("labels").put("ticket", "T-" + number % 10);
             }
             started.addAll(operator.run(id, submission));
           } finally {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
+import java.util.stream.Stream;
 
 /** The person who sees one workflow through: submits, watches, approves, resolves and resumes. */
 final class Operator {
@@ -79,7 +80,8 @@ final class Operator {
     }
     if (chance(8)) {
       var reordered = Json.object();
-      List.of("input", "mode", "runbook")
+      Stream.of("input", "labels", "mode", "runbook")
+          .filter(field -> !field.equals("labels") || submission.has(field))
           .forEach(field -> reordered.set(field, submission.get(field)));
       later(() -> client.insist(id, Ask.REPEAT, reordered));
     }
@@ -94,9 +96,15 @@ final class Operator {
     if (chance(5)) {
       later(() -> client.read(id, Ask.TIMELINE));
     }
+    if (Runbook.named(submission.path("runbook").asText()).locks() && chance(40)) {
+      later(() -> client.insist(id, Ask.CANCEL, Json.object().put("undo", true)));
+    }
   }
 
-  /** Returns the status that the workflow ended with, or nothing if it was not seen to end. */
+  /**
+   * Returns the status that the workflow ended with, "undone" if it undid anything, or nothing if
+   * it was not seen to end.
+   */
   private String follow(String id) {
     boolean stepByStep = chance(15);
     int shown = 0;
@@ -109,7 +117,7 @@ final class Operator {
       }
       if (state.showsEnd()) {
         client.read(id, Ask.GET); // Most likely at another node, which must know as much.
-        return state.workflowStatus();
+        return state.body().path("undone").isEmpty() ? state.workflowStatus() : "undone";
       }
       idle = state.steps().size() > shown ? 0 : idle + 1;
       shown = state.steps().size();

@@ -90,6 +90,10 @@ public enum FaultKind {
         .contains(this);
   }
 
+  boolean grows() {
+    return EnumSet.of(GROW_SHARDS, KILL_WHILE_GROWING, PAUSE_WHILE_GROWING).contains(this);
+  }
+
   boolean losesWorkers() {
     return EnumSet.of(KILL_WORKER, PAUSE_WORKER, ISOLATE_WORKER, KILL_ALL).contains(this);
   }

@@ -8,6 +8,7 @@ import dev.forkline.faults.record.Json;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,12 +42,29 @@ final class Injector {
     this.api = api;
     this.firewall = new Firewall(cluster);
     this.random = random;
-    this.spareId = "c" + cluster.setup().replicas();
+    this.spareId = "c" + cluster.setup().coordinators();
     this.awaitReady = awaitReady;
   }
 
   /** Returns the node that it struck, with any details. */
   String inject(FaultKind kind) {
+    if (!cluster.setup().growing() || kind.sparesReplicas() || kind.grows()) {
+      return injectAlone(kind);
+    }
+    if (!kind.isPossibleWith(EnumSet.complementOf(EnumSet.of(FaultKind.Need.PARTITIONS)))) {
+      cluster.coordinators().forEach(this::ensureInGroup); // It would outlast the growth.
+    }
+    String stage = anyStage();
+    var struck = new StringBuilder();
+    String outcome = new Doubling(api).run(stage, () -> struck.append(injectAlone(kind)));
+    return struck + " at " + stage + ", " + outcome;
+  }
+
+  private String anyStage() {
+    return anyOf(List.of("founding", "copying", "sealing", "sealing", "done"));
+  }
+
+  private String injectAlone(FaultKind kind) {
     Node node = victim(kind);
     List<Node> struck = kind.strikesAMinority() ? minorityFrom(node) : List.of(node);
     long millis = random.nextLong(500, 7000);
@@ -86,7 +104,7 @@ final class Injector {
         return new Doubling(api).run();
       }
       case KILL_WHILE_GROWING, PAUSE_WHILE_GROWING -> {
-        String stage = anyOf(List.of("founding", "copying", "sealing", "sealing", "done"));
+        String stage = anyStage();
         Runnable fault =
             kind == FaultKind.KILL_WHILE_GROWING
                 ? () -> restart(node, node::kill, millis)
@@ -128,9 +146,16 @@ final class Injector {
         return cutLink(random.nextBoolean() ? metadataLeader() : node, millis);
       }
       case WORKER_LINK_PARTITION -> {
+<<<<<<< HEAD
         // A pool's worker has only one link, which ISOLATE_WORKER cuts.
         List<Node> own = cluster.workers().stream().filter(it -> !it.isOfPool()).toList();
         return cutLink(node.isOfPool() ? anyOf(own) : node, millis);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+        return cutLink(node, millis);
+=======
+        List<Node> own = cluster.workers().stream().filter(it -> !it.isOfPool()).toList();
+        return cutLink(node.isOfPool() ? anyOf(own) : node, millis);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       }
       case POWER_CUT -> {
         cutPower();
@@ -320,7 +345,7 @@ final class Injector {
       api.insist("PUT", path, NullNode.instance);
       cluster.recall(spare.get());
     } else {
-      cluster.up("--coordinators=" + (cluster.setup().replicas() + 1));
+      cluster.up("--coordinators=" + (cluster.setup().coordinators() + 1));
     }
     awaitMoves(true);
     return spareId + " added";

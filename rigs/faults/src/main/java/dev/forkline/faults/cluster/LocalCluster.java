@@ -44,7 +44,7 @@ public final class LocalCluster implements AutoCloseable {
     up(
         Stream.concat(
                 Stream.of(
-                    "--coordinators=" + setup.replicas(),
+                    "--coordinators=" + setup.coordinators(),
                     "--replicas=" + setup.replicas(),
                     "--workers=" + workers,
                     "--port=" + port),
@@ -53,7 +53,7 @@ public final class LocalCluster implements AutoCloseable {
                     Stream.of(options)))
             .toArray(String[]::new));
     boolean disks = setup.needs().contains(FaultKind.Need.DISKS);
-    if (disks || setup.tls() || !setup.history().isZero()) {
+    if (disks || startsItsOwn() || !setup.history().isZero()) {
       killAll();
       if (!setup.history().isZero()) {
         coordinators()
@@ -138,9 +138,14 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Starts a cluster that is down. {@code up} cannot, with TLS. */
+  /** {@code up} cannot with TLS. And a growth would be over before its nodes could be cut off. */
+  private boolean startsItsOwn() {
+    return setup.tls() || (setup.growing() && setup.needs().contains(FaultKind.Need.PARTITIONS));
+  }
+
+  /** Starts a cluster that is down. */
   void startAll() {
-    if (setup.tls()) {
+    if (startsItsOwn()) {
       members().forEach(Node::start);
     } else {
       up();

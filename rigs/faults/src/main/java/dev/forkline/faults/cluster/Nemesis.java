@@ -161,7 +161,9 @@ public final class Nemesis {
       if (node.isRunning()) {
         recorder.probe(Rule.NODES_STAY_UP, true, node.id());
       } else {
-        report(Rule.NODES_STAY_UP, node.id() + " exited by itself after " + fault);
+        report(
+            Rule.NODES_STAY_UP,
+            node.id() + " exited by itself, with status " + node.exitStatus() + ", after " + fault);
         node.start();
       }
     }

@@ -27,8 +27,13 @@ final class Node {
   private final OptionalLong group;
   private volatile Optional<ProcessHandle> process = Optional.empty();
   private volatile boolean inGroup;
+<<<<<<< HEAD
   private volatile long logBytesAtStart;
   private volatile long dialledAfterBytes = -1;
+||||||| 60528240 (Set the unreleased features and speed work aside)
+=======
+  private volatile Optional<Process> child = Optional.empty();
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
   /** {@code group} is a Unix group to start it in, by which a firewall can tell its packets. */
   Node(JsonNode description, Path logs, OptionalLong group) {
@@ -104,6 +109,7 @@ final class Node {
   void adopt(long pid) {
     if (!isRunning()) {
       process = ProcessHandle.of(pid);
+      child = Optional.empty();
       inGroup = false;
     }
   }
@@ -116,13 +122,13 @@ final class Node {
     var builder = new ProcessBuilder(command);
     builder.environment().putAll(clock.environment());
     try {
-      process =
+      child =
           Optional.of(
               builder
                   .redirectErrorStream(true)
                   .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
-                  .start()
-                  .toHandle());
+                  .start());
+      process = child.map(Process::toHandle);
       inGroup = group.isPresent();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -173,6 +179,11 @@ final class Node {
     return !status.isEmpty() && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
   }
 
+  /** Of a node that has exited. 137 tells a kill from outside the run from a failure of its own. */
+  String exitStatus() {
+    return child.map(it -> "" + it.onExit().join().exitValue()).orElse("unknown");
+  }
+
   private void awaitExit(String signal) {
     if (!Clock.await(EXIT_LIMIT, () -> !isRunning())) {
       throw new IllegalStateException(id() + " outlived " + signal + ".");
@@ -198,5 +209,10 @@ final class Node {
     } catch (IOException gone) {
       return "";
     }
+  }
+
+  /** Such a worker has one link, to the API's port of any coordinator. */
+  boolean isOfPool() {
+    return id().startsWith("p");
   }
 }

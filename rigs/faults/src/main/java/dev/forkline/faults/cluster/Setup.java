@@ -7,20 +7,25 @@ import java.util.Set;
  * How a run's cluster is built.
  *
  * @param shards at the founding, or 0 for the default
- * @param replicas of each shard, and so how many coordinators found it
+ * @param coordinators at the founding
+ * @param replicas of each shard
  * @param pool whether the main namespace's tools are called by the workers of a pool
+ * @param growing whether faults of replicas strike in the middle of growths
  * @param history for how long ended workflows are kept, or zero for the default
  * @param needs what the run's faults need of the machine
  */
 public record Setup(
     int shards,
+    int coordinators,
     int replicas,
     boolean tls,
     boolean pool,
+    boolean growing,
     Duration history,
     Set<FaultKind.Need> needs) {
   /** What {@code forkline up} gives by itself. */
-  public static final Setup PLAIN = new Setup(0, 3, false, false, Duration.ZERO, Set.of());
+  public static final Setup PLAIN =
+      new Setup(0, 3, 3, false, false, false, Duration.ZERO, Set.of());
 
   /** How many replicas may fail at once. */
   int minority() {

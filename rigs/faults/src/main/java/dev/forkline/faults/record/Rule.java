@@ -38,6 +38,9 @@ public enum Rule {
   SHARED_KEY_EXPIRES("2", "A shared key does not outlast its window"),
   SHARED_KEY_LASTS("2", "A key with a long window still holds after all the faults"),
   CANCEL_STOPS_WRITES("2", "No write is released after a cancel is answered"),
+  WRITES_ARE_UNDONE(
+      "2", "A failure, or a cancel with undo, undoes just the applied writes, last first"),
+  LOCK_IS_KEPT("2", "A lock has one holder, passes in order, and skips for no ended one"),
   HOLD_STOPS_WRITES("2", "No write is released while its tool is held"),
   NOTICE_IS_REAL("2", "A notice names a real failure, and has one key"),
   DOUBT_NOTICE_IS_REAL("2", "A doubt's notice names a write whose turn had come, once a doubt"),
@@ -71,6 +74,10 @@ public enum Rule {
   KNOWN_ANSWERS("-", "Only documented statuses, and Retry-After with 429 and 503"),
   ALL_ARE_READ("-", "After the faults, every workflow can be read"),
   NODES_STAY_UP("-", "No node exits unless it is told to"),
+  SIGNAL_COUNTS_ONCE("-", "Of two signals one is taken, and is its step's output"),
+  ARRIVED_WRITE_SETTLES("-", "A write with a check completes if it has arrived, and arrives once"),
+  END_IS_TOLD_ONCE("-", "on_end is sent once, with the status"),
+  BLOCKS_RUN_AS_WRITTEN("-", "Only the rounds that run have entries and writes, each once"),
   NO_BUG_IN_LOGS("-", "No node logs that it met a bug"),
   NO_STALL("-", "While a majority is well, no shard stands still for over 5 s"),
   NODES_RECOVER("-", "After each fault, the cluster becomes ready by itself");

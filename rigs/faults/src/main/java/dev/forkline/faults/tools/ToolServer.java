@@ -6,8 +6,10 @@ import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.Metered;
 import dev.forkline.faults.record.Recorder;
 import dev.forkline.faults.record.Rule;
+import dev.forkline.faults.workload.Callback;
 import dev.forkline.faults.workload.Draws;
 import dev.forkline.faults.workload.Flood;
+import dev.forkline.faults.workload.Inquiry;
 import dev.forkline.faults.workload.Neighbour;
 import dev.forkline.faults.workload.Pledge;
 import dev.forkline.faults.workload.Tool;
@@ -29,6 +31,8 @@ public final class ToolServer implements AutoCloseable {
 
   private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
   private final Map<Tool, Integer> open = new EnumMap<>(Tool.class);
+  private final CallbackTools callbacks = new CallbackTools();
+  private final InquiryTools inquiries = new InquiryTools();
   private final Behaviour behaviour;
   private final SearchJobs jobs;
   private final Recorder recorder;
@@ -59,6 +63,14 @@ public final class ToolServer implements AutoCloseable {
     return url;
   }
 
+  public InquiryTools inquiries() {
+    return inquiries;
+  }
+
+  public CallbackTools callbacks() {
+    return callbacks;
+  }
+
   private void serve(HttpServerRequest request, String body) {
     if (BulkReplies.PATH.equals(request.path())) {
       request.response().putHeader("Content-Type", "application/json").end(BulkReplies.to(body));
@@ -79,6 +91,15 @@ public final class ToolServer implements AutoCloseable {
     String step = Objects.requireNonNull(request.getHeader("Forkline-Step"));
     String key = Objects.requireNonNullElse(request.getHeader("Idempotency-Key"), "");
     boolean speculative = request.getHeader("Forkline-Speculative") != null;
+    if (path.startsWith(Callback.NAME)) {
+      send(request, callbacks.to(path, workflow, key, body));
+      return;
+    }
+    if (path.startsWith(Inquiry.NAME)) {
+      Reply reply = inquiries.to(path, workflow, key, body);
+      vertx.setTimer(reply.delayMillis(), _ -> send(request, reply));
+      return;
+    }
     if (path.equals(Pledge.NAME)) {
       send(request, new Reply(200, Pledge.reply(workflow), 0, false));
       return;

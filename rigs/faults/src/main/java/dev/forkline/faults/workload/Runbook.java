@@ -51,6 +51,12 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
   /** Has writes that go side by side, which a cluster refuses until it is upgraded. */
   public static final Runbook DECLARE = declare();
 
+  /** Undoes its writes, and waits for its group's lock. It needs the upgrade too. */
+  public static final Runbook RENEW = renew("renew");
+
+  /** The same, but it is skipped if that lock is held. */
+  public static final Runbook REFRESH = renew("refresh");
+
   /** Most workflows run one of these. */
   static final List<Runbook> COMMON =
       List.of(triage(), mitigate(), escalate(), rollout(), survey());
@@ -64,10 +70,14 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
   }
 
   public static Runbook named(String name) {
-    return Stream.concat(ALL.stream(), Stream.of(DECLARE))
+    return Stream.concat(ALL.stream(), Stream.of(DECLARE, RENEW, REFRESH))
         .filter(runbook -> runbook.name.equals(name))
         .findFirst()
         .orElseThrow();
+  }
+
+  public boolean locks() {
+    return equals(RENEW) || equals(REFRESH);
   }
 
   public boolean isRevised() {
@@ -94,6 +104,12 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
     document.set("on_failure", notice("step"));
     if (tellsDoubts) {
       document.set("on_doubt", notice("doubted"));
+    }
+    if (locks()) {
+      document
+          .putObject("lock")
+          .put("key", "${{ input.group }}")
+          .put("if_busy", equals(RENEW) ? "wait" : "skip");
     }
     if (!deadline.isZero()) {
       document.put("deadline", deadline.toMillis() + "ms");
@@ -153,6 +169,19 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
             call("mail", Tool.ANNOUNCE, "errors", ToolStep.Trait.TOGETHER),
             call("teams", Tool.ANNOUNCE, "errors", FOR_EACH),
             call("after", LEDGER, "errors")));
+  }
+
+  private static Runbook renew(String name) {
+    return new Runbook(
+        name,
+        List.of(
+            call("errors", LOOKUP, ""),
+            call("drain", RESTART, "errors", ToolStep.Trait.TOGETHER, ToolStep.Trait.UNDOABLE),
+            call("report", TICKET, "errors", ToolStep.Trait.TOGETHER, ToolStep.Trait.UNDOABLE),
+            call("teams", Tool.ANNOUNCE, "errors", FOR_EACH, ToolStep.Trait.UNDOABLE),
+            call("after", LEDGER, "errors")),
+        Duration.ofSeconds(5),
+        true);
   }
 
   private static Runbook foresee() {

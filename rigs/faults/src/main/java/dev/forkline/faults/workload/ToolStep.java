@@ -26,6 +26,8 @@ public record ToolStep(String id, Tool tool, String source, Set<Trait> traits, D
     FOR_EACH,
     /** Goes side by side with its neighbours that say the same. */
     TOGETHER,
+    /** Its own tool takes it back, given its receipt. */
+    UNDOABLE,
     POLLS,
     /** Goes on after a failure or a doubt. */
     CARRIES_ON,
@@ -59,6 +61,7 @@ public record ToolStep(String id, Tool tool, String source, Set<Trait> traits, D
         case FOR_EACH -> document.put("for_each", "steps." + source + ".items");
         case POLLS -> document.put("until", "output.ready").put("every", "50ms").put("for", "10m");
         case CARRIES_ON -> document.put(tool.writes() ? "on_doubt" : "on_error", "continue");
+        case UNDOABLE -> document.set("undo", undo());
         case OPTIONAL_SOURCE, TOGETHER -> {}
       }
     }
@@ -70,6 +73,13 @@ public record ToolStep(String id, Tool tool, String source, Set<Trait> traits, D
       document.put("idempotency_window", window.toMillis() + "ms");
     }
     return document;
+  }
+
+  private ObjectNode undo() {
+    var args = Json.object().put("receipt", "${{ output.receipt }}");
+    return Json.object()
+        .put("tool", tool.id())
+        .set("args", has(Trait.FOR_EACH) ? args.put("item", "${{ item }}") : args);
   }
 
   /** Only workflows of one group may share a call, since no group spans two cohorts. */

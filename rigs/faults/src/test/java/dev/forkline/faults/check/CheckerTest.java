@@ -190,6 +190,20 @@ class CheckerTest {
               record
                   .entries("culprit")
                   .forEach(entry -> entry.withObjectProperty("args").put("of", "other"));
+      case WRITES_ARE_UNDONE ->
+          () -> {
+            record.include("lock-record");
+            record.states().forEach(state -> state.remove("undone"));
+          };
+      case LOCK_IS_KEPT ->
+          () -> {
+            record.include("lock-record");
+            record
+                .calls("errors")
+                .forEach(
+                    call ->
+                        call.put("arrived", WorkflowIds.number(call.path("workflow").asText())));
+          };
       case PREPARED_IS_SHOWN ->
           () -> record.calls("errors").forEach(call -> shift(call, "arrived", -5));
       case PREPARATION_ONLY_READS ->
@@ -342,6 +356,10 @@ class CheckerTest {
           () -> record.answers(Ask.GET).limit(1).forEach(answer -> answer.put("status", 503));
       case NO_GUESS_IN_LOGS,
           NO_BUG_IN_LOGS,
+          SIGNAL_COUNTS_ONCE,
+          ARRIVED_WRITE_SETTLES,
+          END_IS_TOLD_ONCE,
+          BLOCKS_RUN_AS_WRITTEN,
           ID_STAYS_TAKEN,
           SHARED_KEY_LASTS,
           NOTHING_LEFT,

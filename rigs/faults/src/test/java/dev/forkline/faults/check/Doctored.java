@@ -23,6 +23,10 @@ final class Doctored {
   }
 
   Doctored(String record) {
+    include(record);
+  }
+
+  void include(String record) {
     for (Entry entry : Recorder.read(Path.of("src/test/resources", record + ".jsonl.gz"))) {
       lines.add((ObjectNode) Json.parse(MAPPER.valueToTree(entry).toString()));
     }

@@ -1,6 +1,7 @@
 package dev.forkline.sim.cluster;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.forkline.core.protocol.Particulars;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
@@ -13,6 +14,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.world.Dice;
 import dev.forkline.sim.world.World;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Submits workflows, and then reads, watches, cancels and resumes them. */
@@ -59,7 +61,10 @@ public final class Clients {
             dice.chance(0.05),
             People.NAME,
             null)
-        .withPriority(dice.oneOf(Priority.values()));
+        .withPriority(dice.oneOf(Priority.values()))
+        .with(
+            new Particulars(
+                number % 2 == 0 ? Map.of("ticket", "T-" + number) : Map.of(), false, null, false));
   }
 
   static Json input(String service) {
@@ -76,6 +81,7 @@ public final class Clients {
       busy++;
       world.after(30_000, () -> busy--);
     }
+    new Signallers(cluster).follow(submit);
     insist(submit, _ -> follow(key, 0));
   }
 
@@ -101,6 +107,12 @@ public final class Clients {
       var cancel = new Request.Cancel(key, People.NAME);
       world.after(dice.millis(20, 10_000), () -> insist(cancel, _ -> {}));
     }
+    boolean undoes =
+        cluster.setting.scripts().stream().anyMatch(it -> !it.safeguards().undos().isEmpty());
+    while (undoes && dice.chance(0.25)) {
+      var cancel = new Request.Cancel(key, People.NAME, true);
+      world.after(dice.millis(200, 15_000), () -> insist(cancel, _ -> {}));
+    }
     watch(key, Status.RUNNING, 0, resumes);
   }
 
@@ -118,7 +130,8 @@ public final class Clients {
             insist(
                 new Request.Resume(key, People.NAME),
                 resumed -> {
-                  if (resumed instanceof Reply.Refused && mayHideAWrite(progress)) {
+                  if (resumed instanceof Reply.Refused
+                      && (mayHideAWrite(progress) || !progress.undone().isEmpty())) {
                     busy--;
                   } else {
                     follow(((Reply.Found) resumed).submission().key(), resumes + 1);

@@ -7,9 +7,12 @@ import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
+import dev.forkline.core.state.Glimpse;
+import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.ToolEffect;
@@ -55,10 +58,28 @@ record HostilePlanner(Dice dice) implements Planner {
     for (Step step : steps.subList(outlook.turn(), steps.size())) {
       if (mayAsk(outlook, step) && step.evaluate(scope) instanceof Demand.Calls calls) {
         calls.items().forEach(item -> wants.add(want(outlook, step, item.args())));
+        calls.items().forEach(item -> wants.addAll(glimpse(outlook, step, item.args())));
       }
       scope = scope.with(step.index(), invent(step));
     }
     return wants;
+  }
+
+  /**
+   * Whatever it could gain, and even of a shared tool. Each script's hint has its step's arguments.
+   */
+  private static List<Want> glimpse(Outlook outlook, Step step, Json args) {
+    Step caller = step.hint() != null && args.hashCode() % 2 == 0 ? step.hint() : step;
+    boolean allowed =
+        outlook.submission().mode() == Mode.SPECULATIVE
+            && Ordering.mayStartEarly(outlook::tool, caller)
+            && outlook.runbook().steps().subList(outlook.turn(), step.index()).stream()
+                .allMatch(Ordering::letsScoutsPass);
+    Version version =
+        outlook.version(caller, args).as(caller.isHint() ? Glimpse.HINT : Glimpse.SCOUT);
+    return allowed && outlook.submission().nonce().hashCode() % 2 == 0
+        ? List.of(new Want(version, false, new CallGate.Bid(0, 1000, false)))
+        : List.of();
   }
 
   /** To ask for anything else is a planner's bug, at which the leader stops the node. */

@@ -10,6 +10,8 @@ import dev.forkline.core.room.BulkPace;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.ShardSet;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.sim.world.Dice;
 import dev.forkline.sim.world.Fault;
@@ -18,10 +20,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one coordinator believes about the workers. Heartbeats are implied, not sent. */
 final class Links implements Workers {
+  private static final long SUMMON_EVERY_MILLIS = 200;
+
   private final Cluster cluster;
   private final Coordinator node;
   private final Dice dice;
@@ -31,6 +36,8 @@ final class Links implements Workers {
   private boolean paymentDue;
   private final List<WorkerId> up = new ArrayList<>();
   private final List<WorkerId> takingCalls = new ArrayList<>();
+  private final List<WorkerId> picked = new ArrayList<>();
+  private boolean recruiting;
   private final Map<WorkerId, Long> readings = new HashMap<>();
 
   Links(Cluster cluster, Coordinator node) {
@@ -91,12 +98,70 @@ final class Links implements Workers {
         }
       }
     }
+    choose();
     before.stream().filter(worker -> !up.contains(worker)).forEach(node::lost);
     up.stream().filter(worker -> !before.contains(worker)).forEach(node::joined);
   }
 
+  /** It makes do with one visitor, so that few workers are enough for a leader to lack some. */
+  private void choose() {
+    picked.clear();
+    takingCalls.stream().filter(id -> cluster.worker(id).isAtHomeWith(node)).forEach(picked::add);
+    if (picked.stream().noneMatch(own::has)) {
+      takingCalls.stream().filter(own::has).limit(1).forEach(picked::add);
+    }
+    if (cluster.setting.hasSubsets() && !recruiting && picked.stream().noneMatch(own::has)) {
+      recruiting = true;
+      node.after(
+          SUMMON_EVERY_MILLIS,
+          () -> {
+            recruiting = false;
+            sendFor(dice.among(cluster.workers));
+            choose();
+          });
+    }
+  }
+
+  boolean picks(WorkerId worker) {
+    return picked.contains(worker);
+  }
+
+  /** Whether there is a link. If not, the worker is asked to make one. */
+  boolean reachOrSendFor(Worker worker) {
+    if (!worker.isLinkedTo(node)) {
+      node.after(SUMMON_EVERY_MILLIS, () -> sendFor(worker));
+    }
+    return worker.isLinkedTo(node);
+  }
+
+  private boolean sendFor(Worker worker) {
+    return worker.travels != null && worker.travels.summonTo(node);
+  }
+
+  @Override
+  public BooleanSupplier summon(int shard, int shards, List<WorkerId> named) {
+    var coming = new ArrayList<WorkerId>();
+    for (Worker worker : cluster.workers) {
+      Travels travels = worker.travels;
+      if (travels == null) {
+        continue;
+      }
+      if (picks(worker.id) && hears(worker)) {
+        travels.follow(
+            node, new Downlink.Directions(true, new ShardSet(shards, List.of(shard)), List.of()));
+      }
+      if ((named.contains(worker.id) || travels.ties(node).shards().meets(shard, shards))
+          && sendFor(worker)) {
+        coming.add(worker.id);
+      }
+    }
+    long giveUpAt = cluster.world.now() + Uplink.SILENCE_MILLIS;
+    return () -> up.containsAll(coming) || cluster.world.now() >= giveUpAt;
+  }
+
   private boolean hears(Worker worker) {
-    return !worker.isDead()
+    return worker.isLinkedTo(node)
+        && !worker.isDead()
         && !worker.isPaused()
         && cluster.world.now() >= Math.max(worker.muteUntil, node.deafUntil);
   }
@@ -153,7 +218,7 @@ final class Links implements Workers {
 
     @Override
     public @Nullable WorkerId pick() {
-      List<WorkerId> takers = takingCalls.stream().filter(this::has).toList();
+      List<WorkerId> takers = picked.stream().filter(this::has).toList();
       return takers.isEmpty() ? null : dice.among(takers);
     }
 
@@ -164,7 +229,7 @@ final class Links implements Workers {
 
     @Override
     public boolean takesCalls(WorkerId worker) {
-      return has(worker) && takingCalls.contains(worker);
+      return has(worker) && reachOrSendFor(cluster.worker(worker)) && takingCalls.contains(worker);
     }
 
     @Override

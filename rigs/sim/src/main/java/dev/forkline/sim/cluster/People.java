@@ -55,7 +55,9 @@ final class People {
   }
 
   private static boolean needsPerson(Phase phase) {
-    return phase instanceof Phase.Approving || phase instanceof Phase.Doubting;
+    return phase instanceof Phase.Approving
+        || phase instanceof Phase.Listening
+        || phase instanceof Phase.Doubting;
   }
 
   /** Comes back to a subject for as long as {@code look} finds something to do. */
@@ -77,6 +79,8 @@ final class People {
     Phase phase = progress.phase();
     if (phase instanceof Phase.Approving approving) {
       desk.ask(new Request.Decide(key, approving.step(), dice.chance(0.85), "", NAME), _ -> {});
+    } else if (phase instanceof Phase.Listening listening) {
+      new Signallers(cluster).send(key, listening.step());
     } else if (phase instanceof Phase.Doubting) {
       ShownDoubt shown = dice.among(progress.doubts());
       resolve(key, shown.step(), shown.index(), shown.doubt().attempt(), shown.ofWrite());

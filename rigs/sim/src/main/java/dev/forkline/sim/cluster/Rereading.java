@@ -50,7 +50,7 @@ final class Rereading {
                 .filter(it -> it.order().id().workflow().equals(key) && !it.state().detached())
                 .map(it -> it.order().id().step()),
             progress.items().stream().filter(item -> item.args() != null).map(StepRecord::id))
-        .filter(_ -> progress.owedNotice() == null)
+        .filter(_ -> progress.owedNotice() == null && progress.undoing() == null)
         .findFirst();
   }
 
@@ -60,7 +60,7 @@ final class Rereading {
     var step =
         (ObjectNode)
             runbook.findParents("id").stream()
-                .filter(it -> it.path("id").asText().equals(id))
+                .filter(it -> it.path("id").asText().equals(id.substring(id.lastIndexOf('.') + 1)))
                 .findFirst()
                 .orElseThrow();
     // Items that were shared have no arguments of their own, by which a shift could be seen.
@@ -92,7 +92,9 @@ final class Rereading {
         old.priority(),
         old.preparedAt(),
         old.origin(),
-        old.rules());
+        old.rules(),
+        old.labels(),
+        old.version());
   }
 
   /** The store as the leader sees it. It gives the other readings until {@link #loaded}. */

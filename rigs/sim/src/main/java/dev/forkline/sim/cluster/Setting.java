@@ -29,6 +29,10 @@ public record Setting(
 
   private static final int SCRIPTS_PER_BLOCK = 4;
   private static final int SEEDS_PER_POOLED_ONE = 7;
+  private static final int SEEDS_PER_LARGE_ONE = 11;
+
+  /** With more coordinators, each has only some of the workers. */
+  private static final int MOST_WITH_ALL_LINKS = 5;
 
   public static Setting draw(long seed, World world) {
     Dice dice = world.dice();
@@ -43,10 +47,11 @@ public record Setting(
     for (int count = fan ? 0 : dice.oneOf(1, 1, 2); scripts.size() < count; ) {
       scripts.add(Playwright.script(first + (offset + scripts.size()) % SCRIPTS_PER_BLOCK));
     }
+    int more = seed % SEEDS_PER_LARGE_ONE == 5 ? MOST_WITH_ALL_LINKS : 0;
     return new Setting(
+        more + dice.between(1, 3),
         dice.between(1, 3),
-        dice.between(1, 3),
-        fan ? 12 : dice.between(1, 3),
+        fan ? 12 : more / 2 + dice.between(1, 3),
         fan ? List.of(Playwright.fan()) : scripts,
         dice.chance(0.25) ? List.of("north", "south") : List.of("north"),
         fan ? 4 : dice.between(2, 12),
@@ -57,6 +62,10 @@ public record Setting(
         !fan && dice.chance(0.4),
         !fan && seed % SEEDS_PER_POOLED_ONE == 0,
         dice.chance(0.03));
+  }
+
+  boolean hasSubsets() {
+    return coordinators > MOST_WITH_ALL_LINKS;
   }
 
   /** What is declared for the server that every tool but the pager is on, or 0. */

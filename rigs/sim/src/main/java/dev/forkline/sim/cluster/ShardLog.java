@@ -8,6 +8,7 @@ import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.Write;
@@ -113,7 +114,23 @@ final class ShardLog {
 
   /** The batch as the oracle takes it: with each write's order, and no stand-in. */
   private Batch whole(Batch batch) {
-    return new Batch(batch.facts().stream().map(this::whole).toList());
+    return new Batch(batch.facts().stream().map(this::whole).map(this::withSignals).toList());
+  }
+
+  private Fact withSignals(Fact fact) {
+    if (!(fact instanceof Fact.Advanced(var key, var runbook, long startedAt, var progress))) {
+      return fact;
+    }
+    Progress before = committed.progress(key);
+    return new Fact.Advanced(
+        key,
+        runbook,
+        startedAt,
+        progress.withSignalBodies(
+            it ->
+                it.body() == null || it.body().standIn() == null
+                    ? it.body()
+                    : requireNonNull(requireNonNull(before).signalFor(it.step())).body()));
   }
 
   private Fact whole(Fact fact) {
@@ -211,7 +228,8 @@ final class ShardLog {
     if (!(committed.remit() instanceof Remit.Serving || committed.remit() instanceof Remit.Spare)) {
       return this + " is still " + committed.remit();
     }
-    return Stream.of(committed.live(), committed.writes(), committed.openKeys())
+    return Stream.of(
+            committed.live(), committed.writes(), committed.openKeys(), committed.lockTickets())
         .filter(left -> !left.isEmpty())
         .map(left -> this + " still stores " + left)
         .findFirst()

@@ -91,6 +91,7 @@ final class Tenure implements StewardPorts {
   void onCommitted() {
     for (Batch batch : log.entriesFrom(applied)) {
       if (serving != null && batch.facts().stream().anyMatch(Fact.RemitChanged.class::isInstance)) {
+        require(!leads(), "a steward ends its own leader before it logs", this);
         resign();
       }
       store.apply(batch);
@@ -116,6 +117,11 @@ final class Tenure implements StewardPorts {
     if (!over) {
       task.run();
     }
+  }
+
+  @Override
+  public boolean isPressed() {
+    return now() % 3 == 0;
   }
 
   @Override

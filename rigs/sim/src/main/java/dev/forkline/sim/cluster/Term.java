@@ -197,7 +197,9 @@ final class Term {
       case Effect.Send(var worker, var order) -> send(cluster.worker(worker), order);
       case Effect.Advise(var id, var advice) -> {
         Worker worker = cluster.worker(id);
-        cluster.network.send(node, worker, () -> worker.secretWrites.heed(advice));
+        if (worker.isLinkedTo(node)) {
+          cluster.network.send(node, worker, () -> worker.secretWrites.heed(advice));
+        }
       }
       case Effect.Tell(int shard, var message) ->
           cluster.toLeader(node, shard, term -> term.handle(new Event.Told(message)));
@@ -228,11 +230,19 @@ final class Term {
       cluster.oracle.dispatched(release.call(), worker.id);
       world.reachedIf(!tenure.leads(), Race.DEPOSED_LEADER_RELEASES);
     } else if (order instanceof ToWorker.Read(var call, var version, _)) {
+<<<<<<< HEAD
       cluster.oracle.ordered(call, version.after(), version.round());
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      cluster.oracle.ordered(call, version.after());
+=======
+      cluster.oracle.ordered(call, version);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     } else if (order instanceof ToWorker.Forget(var calls)) {
       cancelled.addAll(calls);
     }
-    cluster.network.send(node, worker, () -> worker.obey(node.name, order));
+    if (node.links.reachOrSendFor(worker)) {
+      cluster.network.send(node, worker, () -> worker.obey(node.name, order));
+    }
     cluster.liars.overhear(this, worker.id, order);
   }
 

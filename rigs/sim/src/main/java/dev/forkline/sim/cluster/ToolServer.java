@@ -134,6 +134,9 @@ final class ToolServer {
 
   /** Mostly a function of the arguments and the world's state, so that it can be learned. */
   private Json perform(Exchange exchange) {
+    if (exchange.tool().name().equals(Toolbox.FIND)) {
+      return oracle.effectsSoughtBy(exchange);
+    }
     String namespace = exchange.call().workflow().namespace();
     int state = changes.getOrDefault(namespace + exchange.tool().name(), 0);
     int usual = exchange.call().args().hashCode() / 31 + state;

@@ -33,6 +33,10 @@ final class Worker extends Host {
 
   final WorkerId id;
   final SecretWrites secretWrites;
+
+  /** Null if it has a link to every coordinator. */
+  final @Nullable Travels travels;
+
   private final Cluster cluster;
   private final int smallBytes;
   private final WorkerState state;
@@ -55,6 +59,18 @@ final class Worker extends Host {
     // A reply has some 50 bytes, so about half of them are then large.
     smallBytes = world.mix().has(Fault.SHORT_OF_ROOM) ? 42 : ByteBudget.SMALL_BYTES;
     state = new WorkerState(smallBytes);
+    travels =
+        cluster.setting.hasSubsets() && id.pool() == null
+            ? new Travels(cluster, this, state)
+            : null;
+  }
+
+  boolean isLinkedTo(Coordinator node) {
+    return travels == null || travels.reach(node);
+  }
+
+  boolean isAtHomeWith(Coordinator node) {
+    return travels == null || travels.ties(node).home();
   }
 
   long clock() {
@@ -160,6 +176,12 @@ final class Worker extends Host {
   }
 
   void send(Coordinator node, FromWorker said) {
+    if (!isLinkedTo(node)) {
+      return;
+    }
+    world.reachedIf(
+        said instanceof FromWorker.Holding it && !it.reads().isEmpty() && !isAtHomeWith(node),
+        Race.VISITOR_HANDS_OVER);
     FromWorker report = cluster.liars.embellish(id, said);
     world.reachedIf(report instanceof FromWorker.ReadsDelayed, Race.READ_WAITS_AT_WORKER);
     cluster.network.send(

@@ -42,7 +42,8 @@ final class LabAudit {
             parse(step.output()),
             step.error(),
             step.sharedFrom(),
-            step.timing().isShared());
+            step.timing().isShared(),
+            step.settledBy());
     entries.computeIfAbsent(workflow, _ -> new ArrayList<>()).add(entry);
   }
 
@@ -60,7 +61,8 @@ final class LabAudit {
             requireNonNull(entries.remove(arrival.id())),
             parse(output),
             pinnedAt,
-            workflow.preparedAt() == null ? null : pinnedAt);
+            workflow.preparedAt() == null ? null : pinnedAt,
+            null);
     var verdict = auditor.audit(arrival, arrivedAt * 1_000, state, calls);
     if (!verdict.problems().isEmpty()) {
       throw new IllegalStateException(arrival.id() + ", " + verdict.problems().getFirst());

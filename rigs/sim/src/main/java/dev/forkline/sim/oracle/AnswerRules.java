@@ -2,6 +2,7 @@ package dev.forkline.sim.oracle;
 
 import static dev.forkline.sim.world.Violation.require;
 
+import dev.forkline.core.protocol.Particulars;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
@@ -9,6 +10,7 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.Violation;
 import dev.forkline.sim.world.World;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,6 +23,9 @@ record AnswerRules(World world, History history) {
     if (!(request instanceof Request.Get)) {
       dossier.requests.add(request);
     }
+    if (request instanceof Request.Submit || request instanceof Request.Inherit) {
+      dossier.askedAt = Math.min(dossier.askedAt, world.now());
+    }
     // Any other client may have been shown all that is committed, so that is the floor.
     int states = dossier.course == null ? 0 : dossier.course.states.size();
     world.reachedIf(states > 0 && request instanceof Request.Submit, Race.SUBMISSION_REPEATED);
@@ -28,19 +33,26 @@ record AnswerRules(World world, History history) {
       switch (reply) {
         case Reply.Found found -> checkFound(request, found, states);
         case Reply.Refused(Reply.Cause cause, _) -> checkRefusal(request, cause, states);
+        case Reply.Signalled _ ->
+            new SignalRules(world, history).checkTaken((Request.Signal) request);
         case Reply.Expired _ -> throw new Violation("rule 7: history is kept", request.key());
         case Reply.Elsewhere _,
             Reply.Heard _,
             Reply.Prepared _,
             Reply.Looked _,
-            Reply.Usable _ -> {}
+            Reply.Usable _,
+            Reply.Lineup _ -> {}
       }
     };
   }
 
   private void checkFound(Request request, Reply.Found found, int statesWhenAsked) {
     Course course = history.course(request.key());
-    int state = course.states.lastIndexOf(found.progress());
+    int state =
+        course.states.stream()
+            .map(it -> it.withSignals(null))
+            .toList()
+            .lastIndexOf(found.progress());
     require(state >= 0, "rule 6: an answer holds only what is committed", course);
     require(state + 1 >= statesWhenAsked, "rule 6: an answer never goes back", course);
     int to = found.progress().committed();
@@ -57,7 +69,11 @@ record AnswerRules(World world, History history) {
     if (request instanceof Request.Submit submit) {
       require(isSame(submit, course), "a taken id refuses a different request", course);
     }
-    if (request instanceof Request.Cancel) {
+    new LockRules(world, history).answered(request, course, found.progress());
+    if (request instanceof Request.Cancel cancel) {
+      course.dossier.cancelledPlainly |=
+          (cancel.undo() == null && !found.progress().status().isEnded())
+              || found.progress().wasCancelledPlainly();
       cancelAnswered(course, found.progress().status());
     }
   }
@@ -97,6 +113,8 @@ record AnswerRules(World world, History history) {
   }
 
   private static boolean isSame(Request.Submit submit, Course course) {
-    return submit.input().equals(course.submission.input());
+    Particulars given = submit.particulars();
+    return submit.input().equals(course.submission.input())
+        && Objects.equals(given == null ? null : given.labels(), course.submission.labels());
   }
 }

@@ -34,7 +34,7 @@ final class Course {
   final @Nullable Course parent;
 
   final long startedAt;
-  private final boolean bugsPlanted;
+  final boolean bugsPlanted;
   final List<StepRecord> steps = new ArrayList<>();
   final List<Long> committedAt = new ArrayList<>();
   final List<Progress> states = new ArrayList<>();
@@ -45,7 +45,14 @@ final class Course {
   /** By the tools' own times, the next step's turn cannot have come sooner than this. */
   long earliestTurn;
 
+  /** The soonest that each call which found its pool empty can have failed. */
+  final List<PoolRules.Ending> givenUp = new ArrayList<>();
+
   long endedAt = Long.MAX_VALUE;
+
+  // When a leader heard that it had won its lock, and when that was committed; else 0.
+  long wonAt;
+  long lockedAt;
 
   /** Whether a cancel or a deadline has stopped the step that is being committed. */
   boolean cutShort;

@@ -66,7 +66,11 @@ final class Deed {
     earliestTurn = course.earliestTurn;
     this.key = key;
     this.windowMillis = windowMillis;
-    purpose = new Purpose(course.root().submission.key(), order.id().step(), order.id().item());
+    purpose =
+        new Purpose(
+            (order.id().isNotice() ? course : course.root()).submission.key(),
+            order.id().step(),
+            order.id().item());
   }
 
   /** The attempt's number, from 1; 0 if no intent names it. */
@@ -92,6 +96,7 @@ final class Deed {
     return sent.stream().anyMatch(exchange -> exchange.body != null && !isWrittenOff(exchange));
   }
 
+  /** An undo is no step's write either. */
   boolean isNotice() {
     return ScriptStep.indexOf(order.id().step()) < 0;
   }

@@ -19,6 +19,12 @@ final class Dossier {
   /** Whether a cancel was answered in time to stop the workflow. */
   boolean cancelled;
 
+  boolean cancelledPlainly;
+
+  // When it was first submitted, and first shown as waiting for its lock.
+  long askedAt = Long.MAX_VALUE;
+  long inLineAt = Long.MAX_VALUE;
+
   boolean created;
 
   final List<RefusedOutput> refusedOutputs = new ArrayList<>();

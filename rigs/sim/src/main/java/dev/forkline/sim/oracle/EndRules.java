@@ -4,14 +4,21 @@ import static dev.forkline.sim.world.Violation.require;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Undoing;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.script.Toolbox;
+import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Rule 4: how a workflow may end. */
 record EndRules(World world) {
@@ -20,14 +27,19 @@ record EndRules(World world) {
         course.endedEarly()
             || (course.steps.size() == course.script.steps().size() && !course.hasFailedStep());
     require(
-        !course.dossier.cancelled || end.status() == Status.CANCELLED,
+        !course.dossier.cancelled
+            || end.status() == Status.CANCELLED
+            || (wasFailing(course) && !course.dossier.cancelledPlainly),
         "a workflow that was cancelled in time ends as cancelled",
         course);
     world.reachedIf(
         end.status() == Status.CANCELLED && end.error() != null, Race.CANCELLED_WHILE_PARKED);
     world.reachedIf(end.status() == Status.FAILED && course.endedParked(), Race.LATE_WHILE_PARKED);
     require(
-        !course.isWithinGroup() || course.endedParked() || course.submission.dryRun(),
+        !course.isWithinGroup()
+            || course.states.getLast().awaitsLock()
+            || course.endedParked()
+            || course.submission.dryRun(),
         "rule 4: a group shows all its members or none",
         course);
     boolean right =
@@ -37,7 +49,11 @@ record EndRules(World world) {
           case FAILED ->
               course.hasFailedStep()
                   || (whole && course.output() == null)
-                  || (isLate(course) && (!whole || course.endedParked() || fellShort(course)));
+                  || (isLate(course)
+                      && (!whole
+                          || course.states.getLast().awaitsLock()
+                          || course.endedParked()
+                          || fellShort(course)));
           case CANCELLED -> wasCancelled(course) || (!whole && isDryAtWrite(course));
           case RUNNING, WAITING, IN_DOUBT -> false;
         };
@@ -61,6 +77,42 @@ record EndRules(World world) {
         && (last.result() != StepRecord.Result.COMPLETED || last.error() != null);
   }
 
+  /** Once the batch of its end has been taken in. */
+  void checkNotice(Course course, Batch batch) {
+    // After a restore, a cancel drops a notice that the old cluster may have sent.
+    boolean dropped = world.mix().has(Fault.RESTORE) && wasCancelled(course);
+    String status = course.states.getLast().status().name();
+    require(
+        !course.script.tellsOfEnd()
+            || course.submission.dryRun()
+            || course.bugsPlanted
+            || dropped
+            || foundNoWorker(course, batch)
+            || course.dossier.writes.stream()
+                .anyMatch(
+                    deed ->
+                        deed.order.args().tree().path("ended").asText().equalsIgnoreCase(status)),
+        "on_end begins with the end, and tells its status",
+        course);
+  }
+
+  /** While the log stalls, a notice can begin, give up and be reported within one batch. */
+  private static boolean foundNoWorker(Course course, Batch batch) {
+    var key = course.submission.key();
+    var notice = new WriteId(key, course.submission.nonce(), WriteId.END_NOTICE, 0);
+    return batch.facts().contains(new Fact.WriteForgotten(notice))
+        && batch.facts().stream()
+            .flatMap(
+                fact ->
+                    fact instanceof Fact.PostscriptsAdded it && it.key().equals(key)
+                        ? it.added().stream()
+                        : Stream.empty())
+            .anyMatch(
+                it ->
+                    it instanceof Postscript.Undelivered lost
+                        && lost.error().contains("has no worker"));
+  }
+
   boolean mayStop(Course course) {
     return wasCancelled(course) || isLate(course);
   }
@@ -69,7 +121,13 @@ record EndRules(World world) {
     return course.dossier.wasAsked(request -> request instanceof Request.Cancel);
   }
 
-  private boolean isLate(Course course) {
+  /** Whether a failure had begun its undoing, which a cancel with undo does not change. */
+  private static boolean wasFailing(Course course) {
+    Undoing undoing = course.states.getLast().undoing();
+    return undoing != null && undoing.cause() != null;
+  }
+
+  boolean isLate(Course course) {
     long deadline = course.script.deadlineMillis();
     return deadline > 0 && world.now() >= course.startedAt + deadline;
   }

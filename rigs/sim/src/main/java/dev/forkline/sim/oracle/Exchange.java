@@ -3,6 +3,7 @@ package dev.forkline.sim.oracle;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
@@ -39,6 +40,7 @@ public final class Exchange {
   /** When its worker had the outcome. */
   long endedAt = Long.MAX_VALUE;
 
+  @Nullable Glimpse glimpse;
   boolean hung;
   boolean garbled;
   boolean doomed;

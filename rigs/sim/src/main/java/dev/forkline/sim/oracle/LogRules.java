@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.LockStanding;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
@@ -22,6 +23,7 @@ import dev.forkline.sim.world.World;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Follows the log, and holds each fact against the serial run. */
 final class LogRules {
@@ -53,11 +55,17 @@ final class LogRules {
     }
     for (Fact fact : batch.facts()) {
       switch (fact) {
-        case Fact.Advanced advanced -> advance(history.course(advanced.key()), advanced.progress());
+        case Fact.Advanced advanced ->
+            advance(history.course(advanced.key()), advanced.progress(), skew);
         case Fact.WriteChanged(var write) -> writes.logged(write);
         case Fact.KeyChanged(var key) when key.receipt() != null ->
             requireNonNull(history.deeds.get(key.holder())).recordedAt = world.now();
         default -> {}
+      }
+    }
+    for (Fact fact : batch.facts()) {
+      if (fact instanceof Fact.Advanced last && last.progress().status().isEnded()) {
+        new EndRules(world).checkNotice(history.course(last.key()), batch);
       }
     }
   }
@@ -71,6 +79,12 @@ final class LogRules {
     require(
         parent == null || parent.states.getLast().status() == Status.FAILED,
         "only a failed workflow is resumed",
+        key);
+    require(
+        parent == null
+            || (Objects.equals(parent.submission.labels(), submission.labels())
+                && Objects.equals(parent.submission.version(), submission.version())),
+        "a resume keeps its labels and its version",
         key);
     Script script = requireNonNull(scripts.get(submission.runbook()));
     Program program = requireNonNull(programs.get(submission.program()));
@@ -88,7 +102,7 @@ final class LogRules {
 
   private void commit(Course course, int index, StepRecord record, long term, long skew) {
     require(
-        index == course.steps.size() && record.id().equals(ScriptStep.id(index)),
+        index == course.steps.size() && record.id().equals(course.script.idOf(index)),
         "rule 6: steps commit once and in order",
         course);
     require(
@@ -108,6 +122,13 @@ final class LogRules {
         index == 0 && record.timing().turnAt() == course.submission.startedAt()
             ? course.startedAt
             : record.timing().turnAt() - skew;
+    LockStanding lock = course.lockedAt == 0 ? null : course.states.getLast().lock();
+    if (lock != null
+        && course.earliestTurn <= Math.max(course.wonAt, course.startedAt)
+        && record.timing().turnAt()
+            == Math.max(requireNonNull(lock.wonAt()), course.submission.startedAt())) {
+      turnAt = course.wonAt; // So may the win of its lock.
+    }
     switch (course.serial(index)) {
       case ScriptStep.Serial.Skips() -> expect(course, record, StepRecord.Result.SKIPPED);
       case ScriptStep.Serial.Breaks() -> expect(course, record, StepRecord.Result.FAILED);
@@ -138,6 +159,9 @@ final class LogRules {
       case ScriptStep.End(boolean completed) ->
           expect(
               course, record, completed ? StepRecord.Result.COMPLETED : StepRecord.Result.FAILED);
+      case ScriptStep.Listen(long timeout) ->
+          new SignalRules(world, history)
+              .checkStep(course, record, timeout > 0 && waited >= timeout);
       case ScriptStep.Approval(long timeout) ->
           checkApproval(course, record, timeout > 0 && waited >= timeout);
       case ScriptStep.Use use when Toolbox.READS.contains(use.tool()) ->
@@ -162,14 +186,19 @@ final class LogRules {
         course);
   }
 
-  private void advance(Course course, Progress progress) {
+  private void advance(Course course, Progress progress, long skew) {
     require(!course.isEnded(), "an ended workflow never changes", course);
     require(progress.committed() == course.steps.size(), "rule 6: progress counts commits", course);
+    new SignalRules(world, history).checkKept(course, progress);
     course.states.add(progress);
+    var locks = new LockRules(world, history);
+    locks.advanced(course, progress, skew);
     world.reachedIf(progress.doubts().size() > 1, Race.SEVERAL_DOUBTS);
     if (progress.phase() instanceof Phase.Ended end) {
       course.endedAt = world.now();
-      new EndRules(world).check(course, end);
+      if (!locks.checkSkipped(course, progress)) {
+        new EndRules(world).check(course, end);
+      }
       course.dossier.writes.forEach(writes::checkShown);
       sightings.atEnd(course, end.status());
     }

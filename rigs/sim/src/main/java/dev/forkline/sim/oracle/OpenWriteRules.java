@@ -12,7 +12,6 @@ import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.sim.script.Groups;
-import dev.forkline.sim.script.ScriptStep;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -57,7 +56,7 @@ final class OpenWriteRules {
 
   private void checkAwaited(WriteId write, Write.State state) {
     Course course = history.course(write.workflow());
-    if (!state.detached()) {
+    if (!state.detached() && !UndoRules.isUndo(write)) {
       Progress progress = course.states.getLast();
       require(
           (!course.isEnded() || course.admitsToHiding(write) || course.showsItsItems())
@@ -90,7 +89,7 @@ final class OpenWriteRules {
     for (int step = progress.committed();
         step < course.script.groups().end(progress.committed());
         step++) {
-      String id = ScriptStep.id(step);
+      String id = course.script.idOf(step);
       require(
           course.asks(step).stream().allMatch(ask -> ask.sharedKey() != null)
               || progress.items().stream().anyMatch(item -> item.id().equals(id))

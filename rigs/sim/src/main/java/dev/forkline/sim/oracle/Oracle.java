@@ -7,6 +7,7 @@ import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
@@ -36,6 +37,7 @@ public final class Oracle {
   private final History history = new History();
   private final WriteRules writes;
   private final LogRules log;
+  private final UndoRules undos;
   private final RestoreRules restores;
   private final OpenWriteRules openWrites = new OpenWriteRules(history);
 
@@ -45,6 +47,7 @@ public final class Oracle {
     this.scripts = scripts;
     writes = new WriteRules(world, history);
     restores = new RestoreRules(world);
+    undos = new UndoRules(world, history);
     log = new LogRules(world, history, scripts, writes);
   }
 
@@ -74,6 +77,7 @@ public final class Oracle {
   public void committed(Batch batch, long term, long skew) {
     log.committed(batch, term, skew);
     openWrites.committed(batch);
+    undos.committed(batch);
   }
 
   /** A client sends a request. Returns the check for its answer. */
@@ -127,6 +131,7 @@ public final class Oracle {
     history.lastThrownAt = world.now();
   }
 
+<<<<<<< HEAD
   /** A leader orders a hedge. */
   public void hedged(CallGate.Target read) {
     history.hedges.add(new History.Hedge(read.namespace(), read.step(), read.args(), world.now()));
@@ -141,6 +146,25 @@ public final class Oracle {
   /** A coordinator has work of this namespace that waits for room. */
   public void waitsForRoom(String namespace) {
     history.lackedRoomAt.put(namespace, world.now());
+||||||| 60528240 (Set the unreleased features and speed work aside)
+  /** A leader orders a read, as one that follows the step {@code after}. */
+  public void ordered(ToolCall read, int after) {
+    history.barriers.put(read.id(), after);
+=======
+  /** A leader orders a read, under this name. */
+  public void ordered(ToolCall read, Version version) {
+    history.barriers.put(read.id(), version.after());
+    history.glimpses.compute(read.id(), (_, _) -> version.glimpse());
+    history.orders.putIfAbsent(read.id(), world.now());
+    if (history.hedgesToOrder.remove(version)) {
+      history.hedges.add(read.id());
+    }
+  }
+
+  /** A planner has asked for a second attempt beside an open one, and the gate has room for it. */
+  public void hedgeAdmitted(Version version) {
+    history.hedgesToOrder.add(version);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** A leader has a call for a pool, and finds no worker in it. */
@@ -157,16 +181,23 @@ public final class Oracle {
   public Exchange sent(ToolCall call, WorkerId worker, boolean overdue) {
     var exchange = new Exchange(history.exchanges.size(), call, worker, world.now());
     exchange.overdue = overdue;
+    exchange.glimpse = history.glimpses.get(call.id());
     exchange.arrivedAt = history.arrivals.getOrDefault(call.id(), world.now());
     history.exchanges.add(exchange);
     checkLimit(exchange);
+    new LockRules(world, history).checkSent(exchange, scripts);
     new PaceRules(world, history).checkSent(exchange);
+    if (exchange.tool.name().equals(Toolbox.FIND)) {
+      new SettleRules(world, history).checkSent(exchange);
+      return exchange;
+    }
     new RetryRules(world, history).checkSent(exchange);
     if (call.idempotencyKey() != null) {
       writes.checkSent(exchange);
       openWrites.checkSent(exchange);
     } else {
       new ReadRules(world, history).checkSent(exchange);
+      new GlimpseRules(world, history).checkSent(exchange);
       new PreparationRules(world, history).checkSent(exchange, scripts);
       history.dossier(call.workflow()).reads.add(exchange);
     }
@@ -218,6 +249,11 @@ public final class Oracle {
     }
   }
 
+  /** What a check finds at the tool. */
+  public Json effectsSoughtBy(Exchange check) {
+    return Json.array(new SettleRules(world, history).effectsSoughtBy(check));
+  }
+
   /** What a person would find at the tool: the write's result, if it has one. */
   public @Nullable Json effectOf(WriteId write) {
     return deed(write).sent.stream()
@@ -238,10 +274,20 @@ public final class Oracle {
     deed.resolved = true;
     restores.resolving(deed, word);
     if (word.output() == null) {
+<<<<<<< HEAD
       // After a restore, the count includes an attempt that only the old cluster may have made.
       int logged = Math.min(attempts, deed.intents.size());
       deed.cleared = Math.max(deed.cleared, logged);
       deed.writtenOff = Math.max(deed.writtenOff, word.force() ? logged : 0);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+      deed.cleared = Math.max(deed.cleared, attempts);
+      deed.writtenOff = Math.max(deed.writtenOff, word.force() ? attempts : 0);
+=======
+      // A restore's doubt counts as an attempt, but has no intent.
+      int intents = Math.min(attempts, deed.intents.size());
+      deed.cleared = Math.max(deed.cleared, intents);
+      deed.writtenOff = Math.max(deed.writtenOff, word.force() ? intents : 0);
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     }
   }
 

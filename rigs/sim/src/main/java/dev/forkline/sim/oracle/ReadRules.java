@@ -42,6 +42,7 @@ record ReadRules(World world, History history) {
       }
       Exchange source =
           history.source(use.continuesPerItem() ? reply.path("output") : reply, course);
+      new GlimpseRules(world, history).checkCommitted(course, source);
       require(
           source.tool.name().equals(use.tool()) && source.call.args().equals(args.get(item)),
           "rule 1: a reply was given by this tool, for these arguments",
@@ -51,7 +52,8 @@ record ReadRules(World world, History history) {
       boolean unshared = !(record.timing().isShared() && source.tool.isShared());
       if (unshared && source.step == step && preparing.isFor(course, source.call.workflow())) {
         preparing.checkCommitted(course, source);
-      } else if (!source.call.workflow().equals(course.submission.key()) || source.step != step) {
+      } else if (!source.call.workflow().equals(course.submission.key())
+          || !source.call.step().equals(record.id())) {
         sharing.check(course, record, source);
       }
       if (source.tool.isShared()) {
@@ -66,6 +68,7 @@ record ReadRules(World world, History history) {
         source.sentAt >= barrierEnd(course, source.tool.name()),
         "rule 3: a read is sent after the earlier writes, waits and approvals",
         source);
+    require(source.sentAt >= course.lockedAt, "no call from before a lock is used", source);
     require(isFresh(source, turnAt), "rule 3: a read is fresh at its turn", source);
     require(
         course.effectOf(source.tool.name()) == ToolEffect.READ
@@ -96,10 +99,16 @@ record ReadRules(World world, History history) {
 
   private void checkFailure(
       Course course, ScriptStep.Use use, List<Json> args, String error, long turnAt) {
+<<<<<<< HEAD
     if (new PoolRules(world, history).explainsRead(course, use, error)) {
+||||||| 60528240 (Set the unreleased features and speed work aside)
+    if (new PoolRules(world, history).explains(course, use, error)) {
+=======
+    int step = course.steps.size();
+    if (new PoolRules(world, history).explains(course, step, 0, error)) {
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       return;
     }
-    int step = course.steps.size();
     for (Exchange read : history.exchanges) {
       boolean own = read.call.workflow().equals(course.submission.key()) && read.step == step;
       // A poll can run out of time on another's reply, but no step fails on another's failure.
@@ -109,6 +118,7 @@ record ReadRules(World world, History history) {
               && read.outcome instanceof Outcome.Succeeded
               && !error.startsWith("no reply");
       if ((own || shared)
+          && read.glimpse == null
           && args.contains(read.call.args())
           && read.sentAt >= barrierEnd(course, use.tool())
           && (isFresh(read, turnAt)
@@ -147,6 +157,7 @@ record ReadRules(World world, History history) {
     }
     return course.dossier.reads.stream()
         .filter(each -> each.step == read.step && each.call.args().equals(read.call.args()))
+        .filter(each -> each.glimpse == null)
         .mapToLong(each -> each.arrivedAt)
         .reduce(read.arrivedAt, Math::min);
   }
@@ -179,12 +190,12 @@ record ReadRules(World world, History history) {
       return spent >= allowed;
     }
     return switch (read.outcome) {
-      case Outcome.Rejected(String reason, _) -> error.contains(reason);
+      case Outcome.Rejected(String reason, _, _) -> error.contains(reason);
       case Outcome.Unknown(String reason, long pause) ->
           error.contains(reason) && spent + pause >= allowed;
       case Outcome.NotApplied(String reason, long pause, _) ->
           error.contains(reason) && spent + pause >= allowed;
-      case Outcome.Succeeded(Json output, _) ->
+      case Outcome.Succeeded(Json output, _, _) ->
           use.pollMillis() > 0
               && isRare(output.tree())
               && spent + ScriptStep.POLL_EVERY_MILLIS >= use.pollMillis();

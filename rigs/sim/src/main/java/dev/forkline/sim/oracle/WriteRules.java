@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.sim.script.ScriptStep;
@@ -51,7 +52,7 @@ final class WriteRules {
         deed);
     String key = write.order().idempotencyKey();
     require(
-        deed.order.withTool(tool, key).equals(write.order()),
+        deed.order.withTool(tool, key).withCheck(write.order().check()).equals(write.order()),
         "every attempt has the same bytes",
         deed);
     if (!key.equals(deed.latest.idempotencyKey())) {
@@ -70,6 +71,7 @@ final class WriteRules {
     if (write.state().stage() instanceof Write.Stage.Released(var attempt, long at)) {
       deed.releasedAt.put(attempt.call(), at);
     }
+    new SettleRules(world, history).logged(deed, write.state());
     if (write.state().stage() instanceof Write.Stage.InDoubt) {
       deed.restored |= world.mix().has(Fault.RESTORE) && deed.intents.isEmpty();
       doubted(deed.course, ScriptStep.indexOf(deed.order.id().step()));
@@ -136,7 +138,13 @@ final class WriteRules {
 
   private void release(Deed deed, Write.Attempt intent) {
     Course course = deed.course;
-    require(!course.dossier.cancelled, "no write is released once a cancel is answered", deed);
+    require(
+        deed.order.id().step().equals(WriteId.END_NOTICE)
+            || !(UndoRules.isAskedFor(deed)
+                ? course.dossier.cancelledPlainly
+                : course.dossier.cancelled),
+        "no write is released once a cancel is answered",
+        deed);
     if (!deed.isNotice()) {
       require(
           course.isInTurn(deed.order.id()) && !course.isEnded(),

@@ -118,7 +118,7 @@ record WriteStepRules(World world, History history) {
       return parent.states.getLast().items().stream()
           .anyMatch(
               it ->
-                  it.id().equals(ScriptStep.id(step))
+                  it.id().equals(course.script.idOf(step))
                       && Objects.equals(it.item(), item)
                       && !it.endsWorkflow());
     }
@@ -147,11 +147,10 @@ record WriteStepRules(World world, History history) {
     if (deed == null && inherits(course, ScriptStep.indexOf(record.id()), item)) {
       // A resumed step keeps the rows of its failed items too.
       Course parent = requireNonNull(course.parent);
-      // A member was judged when the parent committed it, by the times of that moment.
+      // It was judged when the parent committed it, by the times of that moment.
       boolean judged =
           parent.steps.stream()
-              .anyMatch(
-                  it -> it.id().equals(record.id()) && it.carriedOn() && error.equals(it.error()));
+              .anyMatch(it -> it.id().equals(record.id()) && carriesOnFrom(it, item, error));
       if (judged || isRefused(parent, item, record, error)) {
         return true;
       }
@@ -162,11 +161,23 @@ record WriteStepRules(World world, History history) {
           "rule 5: a write with an unknown outcome never fails",
           deed);
     }
-    var use = (ScriptStep.Use) course.script.steps().get(ScriptStep.indexOf(record.id())).action();
     // One that fails unsent can begin and be forgotten within one batch.
     return (deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error)))
+<<<<<<< HEAD
         || (deed != null && new PoolRules(world, history).explainsMove(deed, use, error))
         || new PoolRules(world, history).explainsWrite(course, record, item, use, error);
+||||||| 60528240 (Set the unreleased features and speed work aside)
+        || new PoolRules(world, history).explains(course, use, error);
+=======
+        || new PoolRules(world, history)
+            .explains(course, ScriptStep.indexOf(record.id()), item, error);
+  }
+
+  private static boolean carriesOnFrom(StepRecord step, int item, String error) {
+    Json rows = step.output();
+    return (step.carriedOn() && error.equals(step.error()))
+        || (rows != null && error.equals(rows.tree().path(item).path("error").asText()));
+>>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   private void checkFailure(Course course, int item, StepRecord record) {

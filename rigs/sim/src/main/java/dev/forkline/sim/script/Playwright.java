@@ -3,6 +3,7 @@ package dev.forkline.sim.script;
 import dev.forkline.sim.world.Dice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Makes up scripts. Each has its own leanings, so some are all reads and some all shared keys. */
@@ -14,13 +15,20 @@ public final class Playwright {
   private final double sharing;
   private final double extras;
   private final boolean grouping;
+  private final boolean undoing;
+  private final boolean wrapping;
+  private final @Nullable String ifBusy;
   private final Groups groups = new Groups();
   private final List<ScriptStep> steps = new ArrayList<>();
 
   private Playwright(long seed) {
     dice = new Dice(seed);
     grouping = seed % 3 == 0;
-    writes = dice.oneOf(0.1, 0.3, 0.3, 0.7);
+    undoing = seed % 7 < 2;
+    wrapping = seed % 5 == 1;
+    // Four in a row, so that different runbooks of one seed want one lock.
+    ifBusy = seed / 4 % 6 != 2 ? null : seed % 4 == 0 ? "skip" : "wait";
+    writes = Math.max(undoing ? 0.5 : 0, dice.oneOf(0.1, 0.3, 0.3, 0.7));
     sharing = dice.oneOf(0.0, 0.4, 0.9);
     extras = dice.oneOf(0.05, 0.2, 0.35);
   }
@@ -40,7 +48,15 @@ public final class Playwright {
       steps.add(new ScriptStep(index, null, read, false));
     }
     return new Script(
-        "fan", steps, new Expr.Part(2, "value", false), 0, false, false, new Groups());
+        "fan",
+        steps,
+        new Expr.Part(2, "value", false),
+        0,
+        false,
+        false,
+        new Groups(),
+        Safeguards.NONE,
+        Wrapping.NONE);
   }
 
   private Script compose(String name) {
@@ -59,7 +75,30 @@ public final class Playwright {
     }
     long deadline = dice.chance(extras) ? dice.millis(1_000, 20_000) : 0;
     return new Script(
-        name, List.copyOf(steps), expr(), deadline, dice.chance(0.4), dice.chance(0.6), groups);
+        name,
+        List.copyOf(steps),
+        expr(),
+        deadline,
+        dice.chance(0.4),
+        dice.chance(0.6) && ifBusy == null,
+        groups,
+        safeguards(),
+        wrapping ? Wrapping.draw(steps, groups, dice) : Wrapping.NONE);
+  }
+
+  private Safeguards safeguards() {
+    var undos = new TreeMap<Integer, String>();
+    for (ScriptStep step : steps) {
+      if (undoing
+          && step.action() instanceof ScriptStep.Use use
+          && Toolbox.WRITES.contains(use.tool())
+          && use.sharedKey() == null
+          && !use.continuesOnDoubt()
+          && dice.chance(0.85)) {
+        undos.put(step.index(), dice.among(Toolbox.WRITES));
+      }
+    }
+    return new Safeguards(undos, ifBusy);
   }
 
   /** Gives the write that is the last step an {@code at_once}, or others to go with. */
@@ -85,6 +124,9 @@ public final class Playwright {
       return dice.chance(0.5)
           ? new ScriptStep.Wait(dice.millis(50, 4_000))
           : new ScriptStep.Approval(dice.oneOf(0L, 1_500L));
+    }
+    if (dice.chance(extras / 3)) {
+      return new ScriptStep.Listen(dice.oneOf(0L, 1_500L));
     }
     Integer eachOf = dice.chance(extras) ? Integer.valueOf(listedStep()) : null;
     var args = new ArrayList<>(List.of(expr()));
@@ -114,7 +156,7 @@ public final class Playwright {
         0,
         key,
         window,
-        dice.chance(extras),
+        dice.chance(extras) && ifBusy == null,
         perItem,
         key == null ? timeout : 0);
   }
@@ -134,7 +176,7 @@ public final class Playwright {
     ScriptStep from = dice.chance(0.6) ? steps.getLast() : dice.among(steps);
     return switch (from.action()) {
       case ScriptStep.Wait _, ScriptStep.End _ -> new Expr.Service();
-      case ScriptStep.Approval _ -> new Expr.Part(from.index(), "by", true);
+      case ScriptStep.Approval _, ScriptStep.Listen _ -> new Expr.Part(from.index(), "by", true);
       case ScriptStep.Use use when use.eachOf() != null ->
           new Expr.First(from.index(), use.continuesPerItem());
       // A reply's number never repeats, so it cannot be guessed.

@@ -14,11 +14,21 @@ public record Script(
     long deadlineMillis,
     boolean notices,
     boolean prepares,
-    Groups groups) {
+    Groups groups,
+    Safeguards safeguards,
+    Wrapping wrapping) {
+
+  public String idOf(int step) {
+    return wrapping.idOf(step);
+  }
 
   /** About half of those that are prepared have {@code prepare: all}. */
   public boolean preparesAll() {
     return prepares && steps.size() % 2 == 0;
+  }
+
+  public boolean tellsOfEnd() {
+    return steps.size() % 3 == 0;
   }
 
   /** The runbook that the system is given. */
@@ -31,7 +41,7 @@ public record Script(
       for (ScriptStep each : steps.subList(step, groups.end(step))) {
         list.add(
             groups.atOnce(step) == 0
-                ? each.source()
+                ? withHint(each)
                 : each.source().put("at_once", groups.atOnce(step)));
       }
     }
@@ -51,6 +61,29 @@ public record Script(
           .putObject("args")
           .put("text", notice + " ${{ failure.step }}: ${{ failure.reason }}");
     }
+    safeguards.addTo(runbook);
+    if (tellsOfEnd()) {
+      runbook
+          .putObject("on_end")
+          .put("tool", Toolbox.CHAT)
+          .putObject("args")
+          .put("ended", "${{ workflow.status }}");
+    }
+    wrapping.applyTo(runbook);
     return Json.of(runbook);
+  }
+
+  /** In a third of the scripts, each plain read has a hint with its own arguments. */
+  private ObjectNode withHint(ScriptStep step) {
+    ObjectNode source = step.source();
+    if (steps.size() % 3 == 0
+        && step.action() instanceof ScriptStep.Use use
+        && Toolbox.READS.contains(use.tool())
+        && use.eachOf() == null
+        && use.pollMillis() == 0) {
+      String tool = Toolbox.READS.get(step.index() % Toolbox.READS.size());
+      source.putObject("hint").put("tool", tool).set("args", source.get("args"));
+    }
+    return source;
   }
 }

@@ -33,6 +33,9 @@ public record ScriptStep(
   /** A question to a person. A time-out of 0 is none. */
   public record Approval(long timeoutMillis) implements Action {}
 
+  /** A signal. A time-out of 0 is none. */
+  public record Listen(long timeoutMillis) implements Action {}
+
   /** An early end. A completed workflow's output is {@link #EARLY}. */
   public record End(boolean completed) implements Action {}
 
@@ -74,9 +77,12 @@ public record ScriptStep(
     return "s" + index;
   }
 
-  /** The inverse of {@link #id(int)}; -1 for a notice. */
+  /** The inverse of {@link Script#idOf}; -1 for a notice or an undo. */
   public static int indexOf(String id) {
-    return id.startsWith("s") ? Integer.parseInt(id, 1, id.length(), 10) : -1;
+    int start = id.lastIndexOf('.') + 1;
+    return id.startsWith("s", start) && !id.contains(":")
+        ? Integer.parseInt(id, start + 1, id.length(), 10)
+        : -1;
   }
 
   public Serial evaluate(JsonNode input, List<JsonNode> outputs) {
@@ -136,6 +142,12 @@ public record ScriptStep(
         ObjectNode approval = step.putObject("approval").put("message", "Go on?");
         if (timeout > 0) {
           approval.put("timeout", timeout + "ms");
+        }
+      }
+      case Listen(long timeout) -> {
+        ObjectNode signal = step.putObject("signal");
+        if (timeout > 0) {
+          signal.put("timeout", timeout + "ms");
         }
       }
       case End(boolean completed) ->

@@ -20,9 +20,13 @@ public final class Toolbox {
   public static final String PAGE = "page";
   public static final String TICKET = "ticket";
   public static final String CHAT = "chat";
+
+  /** No script calls it. It finds a write by its key. */
+  public static final String FIND = "find";
+
   public static final List<String> READS = List.of(LOGS, METRICS, HEALTH);
   public static final List<String> WRITES = List.of(PAGE, TICKET, CHAT);
-  public static final List<String> ALL = List.of(LOGS, METRICS, HEALTH, PAGE, TICKET, CHAT);
+  public static final List<String> ALL = List.of(LOGS, METRICS, HEALTH, PAGE, TICKET, CHAT, FIND);
 
   public static final List<String> POOLS = List.of("east", "west");
 
@@ -58,7 +62,7 @@ public final class Toolbox {
             .put("url", (name.equals(PAGE) ? "https" : "http") + "://127.0.0.1/" + name)
             .put("timeout", dice.oneOf("2s", "5s"))
             .put("retry_for", dice.oneOf("1s", "20s"));
-    if (READS.contains(name)) {
+    if (!WRITES.contains(name)) {
       boolean live = dice.chance(name.equals(HEALTH) ? 0.9 : 0.03);
       tool.put("effect", live ? "live-read" : "read");
       tool.put("fresh_for", dice.oneOf("300ms", "2s", "1m", "1m"));
@@ -98,6 +102,12 @@ public final class Toolbox {
     if (!name.equals(PAGE)) {
       ArrayNode affected = tool.putArray("affects");
       READS.stream().filter(read -> affects(name, read)).forEach(affected::add);
+    }
+    if (dice.chance(0.3)) {
+      ObjectNode settle =
+          tool.putObject("settle").put("tool", FIND).put("for", dice.oneOf("1s", "6s"));
+      settle.put("applied", "size(found) > 0").put("output", "found[0]");
+      settle.putObject("args").put("key", "${{ idempotency_key }}");
     }
     if (dice.chance(name.equals(TICKET) ? 0.95 : 0.2)) {
       tool.put("deduplicates", dice.oneOf("8s", "20s", "1h"));

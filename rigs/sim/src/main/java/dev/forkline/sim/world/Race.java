@@ -36,6 +36,14 @@ public enum Race {
   STEP_IS_PACED("a step's calls wait for the pace of bulk work"),
   JOB_CANCELLED("a job that nobody wants is cancelled while it runs"),
   SEVERAL_DOUBTS("several writes of a group are in doubt at once"),
+  SCOUTED("a read is committed whose request a scout made before its barrier"),
+  SCOUTED_BY_ANOTHER_LEADER("the same, under a leader that did not send the scout"),
+  HINTED("a read is committed whose hint was sent"),
+  UNDO_IN_DOUBT("an undo is in doubt"),
+  UNDOING_STOPPED("a plain cancel stops an undoing half way"),
+  LOCK_PASSED_ON("a workflow that was shown as waiting wins its lock"),
+  SKIPPED_FOR_A_HOLDER("a workflow is skipped for its lock's holder"),
+  GROWS_WITH_A_LINE("a lock that has waiters passes to a new shard"),
   KEY_SHARED("a workflow commits another's write"),
   READ_SHARED("a workflow commits the reply to another's read"),
   GUESS_SHARED("a workflow commits the reply to another's guessed read"),
@@ -54,6 +62,9 @@ public enum Race {
   BEGUN_STEP_REREAD("a new leader evaluates a write step that has begun differently"),
   RESEND_IS_COMPARED("another worker resends a write by its logged digest"),
   GO_AHEAD_NEVER_COMES("a write with a secret waits in vain for its go-ahead"),
+  CHECK_FINDS_WRITE("a check finds a write whose outcome was unknown"),
+  SIGNAL_COMES_EARLY("a signal is logged before its step's turn"),
+  SIGNAL_REACHES_RESUME("a signal for a failed workflow is answered by its resume"),
   WORKER_LIES("a pool's worker reports a call that is not its pool's"),
   POOL_STAYS_EMPTY("a step fails because its pool has no worker"),
   GROWS_DURING_WRITE("a released write passes to a new shard"),
@@ -63,6 +74,7 @@ public enum Race {
   SEALED_SHARD_MOVES("a sealed shard gets a new leader"),
   HEIR_HEARS_OF_READ("a new shard gets the result of a read that its parent made"),
   PARENT_IS_ASKED("a shard is asked about an id that has passed to another"),
+  VISITOR_HANDS_OVER("a worker brings its reads to a leader that it had no link to"),
   GUESSING_DROPPED("guessing is switched off while guessed calls are open");
 
   private final String story;

@@ -42,4 +42,24 @@ class LabTest {
         .isGreaterThan(1.2 * Figures.of(run("incident", Mode.PARALLEL)).p50());
     assertThat(run("incident", Mode.SPECULATIVE)).isEqualTo(guessed);
   }
+
+  @Test
+  void scoutsShortenAChainBehindAWriteOrAWait() {
+    assertThat(Figures.of(run("aftermath", Mode.SPECULATIVE)).p50()).isGreaterThan(1.2);
+  }
+
+  @Test
+  void aToolThatOnlyGivesHintsDoesNotRunOutOfBudget() {
+    assertThat(gainOnASmallAdvance("[]")).isGreaterThan(1.08 * gainOnASmallAdvance("[hint]"));
+  }
+
+  private static double gainOnASmallAdvance(String without) {
+    var workload =
+        WorkloadFiles.load(
+            "triage-advised", Map.of("warmup", "60", "measure", "40", "without", without));
+    var guessing = new Guessing(true, Guessing.DEFAULT_BUDGET, false);
+    return Figures.of(
+            Lab.run(new Setup(workload, 1, 10, Mode.SPECULATIVE, guessing, Tactics.ALL, 2, true)))
+        .mean();
+  }
 }

@@ -1,0 +1,16 @@
+package dev.forkline.core.explain;
+
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.WriteGroup;
+
+/** A change to a runbook that a {@link Graph} can suppose. Nothing is compiled again for it. */
+sealed interface Supposition {
+  /** These writes go side by side. */
+  record Group(WriteGroup group) implements Supposition {}
+
+  /** This write tool says that it affects no read. */
+  record Harmless(String tool) implements Supposition {}
+
+  /** The step stands at an earlier place. */
+  record Move(Step step, int place) implements Supposition {}
+}

@@ -1,0 +1,149 @@
+package dev.forkline.core.shard.keys;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.LockMessage;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.LockBid;
+import dev.forkline.core.state.LockTicket;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lock's holder, and those that wait for it. Only the holder's own shard frees it, by saying
+ * that the holder has ended. No time-out does.
+ *
+ * <p>That word may be on its way while clients already see the end. So nobody is told that the lock
+ * is taken until its holder has answered a question that was put after they asked.
+ */
+final class LockLine {
+  private static final int MAX_SHOWN = 100;
+
+  private final Context context;
+  private final LockMail mail;
+  private final SequencedMap<LockBid, LockTicket> waiting = new LinkedHashMap<>();
+
+  /** Those whose answer rests on the open question. */
+  private SequencedSet<LockBid> covered = new LinkedHashSet<>();
+
+  /**
+   * Those who have asked since it was put. Neither set is logged, since they ask each new leader.
+   */
+  private SequencedSet<LockBid> later = new LinkedHashSet<>();
+
+  private @Nullable LockBid holder;
+  private @Nullable String question;
+
+  LockLine(LockMail mail) {
+    this.mail = mail;
+    context = mail.context();
+  }
+
+  /** In the order of their numbers. */
+  void load(LockTicket ticket) {
+    if (ticket.holds()) {
+      holder = ticket.bid();
+    } else {
+      waiting.put(ticket.bid(), ticket);
+    }
+  }
+
+  @Nullable LockBid holder() {
+    return holder;
+  }
+
+  void onWants(LockBid bid, boolean skips) {
+    if (holder == null) {
+      award(bid);
+    } else if (holder.equals(bid)) {
+      askHolder();
+    } else {
+      if (!skips && !waiting.containsKey(bid)) {
+        long number = waiting.isEmpty() ? 1 : waiting.lastEntry().getValue().number() + 1;
+        waiting.put(bid, log(new LockTicket(bid, number, false)));
+      }
+      if (!covered.contains(bid) && later.add(bid) && question == null) {
+        askHolder();
+      }
+    }
+  }
+
+  void onLeaves(LockBid bid) {
+    covered.remove(bid);
+    later.remove(bid);
+    if (waiting.remove(bid) != null || bid.equals(holder)) {
+      context.pendingFacts.record(
+          bid.workflow().namespace(), bid, new Fact.LockLeft(bid), bid.key().length());
+    }
+    if (bid.equals(holder)) {
+      passOn();
+    }
+  }
+
+  private void passOn() {
+    holder = null;
+    question = null;
+    covered.addAll(later);
+    later = covered;
+    covered = new LinkedHashSet<>();
+    if (!waiting.isEmpty()) {
+      award(waiting.pollFirstEntry().getKey());
+    } else if (!later.isEmpty()) {
+      award(later.getFirst());
+    }
+  }
+
+  private void award(LockBid bid) {
+    holder = bid;
+    later.remove(bid);
+    log(new LockTicket(bid, 0, true));
+    askHolder();
+  }
+
+  /** Tells the holder that it is that. It answers if it has ended, or if there is a question. */
+  void askHolder() {
+    if (question == null && !later.isEmpty()) {
+      question = context.nextName();
+      covered = later;
+      later = new LinkedHashSet<>();
+    }
+    mail.toWorkflow(new LockMessage.Awarded(requireNonNull(holder), question));
+  }
+
+  void onStays(LockBid bid, String answered) {
+    if (!bid.equals(holder) || !answered.equals(question)) {
+      return;
+    }
+    // Their tickets were committed before the question left.
+    for (LockBid other : covered) {
+      mail.toWorkflowAtOnce(
+          waiting.containsKey(other)
+              ? new LockMessage.InLine(other)
+              : new LockMessage.Busy(other, bid.workflow().id()));
+    }
+    covered.clear();
+    question = null;
+    if (!later.isEmpty()) {
+      askHolder();
+    }
+  }
+
+  private LockTicket log(LockTicket ticket) {
+    LockBid bid = ticket.bid();
+    context.pendingFacts.record(
+        bid.workflow().namespace(), bid, new Fact.LockChanged(ticket), bid.key().length());
+    return ticket;
+  }
+
+  Reply.Lineup describe() {
+    return new Reply.Lineup(
+        holder == null ? null : holder.workflow().id(),
+        waiting.size(),
+        waiting.keySet().stream().limit(MAX_SHOWN).map(bid -> bid.workflow().id()).toList());
+  }
+}

@@ -1,0 +1,50 @@
+package dev.forkline.core.shard.requests;
+
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.workflow.ParkedRun;
+import dev.forkline.core.shard.workflow.Run;
+import dev.forkline.core.shard.workflow.Runs;
+import dev.forkline.core.shard.writes.Writes;
+import dev.forkline.core.state.Progress;
+import org.jspecify.annotations.Nullable;
+
+/** Judges a cancel, and passes it to its workflow. */
+record Cancelling(Context context, Runs runs, Writes writes) {
+  /** Null unless it is refused. */
+  @Nullable Reply judge(Request.Cancel cancel, Progress progress) {
+    if (cancel.undo() == null) {
+      stop(cancel, false);
+      // Even an ended workflow can have these, and the person wants nothing more sent.
+      writes.unclearedNotices(cancel.key()).forEach(notice -> notice.halt(true));
+      return null;
+    }
+    if (progress.stop() != null && progress.stop().undo() != null) {
+      return null; // A repeat must not revive what a plain cancel has stopped since.
+    }
+    if (progress.wasCancelled()) {
+      return ClientRequests.conflict("A plain cancel came first, so it sends nothing more.");
+    }
+    if (!progress.status().isEnded()) {
+      stop(cancel, true);
+      return null;
+    }
+    boolean expired =
+        runs.progressLog(cancel.key()) == null && context.store.submission(cancel.key()) == null;
+    return expired || !progress.undone().isEmpty()
+        ? null
+        : ClientRequests.conflict("It has ended, and has undone nothing.");
+  }
+
+  private void stop(Request.Cancel cancel, boolean undo) {
+    Run run = runs.get(cancel.key());
+    if (run != null) {
+      run.stop(cancel.by(), undo);
+    }
+    ParkedRun parked = runs.parked(cancel.key());
+    if (parked != null) {
+      parked.cancel(cancel.by(), undo);
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.forkline.core.shard.workflow;
+
+import dev.forkline.core.protocol.LockMessage;
+import dev.forkline.core.shard.keys.LockMail;
+import dev.forkline.core.shard.progress.ProgressLog;
+import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.state.LockBid;
+import dev.forkline.core.state.LockStanding;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.RunbookLock;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks for the locks of a leader's workflows, parked ones too, and passes the answers on to them.
+ */
+public final class LockBids {
+  private final Context context;
+  private final LockMail mail;
+  private final Runs runs;
+
+  /** Of each workflow with a lock, until its end is committed. */
+  private final Map<WorkflowKey, LockMessage.Wants> wishes = new LinkedHashMap<>();
+
+  LockBids(LockMail mail, Runs runs) {
+    this.mail = mail;
+    this.runs = runs;
+    context = mail.context();
+  }
+
+  /** {@code lock} is null if its runbook cannot be loaded. It then joins no line. */
+  void open(Submission workflow, LockStanding standing, @Nullable RunbookLock lock) {
+    var bid = new LockBid(workflow.key(), workflow.nonce(), standing.key());
+    boolean skips =
+        standing.wonAt() == null
+            && workflow.resumedFrom() == null
+            && (lock == null || lock.skips());
+    var wish = new LockMessage.Wants(bid, skips);
+    wishes.put(workflow.key(), wish);
+    mail.toLine(wish);
+  }
+
+  void onEndCommitted(WorkflowKey workflow) {
+    LockMessage.Wants wish = wishes.isEmpty() ? null : wishes.remove(workflow);
+    if (wish != null) {
+      mail.toLineAtOnce(new LockMessage.Leaves(wish.bid()));
+    }
+  }
+
+  public void on(LockMessage.Awarded award) {
+    LockBid bid = award.bid();
+    ProgressLog log = unended(bid);
+    if (log == null) {
+      mail.toLine(new LockMessage.Leaves(bid));
+      return;
+    }
+    if (log.progress().awaitsLock()) {
+      log.winLock();
+      // Until then, a later leader could take an older Busy, and skip a workflow that had made
+      // calls.
+      context.pendingFacts.then(
+          bid.workflow().namespace(),
+          () -> Optional.ofNullable(runs.get(bid.workflow())).ifPresent(Run::heedLock));
+    }
+    if (award.question() != null) {
+      mail.toLine(new LockMessage.Stays(bid, award.question()));
+    }
+  }
+
+  public void on(LockMessage.InLine place) {
+    ProgressLog log = unended(place.bid());
+    if (log != null && log.progress().awaitsPlace()) {
+      log.enter(new Phase.Locking(place.bid().key()));
+    }
+  }
+
+  public void on(LockMessage.Busy refusal) {
+    ProgressLog log = unended(refusal.bid());
+    Run run = runs.get(refusal.bid().workflow());
+    if (log != null && run != null && log.progress().awaitsPlace()) {
+      run.skipFor(refusal.holder());
+    }
+  }
+
+  private @Nullable ProgressLog unended(LockBid bid) {
+    LockMessage.Wants wish = wishes.get(bid.workflow());
+    ProgressLog log =
+        wish != null && wish.bid().equals(bid) ? runs.progressLog(bid.workflow()) : null;
+    return log == null || log.progress().status().isEnded() ? null : log;
+  }
+
+  public void onNewLeader(int shard) {
+    wishes.values().stream()
+        .filter(wish -> wish.bid().lock().shard(context.seat.shards()) == shard)
+        .forEach(mail::toLine);
+  }
+}

@@ -1,0 +1,12 @@
+package dev.forkline.core.state;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+
+/**
+ * A workflow's place at a lock, as the lock's shard stores it.
+ *
+ * @param number orders those that wait
+ */
+@Since(Formats.FOURTH)
+public record LockTicket(LockBid bid, long number, boolean holds) {}

@@ -1,0 +1,157 @@
+package dev.forkline.core.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.state.WorkflowKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ItineraryTest {
+  private static final List<Downlink.Berth> ALL =
+      IntStream.range(0, 24).mapToObj(i -> new Downlink.Berth("c" + i, "z" + i % 3, "")).toList();
+  private static final ShardSet FIFTH = new ShardSet(24, List.of(5));
+
+  private final List<WorkflowKey> calls = new ArrayList<>();
+  private final Itinerary itinerary = of("w0");
+  private final List<String> homes = List.copyOf(itinerary.wanted());
+  private final Set<String> links = new TreeSet<>();
+  private int dials;
+
+  @Test
+  void everyCoordinatorIsHomeToAboutItsShareAndMostlyOfItsOwnZone() {
+    var residents = new TreeMap<String, Integer>();
+    for (int i = 0; i < 1_000; i++) {
+      var each = new Itinerary("w" + i / 20 + "." + i % 20, "z" + i % 3, Stream::empty);
+      each.chooseAmong(ALL);
+      String zone = "z" + i % 3;
+      assertThat(each.wanted()).hasSize(3);
+      assertThat(ALL)
+          .filteredOn(it -> it.zone().equals(zone) && each.wanted().contains(it.id()))
+          .hasSizeGreaterThanOrEqualTo(2);
+      each.wanted().forEach(home -> residents.merge(home, 1, Integer::sum));
+    }
+    assertThat(residents.values())
+        .hasSize(24)
+        .allSatisfy(count -> assertThat(count).isBetween(90, 160));
+  }
+
+  @Test
+  void aSilentHomeGetsAStandInUntilItReturns() {
+    pass(31, homes.subList(1, 3));
+    assertThat(itinerary.wanted()).hasSize(4).containsAll(homes);
+    pass(12, homes);
+    assertThat(itinerary.wanted()).containsExactlyElementsOf(homes);
+  }
+
+  @Test
+  void whileNewHomesAreSlowToAnswerItKeepsAnOldOneAndDialsNoMore() {
+    pass(25, List.of("old"));
+    assertThat(itinerary.wanted()).hasSize(4).contains("old");
+    pass(12, List.of(homes.getFirst(), "old"));
+    assertThat(itinerary.wanted()).doesNotContain("old");
+  }
+
+  @Test
+  void withEveryHomeSilentItTriesManyWithinThreeSecondsAndTheRestOneByOne() {
+    pass(6, List.of());
+    assertThat(itinerary.wanted()).hasSize(12);
+    pass(10, List.of());
+    assertThat(itinerary.wanted()).hasSize(14);
+
+    pass(50, List.of());
+    assertThat(itinerary.wanted()).hasSize(24);
+  }
+
+  @Test
+  void homesThatFallSilentAgainAndAgainCostOneDialForEachStandIn() {
+    for (int i = 0; i < 10; i++) {
+      pass(6, List.of());
+      pass(20, homes);
+    }
+
+    assertThat(dials).isEqualTo(12);
+
+    pass(100, homes);
+    assertThat(links).containsExactlyElementsOf(homes);
+  }
+
+  @Test
+  void leadersThatKeepChangingAreNotDialledAnewEachTime() {
+    List<String> others =
+        ALL.stream().map(Downlink.Berth::id).filter(id -> !homes.contains(id)).limit(8).toList();
+    for (int change = 0; change < 60; change++) {
+      var leader = List.of(others.get(change % others.size()));
+      itinerary.heard(homes.getFirst(), new Downlink.Directions(true, FIFTH, leader));
+      pass(5, homes);
+    }
+
+    assertThat(dials).isLessThan(15);
+  }
+
+  @Test
+  void aLeadersLinkIsKeptWhileNoHomeSaysThatItIsNoLongerNeeded() {
+    itinerary.heard(homes.getFirst(), new Downlink.Directions(true, FIFTH, List.of("heir")));
+
+    pass(400, List.of());
+
+    assertThat(links).contains("heir");
+  }
+
+  @Test
+  void itIsTiedToAShardUntilTheNextLeaderHasHeardItAndItsCallsAreGone() {
+    itinerary.heard(homes.getFirst(), new Downlink.Directions(true, FIFTH, List.of()));
+    pass(100, homes.subList(1, 3));
+    assertThat(itinerary.ties("any").shards()).isEqualTo(FIFTH);
+
+    calls.add(
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> new WorkflowKey("n", "w" + i))
+            .filter(it -> it.shard(24) == 5)
+            .findFirst()
+            .orElseThrow());
+    itinerary.heard(homes.getLast(), new Downlink.Directions(true, ShardSet.NONE, List.of("heir")));
+    itinerary.heard("heir", new Downlink.Directions(false, FIFTH, List.of("heir")));
+    assertThat(itinerary.wanted()).contains("heir");
+    assertThat(itinerary.ties("heir")).isEqualTo(new Uplink.Ties(false, FIFTH));
+
+    calls.clear();
+    pass(10, homes);
+    assertThat(itinerary.ties("any").shards().shards()).isEmpty();
+    assertThat(itinerary.wanted()).doesNotContain("heir");
+  }
+
+  @Test
+  void aGrowthTiesItToEveryHeirEvenBeforeItHearsOfThat() {
+    itinerary.heard(homes.getFirst(), new Downlink.Directions(true, FIFTH, List.of()));
+    assertThat(FIFTH.meets(53, 72)).isTrue();
+    assertThat(FIFTH.meets(54, 72)).isFalse();
+    itinerary.heard(
+        homes.getLast(), new Downlink.Directions(true, new ShardSet(72, List.of()), List.of()));
+    itinerary.heard("behind", new Downlink.Directions(false, FIFTH, List.of()));
+    assertThat(itinerary.ties("any").shards()).isEqualTo(new ShardSet(72, List.of(5, 29, 53)));
+  }
+
+  private Itinerary of(String name) {
+    var made = new Itinerary(name, "z0", calls::stream);
+    made.chooseAmong(ALL);
+    return made;
+  }
+
+  private void pass(int beats, List<String> answering) {
+    for (int i = 0; i < beats; i++) {
+      answering.forEach(
+          home ->
+              itinerary.heard(
+                  home, new Downlink.Directions(homes.contains(home), ShardSet.NONE, List.of())));
+      itinerary.beat();
+      links.removeIf(id -> !itinerary.keeps(id));
+      itinerary.wanted().forEach(id -> dials += links.add(id) ? 1 : 0);
+    }
+  }
+}

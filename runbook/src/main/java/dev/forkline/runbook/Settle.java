@@ -1,0 +1,147 @@
+package dev.forkline.runbook;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.expression.Variable;
+import dev.forkline.runbook.expression.WorkRation;
+import dev.forkline.runbook.json.Usage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write tool's {@code settle}: the read that can find a write whose outcome is unknown. There is
+ * none by default, since a wrong check would pass a lost write for applied. Give one wherever the
+ * API can look a write up. When workers were killed, it spared a person 48 of 50 doubts. See
+ * journal/settle.md.
+ */
+public final class Settle {
+  static final List<String> FIELDS = List.of("tool", "args", "applied", "output", "for");
+
+  private static final List<Variable> OF_THE_WRITE =
+      List.of(Variable.ARGS, Variable.IDEMPOTENCY_KEY);
+  private static final List<Variable> OF_THE_REPLY =
+      List.of(Variable.FOUND, Variable.ARGS, Variable.IDEMPOTENCY_KEY);
+
+  /** What every attempt of the write has carried. */
+  public record Sought(Json args, String idempotencyKey) {}
+
+  private final JsonNode source;
+  private final String tool;
+  private final Template args;
+  private final Template applied;
+  private final @Nullable Template output;
+  private final long forMillis;
+
+  private Settle(Field field) {
+    int mistakesBefore = field.mistakes().size();
+    source = field.node();
+    Field name = field.required("tool", "Name the read tool that can find this write.");
+    tool = requireNonNullElse(name.matching(Names.NAME), "");
+    args = new TemplateReader(OF_THE_WRITE, (_, _) -> {}).object(field.get("args"));
+    var ofReply = new TemplateReader(OF_THE_REPLY, (_, _) -> {});
+    applied =
+        ofReply.bare(
+            field.required(
+                "applied", "Say when the write is found, such as applied: size(found) > 0."));
+    output = field.get("output").present() ? ofReply.expressionOrValue(field.get("output")) : null;
+    forMillis = field.get("for").positiveMillis(30_000);
+    if (field.mistakes().size() == mistakesBefore
+        && Stream.of(args, applied).noneMatch(it -> it.usage(Variable.IDEMPOTENCY_KEY).isWhole())) {
+      field.reject(
+          "neither \"args\" nor \"applied\" reads idempotency_key, so the check could find another write.",
+          "Have the write store its idempotency_key, and look for that.");
+    }
+  }
+
+  static @Nullable Settle read(Field field) {
+    return field.object(FIELDS) ? new Settle(field) : null;
+  }
+
+  /** What is wrong between a valid tool and the one that its check names. */
+  public static List<Mistake> misfits(
+      Json writeTool, KnownTools known, Function<String, @Nullable Tool> tools) {
+    var mistakes = new ArrayList<Mistake>();
+    Field root = Field.root(writeTool.tree(), "a tool", mistakes);
+    Field settle = root.get("settle");
+    Field name = settle.get("tool");
+    if (!name.present()) {
+      return mistakes;
+    }
+    String check = name.node().asText();
+    Tool read = tools.apply(check);
+    if (known.complete() && !known.names().contains(check)) {
+      name.reject(
+          "no tool is named " + Wording.quote(check) + ".",
+          Wording.fix(check, known.names(), "Define it first, or with this one."));
+    } else if (known.effects().get(check) == ToolEffect.WRITE
+        || check.equals(root.get("name").node().asText())) {
+      name.reject(
+          "a check only reads, but " + Wording.quote(check) + " is a write.", "Name a read tool.");
+    } else if (read != null) {
+      UnusedArgs.inCheck(settle.get("args"), read);
+    }
+    return mistakes;
+  }
+
+  /** Whether a stored tool's check calls this one. It compiles nothing. */
+  public static boolean calls(Json writeTool, String readTool) {
+    return readTool.equals(writeTool.tree().path("settle").path("tool").textValue());
+  }
+
+  /** The name of the read tool. */
+  public String tool() {
+    return tool;
+  }
+
+  public boolean isSameAs(@Nullable Settle other) {
+    return other != null && source.equals(other.source);
+  }
+
+  public long forMillis() {
+    return forMillis;
+  }
+
+  /** The read's arguments. */
+  public Evaluated question(Sought write) {
+    return Rendering.attempt(
+        () ->
+            Rendering.args(args.render(bindings(write, NullNode.getInstance())), Dialect.REVISED));
+  }
+
+  /** The write's output if the read has found it, or else why that is no find. */
+  public Evaluated verdict(Sought write, Json reply) {
+    return Rendering.attempt(
+        () -> {
+          WorkRation.spendHere(reply.size());
+          JsonNode found = Usage.whole().read(reply.bytes());
+          Bindings bindings = bindings(write, found);
+          if (!Rendering.truth(applied.expressions().getFirst(), bindings)) {
+            throw new ExpressionException("it is not there");
+          }
+          return Rendering.reply(output == null ? found : output.render(bindings));
+        });
+  }
+
+  private static Bindings bindings(Sought write, JsonNode found) {
+    WorkRation.spendHere(write.args().size());
+    JsonNode sent = write.args().tree();
+    return Bindings.of(
+        Dialect.REVISED,
+        variable ->
+            switch (variable) {
+              case ARGS -> sent;
+              case IDEMPOTENCY_KEY -> TextNode.valueOf(write.idempotencyKey());
+              default -> found;
+            });
+  }
+}

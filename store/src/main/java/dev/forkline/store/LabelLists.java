@@ -1,0 +1,117 @@
+package dev.forkline.store;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Slice;
+import dev.forkline.core.state.Status;
+import dev.forkline.store.Database.Change;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * The ended workflows of each label. A value may be a user's data, and the index is never erased on
+ * time. So the index has only checksums, and the values are one record in the history files.
+ */
+final class LabelLists {
+  private static final Key TAIL = new Key(Family.INDEX, new byte[0]);
+
+  private final Tables tables;
+
+  LabelLists(Tables tables) {
+    this.tables = tables;
+  }
+
+  /** Lists a workflow that has just ended, and returns its row as that is stored. */
+  Summary add(Change change, Summary row) throws RocksDBException {
+    Caption caption = row.caption();
+    if (caption == null || caption.labels() == null) {
+      return row;
+    }
+    for (Key entry : entries(row)) {
+      change.putBytes(entry, TAIL.bytes());
+    }
+    Extent place = tables.files.append(Slice.of(Codec.encode(caption, Formats.FOURTH)));
+    return row.with(new Caption(caption.version(), caption.dryRun(), null, place));
+  }
+
+  void drop(Change change, Summary stored) throws RocksDBException {
+    Extent place = placeOf(stored);
+    Summary row = place == null ? null : withLabels(stored);
+    if (place != null && row != null) {
+      for (Key entry : entries(row)) {
+        change.delete(entry);
+      }
+      tables.files.release(place);
+    }
+  }
+
+  /** A stored row as it is shown, or null if its history has expired meanwhile. */
+  @Nullable Summary withLabels(Summary stored) {
+    Extent place = placeOf(stored);
+    if (place == null) {
+      return stored;
+    }
+    Slice record = tables.files.read(place, new byte[place.length()]);
+    return record == null ? null : stored.with(Compressor.decode(record, Caption.class));
+  }
+
+  /** The namespaces in which some workflow may have all these labels. */
+  List<String> namespaces(List<Label> labels) throws RocksDBException {
+    List<Key> heads = labels.stream().map(it -> Keys.labelled(it.name(), it.value())).toList();
+    var names = new ArrayList<String>();
+    try (var common = new Intersection(tables.database, heads, TAIL.end().bytes())) {
+      for (byte[] tail = common.from(TAIL.bytes());
+          tail != null;
+          tail = common.from(TAIL.and(names.getLast()).end().bytes())) {
+        var text = new String(tail, US_ASCII);
+        names.add(text.substring(0, text.indexOf(0)));
+      }
+    }
+    return names;
+  }
+
+  /** The page of one status, for a query that has labels. */
+  List<Summary> page(Query query, Status status, Predicate<Summary> isOwn) throws RocksDBException {
+    var heads = new ArrayList<Key>();
+    for (Label label : requireNonNull(query.labels())) {
+      heads.add(Keys.labelled(label.name(), label.value(), query.namespace(), status));
+    }
+    if (query.runbook() != null) {
+      heads.add(Keys.listing(query.namespace(), query.runbook(), status));
+    }
+    Key rows = Keys.listing(query.namespace(), "", status);
+    var page = new ArrayList<Summary>();
+    try (var common = new Intersection(tables.database, heads, Keys.pageEnd(TAIL, query).bytes())) {
+      for (Key next = Keys.pageStart(TAIL, query); page.size() < query.limit(); ) {
+        byte[] tail = common.from(next.bytes());
+        if (tail == null) {
+          break;
+        }
+        Summary stored = tables.database.get(rows.and(tail), Summary.class);
+        Summary row = stored == null || !isOwn.test(stored) ? null : withLabels(stored);
+        if (row != null && query.isLabelledAs(row)) {
+          page.add(row);
+        }
+        next = TAIL.and(tail).end();
+      }
+    }
+    return page;
+  }
+
+  private static @Nullable Extent placeOf(Summary stored) {
+    return stored.caption() == null ? null : stored.caption().labelsAt();
+  }
+
+  private static List<Key> entries(Summary row) {
+    return row.labels().entrySet().stream()
+        .map(it -> Keys.labelled(it.getKey(), it.getValue(), row.key().namespace(), row.status()))
+        .map(list -> Keys.row(list, row.cursor()))
+        .toList();
+  }
+}

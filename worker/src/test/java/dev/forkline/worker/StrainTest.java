@@ -1,0 +1,21 @@
+package dev.forkline.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class StrainTest {
+  @Test
+  void aWorkerHasNoRoomWhileAnotherHasFilledTheirProcess() {
+    var busy = new Strain();
+    var idle = new Strain();
+    idle.measure(0, 0);
+    busy.measure(100_000_000, 0);
+    idle.measure(0, 60_000);
+    busy.close();
+    assertThat(idle.get()).isGreaterThan(1);
+
+    idle.measure(0, 120_000);
+    assertThat(idle.get()).isLessThan(1);
+  }
+}
