@@ -3,13 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.forkline</groupId>
   <artifactId>forkline</artifactId>
-<<<<<<< HEAD
   <version>0.4.0</version>
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  <version>0.2.0</version>
-=======
-  <version>0.3.0</version>
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   <packaging>pom</packaging>
   <name>Forkline</name>
   <description>Runs incident runbooks faster by guessing slow steps' outputs.</description>
@@ -43,9 +37,7 @@
     <!-- Tests tagged "long" run in CI only. -->
     <excludedGroups>long</excludedGroups>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-    <errorprone.version>2.48.0</errorprone.version>
-    <nullaway.version>0.13.4</nullaway.version>
-    <!-- A build with lint gets a folder of its own, so that it can run beside the tests. -->
+    <!-- bin/lint compiles into a folder of its own, so that it can run beside the tests. -->
     <outputs>target</outputs>
   </properties>
 
@@ -195,34 +187,18 @@
                 <path>
                   <groupId>com.google.errorprone</groupId>
                   <artifactId>error_prone_core</artifactId>
-                  <version>${errorprone.version}</version>
+                  <version>2.48.0</version>
                 </path>
                 <path>
                   <groupId>com.uber.nullaway</groupId>
                   <artifactId>nullaway</artifactId>
-                  <version>${nullaway.version}</version>
+                  <version>0.13.4</version>
                 </path>
               </annotationProcessorPaths>
             </configuration>
           </plugin>
         </plugins>
       </build>
-    </profile>
-    <!-- Tells bin/lint where the linters are. -->
-    <profile>
-      <id>linters</id>
-      <dependencies>
-        <dependency>
-          <groupId>com.google.errorprone</groupId>
-          <artifactId>error_prone_core</artifactId>
-          <version>${errorprone.version}</version>
-        </dependency>
-        <dependency>
-          <groupId>com.uber.nullaway</groupId>
-          <artifactId>nullaway</artifactId>
-          <version>${nullaway.version}</version>
-        </dependency>
-      </dependencies>
     </profile>
   </profiles>
 </project>

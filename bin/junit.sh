@@ -23,9 +23,6 @@ build_once() {
 
 class_path() { echo "$1/target/test-classes:$1/target/classes:$(<"$1/target/classpath")"; }
 
-# These tests run much code, each part briefly. Less inlining halves the optimizing compiler's work.
-less_inlining=(-XX:FreqInlineSize=80 -XX:InlineSmallCode=500 -XX:MaxInlineLevel=6)
-
 # junit MODULE_PATH OPTION...: the options are those of JUnit's console launcher. Classes in $AHEAD come first.
 junit() {
   local module=$1 java=() stories=$((cores * 4 < 24 ? cores * 4 : 24))
@@ -35,9 +32,9 @@ junit() {
   [[ ${module##*/} == sim ]] || java+=("${own_share[@]}")
   case ${module##*/} in
     # It keeps every core busy, so it gives way to clusters, which fail when starved.
-    sim) java+=(nice -n 19 "$JAVA_HOME/bin/java" -XX:+UseParallelGC -Xmx4g "${less_inlining[@]}") ;;
+    sim) java+=(nice -n 19 "$JAVA_HOME/bin/java" -XX:+UseParallelGC -Xmx4g) ;;
     # Its stories compute for long enough to earn back the optimizing compiler.
-    core) java+=("$JAVA_HOME/bin/java" -XX:+UseSerialGC "${less_inlining[@]}") ;;
+    core) java+=("$JAVA_HOME/bin/java" -XX:+UseSerialGC) ;;
     # More stories at once would starve their cluster, until it rightly takes its own workers for lost.
     e2e) java+=("$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1
       "-Djunit.jupiter.execution.parallel.config.fixed."{parallelism,max-pool-size}"=$stories") ;;

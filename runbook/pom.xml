@@ -4,13 +4,7 @@
   <parent>
     <groupId>dev.forkline</groupId>
     <artifactId>forkline</artifactId>
-<<<<<<< HEAD
     <version>0.4.0</version>
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    <version>0.2.0</version>
-=======
-    <version>0.3.0</version>
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   </parent>
   <artifactId>forkline-runbook</artifactId>
   <description>Runbooks and tools: parsing, checking and evaluating them.</description>
