@@ -3,13 +3,8 @@ package dev.forkline.runbook;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-<<<<<<< HEAD
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Bindings;
@@ -104,12 +99,7 @@ final class DryEvaluation {
       runbook.bordersBefore(count).forEach(border -> rehearse(border, stops));
       site("the runbook's output", count).fill(runbook.outputTemplate());
     }
-<<<<<<< HEAD
     isReached = false;
-    runbook.notices().forEach(notice -> site("a notice", count).fill(notice.argsTemplate()));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    runbook.notices().forEach(notice -> site("a notice", count).fill(notice.argsTemplate()));
-=======
     runbook.notices().forEach(notice -> site(NOTICE, count).fill(notice.argsTemplate()));
   }
 
@@ -117,7 +107,6 @@ final class DryEvaluation {
   @Nullable String failureAtEnd() {
     site(NOTICE, runbook.steps().size())
         .fill(Objects.requireNonNull(runbook.onEnd()).argsTemplate());
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     return failure;
   }
 
@@ -151,22 +140,16 @@ final class DryEvaluation {
     Boolean runs =
         inSkipped ? Boolean.FALSE : condition == null ? Boolean.TRUE : site.test(condition);
     if (Boolean.FALSE.equals(runs)) {
-<<<<<<< HEAD
-      scope = scope.with(step.index(), NullNode.getInstance());
-      if (site.anyReadOutput && site.readReply) {
-        swayed.skip(step);
-      }
-      isReached = wasReached;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      scope = scope.with(step.index(), NullNode.getInstance());
-=======
       scope =
           scope.with(
               step.index(),
               (inSkipped && requireNonNull(skipped).repeats())
                   ? Scope.PASSED
                   : NullNode.getInstance());
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+      if (site.anyReadOutput && site.readReply) {
+        swayed.skip(step);
+      }
+      isReached = wasReached;
       return false;
     }
     isReached &= runs != null;
@@ -187,17 +170,11 @@ final class DryEvaluation {
     if (step.poll() != null) {
       var _ = site.test(step.poll().until());
     }
-<<<<<<< HEAD
     if (runs != null && fields.givenItems != null && !step.continuesOnError()) {
       scope = scope.with(step.index(), swayed.list(step, fields.givenItems));
     }
     isReached = wasReached && !step.isEnd();
-    return runs != null && step.isEnd();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    return runs != null && step.isEnd();
-=======
     return runs != null && step.isEnd() && step.standpoint().setting.guard() == null;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   private Site site(String name, int position) {
@@ -215,16 +192,9 @@ final class DryEvaluation {
     private final Budget foreseeing = new Budget();
     private ScopeBindings values;
     private boolean isInKey;
-<<<<<<< HEAD
     private boolean wantsCertainty;
     private @Nullable JsonNode item;
     private boolean hasIndex;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    private boolean hasItem;
-=======
-    private boolean hasItem;
-    private boolean hasIndex;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     private boolean itemIsOfOutput;
 
     /** The whole list of a {@code for_each}, if it rests on the output. */
@@ -253,7 +223,6 @@ final class DryEvaluation {
       Wanted wanted = forEach instanceof Template.Value ? Wanted.LIST : Wanted.ANY;
       JsonNode items =
           forEach == null ? null : attempt(forEach.expressions(), wanted, _ -> list(forEach));
-<<<<<<< HEAD
       hasIndex = items != null;
       itemIsOfOutput = hasIndex && readOutput;
       givenItems = itemIsOfOutput ? items : null;
@@ -262,18 +231,6 @@ final class DryEvaluation {
         items = triedItems(forEach);
         itemIsOfOutput = items != null;
       }
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      hasItem = items != null;
-      itemIsOfOutput = hasItem && readOutput;
-=======
-      hasIndex = items != null;
-      itemIsOfOutput = hasIndex && readOutput;
-      if (forEach != null && items == null) {
-        items = triedItems(forEach);
-        itemIsOfOutput = items != null;
-      }
-      hasItem = items != null;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       int count = items == null ? 1 : Math.min(items.size(), Limits.MAX_FOR_EACH_ITEMS);
       for (int index = 0; index < count && failure == null; index++) {
         item = items == null ? null : items.get(index);
@@ -290,7 +247,28 @@ final class DryEvaluation {
       }
     }
 
-<<<<<<< HEAD
+    /** Each input that rests on the output must fit. */
+    void enter(Border.Entrance entrance) {
+      Template args = entrance.args().template;
+      JsonNode given = fill(args);
+      try {
+        if (args instanceof Template.Members(var members)) {
+          members.forEach(
+              (input, value) -> {
+                if (readsOutput(value)
+                    && !given.path(input).isPojo()
+                    && entrance.inputs().names().contains(input)) {
+                  var _ = entrance.inputs().valueOf(input, given);
+                }
+              });
+        } else if (allSucceeded && anyReadOutput) {
+          entrance.check(given);
+        }
+      } catch (ExpressionException e) {
+        fail(e.getMessage());
+      }
+    }
+
     /** Those of a partly unknown list that rest on the output, with gaps. Null if none does. */
     private @Nullable JsonNode triedItems(Template forEach) {
       List<JsonNode> items =
@@ -328,68 +306,6 @@ final class DryEvaluation {
       return foreseeing.isSpent() ? whole : sketch;
     }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-    /** Each input that rests on the output must fit. */
-    void enter(Border.Entrance entrance) {
-      Template args = entrance.args().template;
-      JsonNode given = fill(args);
-      try {
-        if (args instanceof Template.Members(var members)) {
-          members.forEach(
-              (input, value) -> {
-                if (readsOutput(value)
-                    && !given.path(input).isPojo()
-                    && entrance.inputs().names().contains(input)) {
-                  var _ = entrance.inputs().valueOf(input, given);
-                }
-              });
-        } else if (allSucceeded && anyReadOutput) {
-          entrance.check(given);
-        }
-      } catch (ExpressionException e) {
-        fail(e.getMessage());
-      }
-    }
-
-    /** Those of a partly unknown list that rest on the output, with gaps. Null if none does. */
-    private @Nullable JsonNode triedItems(Template forEach) {
-      List<JsonNode> items =
-          switch (forEach) {
-            case Template.Value(var list) when readsOutput(forEach) ->
-                foresight(list).triedItems(OpenArgs.GAP);
-            case Template.Items(var written) ->
-                written.stream()
-                    .filter(this::readsOutput)
-                    .map(this::fill)
-                    .filter(it -> !it.isMissingNode())
-                    .toList();
-            default -> List.of();
-          };
-      return items.isEmpty() || foreseeing.isSpent()
-          ? null
-          : JsonNodeFactory.instance.arrayNode().addAll(items);
-    }
-
-    private boolean readsOutput(Template template) {
-      return template.accesses().anyMatch(this::isTried);
-    }
-
-    private Foresight foresight(Expression expression) {
-      return foresights.computeIfAbsent(expression, it -> new Foresight(it, this, foreseeing));
-    }
-
-    private JsonNode sketch(Template.Value value) {
-      JsonNode whole = valueOrGap(value);
-      if (!whole.isPojo() || !readsOutput(value)) {
-        return whole;
-      }
-      JsonNode sketch = foresight(value.expression()).sketch(OpenArgs.GAP);
-      anyReadOutput |= !sketch.isPojo();
-      return foreseeing.isSpent() ? whole : sketch;
-    }
-
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     private JsonNode list(Template forEach) {
       JsonNode items = forEach.render(this);
       if (!items.isArray()) {
@@ -409,28 +325,8 @@ final class DryEvaluation {
         }
         case Template.Items(var items) ->
             new Template.Items(items.stream().map(this::filled).toList()).render(this);
-<<<<<<< HEAD
         case Template.Value value -> sketch(value);
         case Template.Text text -> sketch(text);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-        case Template.Value value -> valueOrGap(value);
-        case Template.Text text -> {
-          boolean isWhole = true;
-          for (Expression part : text.expressions()) {
-            isWhole &= valueOrGap(new Template.Text(List.of("-", ""), List.of(part))).isTextual();
-          }
-          yield isWhole ? valueOrGap(text) : OpenArgs.GAP;
-        }
-=======
-        case Template.Value value -> sketch(value);
-        case Template.Text text -> {
-          boolean isWhole = true;
-          for (Expression part : text.expressions()) {
-            isWhole &= valueOrGap(new Template.Text(List.of("-", ""), List.of(part))).isTextual();
-          }
-          yield isWhole ? valueOrGap(text) : OpenArgs.GAP;
-        }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       };
     }
 
@@ -494,23 +390,7 @@ final class DryEvaluation {
       } catch (ExpressionException e) {
         allSucceeded = false;
         if (metUnknown) {
-<<<<<<< HEAD
           within.forEach(it -> foresee(it, wanted));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-          within.stream()
-              .filter(it -> it.accesses().stream().anyMatch(this::isTried))
-              .map(it -> foresights.computeIfAbsent(it, _ -> new Foresight(it, this, foreseeing)))
-              .map(it -> it.sureFailure(wanted))
-              .filter(Objects::nonNull)
-              .forEach(sure -> fail(sure.getMessage()));
-=======
-          within.stream()
-              .filter(it -> it.accesses().stream().anyMatch(this::isTried))
-              .map(this::foresight)
-              .map(it -> it.sureFailure(wanted))
-              .filter(Objects::nonNull)
-              .forEach(sure -> fail(sure.getMessage()));
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         } else if (readOutput && !budget().isSpent()) {
           fail(e.getMessage());
         }
@@ -566,16 +446,8 @@ final class DryEvaluation {
         metUnknown = true;
         throw new ExpressionException("it is not known yet");
       }
-<<<<<<< HEAD
       readOutput |= isTried(access) || isSwayed(access);
       readReply |= isSwayed(access) || (isTried(access) && !isOfShape(access));
-      return values.follow(access);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      readOutput |= isTried(access);
-      return values.follow(access);
-=======
-      readOutput |= isTried(access);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     }
 
     /** Whether it asks only if the step has run, or how many items it has, as no reply changes. */
@@ -599,35 +471,29 @@ final class DryEvaluation {
                     .anyMatch(it -> it.step == tried.index() && picksALaterRow(it.read.hops())));
       }
       return switch (access.variable()) {
-<<<<<<< HEAD
-        case INPUT, WORKFLOW -> knowsInput;
+        case INPUT -> knowsInput;
+        case WORKFLOW -> knowsInput && !mayReadStatus(access);
         case ITEM -> item != null && !OpenArgs.reachesGap(access, item);
         case INDEX -> hasIndex;
         case STEPS -> !swayed.reachesGap(access) && hasStep(access);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-        case INPUT, WORKFLOW -> knowsInput;
-        case ITEM, INDEX -> hasItem;
-        case STEPS ->
-            access.member() == null
-                ? IntStream.range(0, values.position()).allMatch(it -> scope.view(it) != null)
-                : scope.view(runbook.outline().indexOf(access.member())) != null
-                    && !isOfLaterRow(access);
-=======
-        case INPUT -> knowsInput;
-        case WORKFLOW -> knowsInput && !mayReadStatus(access);
-        case ITEM -> hasItem && !OpenArgs.reachesGap(access, values.local());
-        case INDEX -> hasIndex;
-        case STEPS ->
-            access.member() == null
-                ? IntStream.range(0, values.position()).allMatch(it -> scope.view(it) != null)
-                : scope.view(runbook.outline().indexOf(access.member())) != null
-                    && !isOfLaterRow(access);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         default -> false;
       };
     }
 
-<<<<<<< HEAD
+    /** It may have one without the outputs that say which rounds run, if the scope says that. */
+    private boolean hasValue(Formula formula) {
+      try {
+        var _ = formula.valueIn(values);
+        return true;
+      } catch (ExpressionException _) {
+        return false;
+      }
+    }
+
+    private boolean mayReadStatus(AccessPath access) {
+      return name.equals(NOTICE) && (access.member() == null || "status".equals(access.member()));
+    }
+
     private boolean hasStep(AccessPath access) {
       return access.member() == null
           ? hasAllSteps() && unfinishedMembers(access).isEmpty()
@@ -672,44 +538,15 @@ final class DryEvaluation {
     }
 
     private boolean isOfOpenRow(AccessPath access) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    private boolean isOfLaterRow(AccessPath access) {
-=======
-    /** It may have one without the outputs that say which rounds run, if the scope says that. */
-    private boolean hasValue(Formula formula) {
-      try {
-        var _ = formula.valueIn(values);
-        return true;
-      } catch (ExpressionException _) {
-        return false;
-      }
-    }
-
-    private boolean mayReadStatus(AccessPath access) {
-      return name.equals(NOTICE) && (access.member() == null || "status".equals(access.member()));
-    }
-
-    private boolean isOfLaterRow(AccessPath access) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       return tried.isForEach()
           && tried.id().equals(access.member())
-<<<<<<< HEAD
-          && access.hops().size() > 1
-          && access.hops().get(1).isIndex()
-          && isOpenRow.test(Integer.parseInt(access.hops().get(1).key()));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-          && access.hops().size() > 1
-          && access.hops().get(1).isIndex()
-          && Integer.parseInt(access.hops().get(1).key()) > (row == null ? 0 : row);
-=======
           && picksALaterRow(access.hops().subList(1, access.hops().size()));
     }
 
     private boolean picksALaterRow(List<AccessPath.Hop> hops) {
       return !hops.isEmpty()
           && hops.getFirst().isIndex()
-          && Integer.parseInt(hops.getFirst().key()) > (row == null ? 0 : row);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+          && isOpenRow.test(Integer.parseInt(hops.getFirst().key()));
     }
 
     @Override

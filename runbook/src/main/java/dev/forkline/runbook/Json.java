@@ -5,13 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
-<<<<<<< HEAD
-import dev.forkline.runbook.json.HalfPairs;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 import com.google.common.hash.Hashing;
 import dev.forkline.runbook.json.HalfPairs;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.runbook.json.JsonText;
 import dev.forkline.runbook.json.Usage;
 import java.io.ByteArrayOutputStream;

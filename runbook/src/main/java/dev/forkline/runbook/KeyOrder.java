@@ -18,17 +18,9 @@ public final class KeyOrder {
       Pattern.compile(
           String.join(
               "|",
-<<<<<<< HEAD
-              "runbook/(steps/\\d+(/together/\\d+)?|on_failure|on_doubt)/args",
-              "runbook/(steps/\\d+/for_each|inputs/.*/default)",
-||||||| 60528240 (Set the unreleased features and speed work aside)
-              "runbook/(steps/\\d+|on_failure|on_doubt)/args",
-              "runbook/(steps/\\d+/for_each|inputs/.*/default)",
-=======
               "runbook/" + Includes.FIELD,
               "runbook/(steps/\\d+(/steps/\\d+)?(/together/\\d+)?(/undo|/hint)?|on_failure|on_doubt|on_end)/args",
               "runbook/((steps/\\d+/)+for_each|inputs/.*/default)",
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
               "tool(/job/(poll|fetch|cancel))?/(body|query/.*|form/.*)",
               "tool/(output|pages/next/.*|settle/(args|output))"),
           Pattern.DOTALL);

@@ -50,20 +50,6 @@ public final class Notice {
 
   /** Its arguments, given the step at fault. Steps that were not reached read as null. */
   public Evaluated args(Scope scope, String step, String reason) {
-<<<<<<< HEAD
-    JsonNode failure =
-        JsonNodeFactory.instance.objectNode().put("step", step).put("reason", reason);
-    var bindings =
-        new ScopeBindings(scope, outline, outline.ids().size(), true, failure, 0, new Budget());
-    return Rendering.attempt(
-        () -> Rendering.args(Rendering.argsTree(args, bindings), bindings.dialect()));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    JsonNode failure =
-        JsonNodeFactory.instance.objectNode().put("step", step).put("reason", reason);
-    var bindings =
-        new ScopeBindings(scope, outline, outline.ids().size(), true, failure, 0, new Budget());
-    return Rendering.attempt(() -> Rendering.args(args.render(bindings), bindings.dialect()));
-=======
     return args(
         scope, JsonNodeFactory.instance.objectNode().put("step", step).put("reason", reason));
   }
@@ -75,7 +61,6 @@ public final class Notice {
 
   private Evaluated args(Scope scope, JsonNode failure) {
     var bindings = new ScopeBindings(scope, outline, outline.ids().size()).forNotice(failure);
-    return Rendering.attempt(() -> Rendering.args(args.render(bindings), bindings.dialect()));
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    return Rendering.attempt(() -> Rendering.args(Rendering.argsTree(args, bindings), bindings.dialect()));
   }
 }

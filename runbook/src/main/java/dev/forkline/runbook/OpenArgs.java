@@ -4,14 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
-<<<<<<< HEAD
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Foresight;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-import dev.forkline.runbook.expression.AccessPath;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;

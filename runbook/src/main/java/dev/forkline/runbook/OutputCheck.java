@@ -85,17 +85,11 @@ public final class OutputCheck {
   /** For whichever workflow of the runbook may come to read it. */
   public static OutputCheck ofAnyWorkflow(Runbook runbook, Step step, Callee callee) {
     return new OutputCheck(
-<<<<<<< HEAD
-        step, Scope.start(runbook, "", 0, Json.NULL).in(Dialect.SORTING), null, callee);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-        step, Scope.start(runbook, "", 0, Json.NULL).in(Dialect.REVISED), null, callee);
-=======
         step,
-        Scope.start(runbook, "", 0, Json.NULL).in(Dialect.REVISED),
+        Scope.start(runbook, "", 0, Json.NULL).in(Dialect.SORTING),
         null,
         callee,
         Rest.EVERYTHING);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** Why it will not do, as words that follow "The output", or null if it will. */
@@ -116,48 +110,20 @@ public final class OutputCheck {
       return null;
     }
     Integer row = place == null ? null : place.row();
-<<<<<<< HEAD
-    String lack = lack(step.neededOutput(row).stream(), output.view());
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    String lack = lack(step.neededOutput(row).stream(), output.tree());
-=======
     List<String> needed = rest == Rest.EVERYTHING ? step.neededOutput(row) : step.neededAtEnd(row);
     if (rest != Rest.EVERYTHING && needed.isEmpty()) {
       return null;
     }
-    String lack = lack(needed.stream(), output.tree());
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    String lack = lack(needed.stream(), output.view());
     Json whole = lack != null ? null : step.isForEach() ? listWith(output) : output;
-<<<<<<< HEAD
-    String failure =
-        whole == null
-            ? null
-            : new DryEvaluation(
-                    step,
-                    place == null ? other -> other > 0 : place.isOpen(),
-                    scope.with(step.index(), step.view(whole)),
-                    place != null,
-                    callee)
-                .firstFailure();
-    return failure == null ? lack : "would fail " + failure;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    String failure =
-        whole == null
-            ? null
-            : new DryEvaluation(
-                    step, row, scope.with(step.index(), step.view(whole)), place != null, callee)
-                .firstFailure();
-    return failure == null ? lack : "would fail " + failure;
-=======
     if (whole == null) {
       return lack;
     }
     var rehearsal =
         new DryEvaluation(
-            step, row, scope.with(step.index(), step.view(whole)), place != null, callee);
+            step, place == null ? other -> other > 0 : place.isOpen(), scope.with(step.index(), step.view(whole)), place != null, callee);
     String failure = rest == Rest.EVERYTHING ? rehearsal.firstFailure() : rehearsal.failureAtEnd();
     return failure == null ? null : "would fail " + failure;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** The step's output if its remaining calls get this reply too. Null if that cannot be told. */

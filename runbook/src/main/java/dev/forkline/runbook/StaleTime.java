@@ -46,7 +46,14 @@ public final class StaleTime {
     return mistakes;
   }
 
-<<<<<<< HEAD
+  /** An included runbook may get the time as an input. */
+  private static Stream<AccessPath> behind(AccessPath access, Step step) {
+    Formula formula = step.standpoint().formulaOf(access);
+    return formula == null
+        ? Stream.of(access)
+        : formula.madeOf(Rendered.class).flatMap(Rendered::directAccesses);
+  }
+
   private static boolean answersAfresh(Tool tool) {
     return tool.effect() == ToolEffect.LIVE_READ
         || (tool.effect() == ToolEffect.READ && tool.freshForMillis() < PREPARED_MILLIS);
@@ -56,45 +63,10 @@ public final class StaleTime {
     return requireNonNull(step.call())
         .expressions()
         .flatMap(each -> each.accesses().stream())
+        .flatMap(access -> behind(access, step))
         .anyMatch(
             access ->
                 access.variable() == Variable.WORKFLOW
                     && access.usage().part("started_at") != null);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private static boolean isIn(Step step, Tool tool) {
-    boolean fresh =
-        tool.effect() == ToolEffect.LIVE_READ
-            || (tool.effect() == ToolEffect.READ && tool.freshForMillis() < PREPARED_MILLIS);
-    return fresh
-        && requireNonNull(step.call())
-            .expressions()
-            .flatMap(each -> each.accesses().stream())
-            .anyMatch(
-                access ->
-                    access.variable() == Variable.WORKFLOW
-                        && access.usage().part("started_at") != null);
-=======
-  /** An included runbook may get the time as an input. */
-  private static Stream<AccessPath> behind(AccessPath access, Step step) {
-    Formula formula = step.standpoint().formulaOf(access);
-    return formula == null
-        ? Stream.of(access)
-        : formula.madeOf(Rendered.class).flatMap(Rendered::directAccesses);
-  }
-
-  private static boolean isIn(Step step, Tool tool) {
-    boolean fresh =
-        tool.effect() == ToolEffect.LIVE_READ
-            || (tool.effect() == ToolEffect.READ && tool.freshForMillis() < PREPARED_MILLIS);
-    return fresh
-        && requireNonNull(step.call())
-            .expressions()
-            .flatMap(each -> each.accesses().stream())
-            .flatMap(access -> behind(access, step))
-            .anyMatch(
-                access ->
-                    access.variable() == Variable.WORKFLOW
-                        && access.usage().part("started_at") != null);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 }

@@ -30,25 +30,18 @@ final class Graph {
   private final List<Step> steps;
   private final List<Field> written;
   private final Runbook runbook;
-<<<<<<< HEAD:cli/src/main/java/dev/forkline/cli/explain/Graph.java
   private final MarkedValues marked;
-||||||| 60528240 (Set the unreleased features and speed work aside):cli/src/main/java/dev/forkline/cli/explain/Graph.java
-=======
   private final Map<Step, Set<Step>> sources = new HashMap<>();
   private final Map<Step, List<Step>> guards = new HashMap<>();
   private final Map<String, Tool> tools = new HashMap<>();
   private final @Nullable Supposition supposed;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside):core/src/main/java/dev/forkline/core/explain/Graph.java
 
   Graph(Program program) {
     this.program = program;
     runbook = Runbook.of(program.runbook());
     steps = runbook.steps();
     written = WrittenSteps.of(program.runbook());
-<<<<<<< HEAD:cli/src/main/java/dev/forkline/cli/explain/Graph.java
     marked = new MarkedValues(this::tool, steps);
-||||||| 60528240 (Set the unreleased features and speed work aside):cli/src/main/java/dev/forkline/cli/explain/Graph.java
-=======
     supposed = null;
   }
 
@@ -58,6 +51,7 @@ final class Graph {
     written = asWritten.written;
     steps = new ArrayList<>(asWritten.steps);
     this.supposed = supposed;
+    marked = asWritten.marked;
     if (supposed instanceof Supposition.Move(var step, int place)) {
       steps.add(place, steps.remove(step.index()));
     }
@@ -87,7 +81,6 @@ final class Graph {
   private List<Step> before(Step step) {
     return steps.subList(
         0, supposed instanceof Supposition.Move ? steps.indexOf(step) : step.index());
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside):core/src/main/java/dev/forkline/core/explain/Graph.java
   }
 
   List<Step> steps() {

@@ -236,29 +236,8 @@ final class WorkflowExport {
 
     void pack(boolean ended, boolean whole) {
       int child = childOf(key);
-<<<<<<< HEAD
       if (starts) {
         programs.addFor(submission, child);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      if (starts && programs.add(new SentProgram(child, submission.program()))) {
-        Program program = store.program(submission.program());
-        if (program != null) {
-          long tools = program.tools().values().stream().mapToLong(Json::size).sum();
-          var kept = new Fact.ProgramKept(program, submission.startedAt());
-          crates.add(child, kept, program.runbook().size() + tools);
-        }
-=======
-      var needed = new SentProgram(child, submission.program());
-      if (starts && !programs.contains(needed)) {
-        Program program = store.program(submission.program());
-        invariant(program != null || ended, "a live workflow has its program", key);
-        if (program != null) {
-          programs.add(needed);
-          long tools = program.tools().values().stream().mapToLong(Json::size).sum();
-          var kept = new Fact.ProgramKept(program, submission.startedAt());
-          crates.add(child, kept, program.runbook().size() + tools);
-        }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       }
       for (int i = 0; i < facts.size(); i++) {
         crates.add(child, facts.get(i), i == 0 ? bytes : 0);

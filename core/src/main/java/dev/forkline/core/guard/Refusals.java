@@ -56,26 +56,17 @@ final class Refusals {
   private final FadingSum throttled = new FadingSum(MEMORY_MILLIS);
   private final FadingSum answered = new FadingSum(MEMORY_MILLIS);
   private final FadingSum answeredMillis = new FadingSum(MEMORY_MILLIS);
-<<<<<<< HEAD
 
   /** Without calls past the limit, whose 429s are not counted either. */
   private final FadingSum answeredWithin = new FadingSum(MEMORY_MILLIS);
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   private long noGuessUntil = Long.MIN_VALUE;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private double limit;
   private long throttledAt;
-<<<<<<< HEAD
   private long lookedAt;
   private int turn;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   private int inARow;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
-<<<<<<< HEAD
   /** When a call whose turn had come by priority and age last succeeded. */
   private long movedAt;
 
@@ -84,12 +75,7 @@ final class Refusals {
 
   void answered(CallPermit pass, long tookMillis, long now) {
     movedAt = pass.way == Way.IN_ORDER ? now : movedAt;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  void answered(long tookMillis, long now) {
-=======
-  void answered(long tookMillis, long now) {
     inARow = 0;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     answered.add(1, now);
     answeredWithin.add(pass.way == Way.PAST_THE_LIMIT ? 0 : 1, now);
     answeredMillis.add((double) tookMillis, now);

@@ -23,15 +23,12 @@ public interface Catalog {
   /** The current version of a runbook, with its tools. */
   @Nullable Program program(String namespace, String runbook);
 
-<<<<<<< HEAD
   /** A runbook's program with this digest, for a store that has lost it; null if none is known. */
   default @Nullable Program findProgram(String namespace, String runbook, String digest) {
     Program current = program(namespace, runbook);
     return current != null && current.digest().equals(digest) ? current : null;
   }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   /** The same with its number, both as of one moment. By default it is the first. */
   default RunbookVersion.@Nullable Fit latestVersion(String namespace, String runbook) {
     Program program = program(namespace, runbook);
@@ -43,7 +40,6 @@ public interface Catalog {
     return new RunbookVersion.Unfit("is not kept.");
   }
 
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   /** The current definition of a tool. */
   @Nullable Tool tool(String namespace, String name);
 

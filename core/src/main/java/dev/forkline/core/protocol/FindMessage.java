@@ -13,16 +13,16 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface FindMessage {
   /** To the key's shard. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record WhereWaiting(int from, String name, KeyId key) implements FindMessage {}
 
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record WaitingIn(String name, List<Integer> shards) implements FindMessage {}
 
   /** To each of those shards. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record TryFind(int from, String name, KeyId key, Json output) implements FindMessage {}
 
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record FindTried(int from, String name, @Nullable String flaw) implements FindMessage {}
 }

@@ -72,7 +72,7 @@ public sealed interface KeyMessage {
       @Since(Formats.THIRD) @Nullable WriteId doubted,
       @Since(Formats.THIRD) @Nullable Long restoredAt,
       @Since(Formats.FOURTH) @Nullable Spelling spelling,
-      @Since(Formats.FOURTH) @Nullable List<String> included)
+      @Since(Formats.SIXTH) @Nullable List<String> included)
       implements KeyMessage {
     /**
      * That of a held step, which wants only a receipt of the cluster of a backup. It needs format
@@ -177,10 +177,10 @@ public sealed interface KeyMessage {
   record NoOlderKeys() implements KeyMessage {}
 
   /** It goes with the keys' messages, so that a backup's shards agree on locks too. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record OfLock(LockMessage message) implements KeyMessage {}
 
   /** About an output that a check has found. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record OfFind(FindMessage message) implements KeyMessage {}
 }

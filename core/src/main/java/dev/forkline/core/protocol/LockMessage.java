@@ -14,26 +14,26 @@ public sealed interface LockMessage {
    *
    * @param skips whether it would rather end than wait
    */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Wants(LockBid bid, boolean skips) implements LockMessage {}
 
   /** To the line: the workflow has ended. Nothing else frees a lock. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Leaves(LockBid bid) implements LockMessage {}
 
   /** To the line: the holder had not ended when that question reached it. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Stays(LockBid bid, String question) implements LockMessage {}
 
   /** To a workflow: the lock is yours. It asks whether that has ended, if others wait to hear. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Awarded(LockBid bid, @Nullable String question) implements LockMessage {}
 
   /** To a workflow: it has its place in the line. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record InLine(LockBid bid) implements LockMessage {}
 
   /** To a workflow that skips: this other one held the lock after it had asked. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Busy(LockBid bid, String holder) implements LockMessage {}
 }

@@ -46,7 +46,7 @@ public sealed interface Outcome {
    * @param cacheable set for a read whose reply a cache may have kept
    */
   record Succeeded(
-      Json output, @Nullable String error, @Since(Formats.FOURTH) @Nullable Boolean cacheable)
+      Json output, @Nullable String error, @Since(Formats.SIXTH) @Nullable Boolean cacheable)
       implements Outcome {
     public Succeeded(Json output, @Nullable String error) {
       this(output, error, null);
@@ -70,9 +70,9 @@ public sealed interface Outcome {
    * @param conflict marks a 409
    * @param grounds null only from a link of the third format
    */
-  record Rejected(String reason, boolean conflict, @Since(Formats.FOURTH) @Nullable Grounds grounds)
+  record Rejected(String reason, boolean conflict, @Since(Formats.SIXTH) @Nullable Grounds grounds)
       implements Outcome {
-    @Since(Formats.FOURTH)
+    @Since(Formats.SIXTH)
     public enum Grounds {
       MISSING,
       UNPROCESSABLE,

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param fromAlert a label that does not fit is then left out, since a refusal would lose the page
  * @param byAdmin whether the version may be an older one
  */
-@Since(Formats.FOURTH)
+@Since(Formats.SIXTH)
 public record Particulars(
     Map<String, String> labels, boolean fromAlert, @Nullable Integer version, boolean byAdmin) {
   public static final Particulars NONE = new Particulars(Map.of(), false, null, false);

@@ -101,7 +101,7 @@ public sealed interface Reply {
       String step,
       int attempts,
       String reason,
-      @Since(Formats.FOURTH) @Nullable String checkingWith) {
+      @Since(Formats.SIXTH) @Nullable String checkingWith) {
     public Retrying(String step, int attempts, String reason) {
       this(step, attempts, reason, null);
     }
@@ -140,11 +140,11 @@ public sealed interface Reply {
    *
    * @param next the first of those that wait
    */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Lineup(@Nullable String holder, int waiting, List<String> next) implements Reply {}
 
   /** The step has this very signal. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Signalled() implements Reply {}
 
   /** Why a request was refused. */
@@ -153,7 +153,7 @@ public sealed interface Reply {
     INVALID,
     CONFLICT,
     OVERLOADED,
-    @Since(Formats.FOURTH)
+    @Since(Formats.SIXTH)
     FORBIDDEN
   }
 }

@@ -40,7 +40,7 @@ public sealed interface Request {
       @Since(Formats.SECOND) @Nullable Boolean possibleRepeat,
       @Since(Formats.SECOND) @Nullable Priority priority,
       @Since(Formats.SECOND) @Nullable Handover handover,
-      @Since(Formats.FOURTH) @Nullable Particulars particulars)
+      @Since(Formats.SIXTH) @Nullable Particulars particulars)
       implements Request {
     public Submit(
         WorkflowKey key,
@@ -201,7 +201,7 @@ public sealed interface Request {
    *
    * @param undo true if its writes are to be undone, else null
    */
-  record Cancel(WorkflowKey key, String by, @Since(Formats.FOURTH) @Nullable Boolean undo)
+  record Cancel(WorkflowKey key, String by, @Since(Formats.SIXTH) @Nullable Boolean undo)
       implements Request {
     public Cancel(WorkflowKey key, String by) {
       this(key, by, null);
@@ -347,7 +347,7 @@ public sealed interface Request {
       Program program,
       List<StepRecord> steps,
       List<StepRecord> items,
-      @Since(Formats.FOURTH) @Nullable List<KeptSignal> signals)
+      @Since(Formats.SIXTH) @Nullable List<KeptSignal> signals)
       implements Request {
     public Inherit(
         Submit submit,
@@ -365,7 +365,7 @@ public sealed interface Request {
   }
 
   /** Asks who holds a lock. {@code key} has the lock's key in place of a workflow's id. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record ReadLock(WorkflowKey key) implements Request {}
 
   /**
@@ -373,7 +373,7 @@ public sealed interface Request {
    *
    * @param digest is the same for equal JSON values
    */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Signal(WorkflowKey key, String step, Json body, String digest, @Nullable Passed passed)
       implements Request {
     /**
@@ -381,7 +381,7 @@ public sealed interface Request {
      *
      * @param refusal its own answer, which stands if it was not; null if it has this very signal
      */
-    @Since(Formats.FOURTH)
+    @Since(Formats.SIXTH)
     public record Passed(String from, long startedAt, Reply.@Nullable Refused refusal) {
       public Reply otherwise() {
         return refusal != null ? refusal : new Reply.Signalled();

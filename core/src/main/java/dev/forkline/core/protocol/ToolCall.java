@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  *     no byte of this one may leave any more
  * @param original for a write with a secret in its bytes: the attempt whose bytes it must have. A
  *     worker remembers them if that is this one, and otherwise sends the same or nothing.
- * @param noCache if it is set, the read asks caches to pass it on
- * @param aheadOfBarrier if it is set, no redirect may make the read a GET, whose reply a cache
- *     could give to the same read after the barrier
  */
 public record ToolCall(
     CallId id,
@@ -47,9 +44,7 @@ public record ToolCall(
     @Since(Formats.THIRD) @Nullable Integer rules,
     @Since(Formats.THIRD) @Nullable Boolean resend,
     @Since(Formats.THIRD) @Nullable Long cutAt,
-    @Since(Formats.THIRD) @Nullable CallId original,
-    @Since(Formats.FOURTH) @Nullable Boolean noCache,
-    @Since(Formats.FOURTH) @Nullable Boolean aheadOfBarrier) {
+    @Since(Formats.THIRD) @Nullable CallId original) {
   public ToolCall(
       CallId id,
       WorkflowKey workflow,
@@ -78,8 +73,6 @@ public record ToolCall(
         wantsAge,
         wantsTimes,
         rules,
-        null,
-        null,
         null,
         null,
         null);
@@ -137,9 +130,7 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall refused(String why) {
@@ -159,9 +150,7 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall wantingAge() {
@@ -181,9 +170,7 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall wantingTimes() {
@@ -203,9 +190,7 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall withRules(@Nullable Integer meaning) {
@@ -225,9 +210,7 @@ public record ToolCall(
         meaning,
         resend,
         cutAt,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall asResend() {
@@ -247,9 +230,7 @@ public record ToolCall(
         rules,
         true,
         cutAt,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall cuttingAt(long workerMillis) {
@@ -269,9 +250,7 @@ public record ToolCall(
         rules,
         resend,
         workerMillis,
-        original,
-        noCache,
-        aheadOfBarrier);
+        original);
   }
 
   public ToolCall like(@Nullable CallId attempt) {
@@ -291,31 +270,7 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        attempt,
-        noCache,
-        aheadOfBarrier);
-  }
-
-  public ToolCall pastCaches(boolean ahead) {
-    return new ToolCall(
-        id,
-        workflow,
-        step,
-        tool,
-        args,
-        speculative,
-        idempotencyKey,
-        traceParent,
-        overdueMillis,
-        refusal,
-        wantsAge,
-        wantsTimes,
-        rules,
-        resend,
-        cutAt,
-        original,
-        true,
-        ahead ? true : null);
+        attempt);
   }
 
   @Override

@@ -280,16 +280,8 @@ final class ForkTree {
     for (int barrier : links.barriers) {
       if (barrier >= turn && path != END && !real.isSkipped(barrier)) {
         int skipped = level(barrier - turn).skipped;
-<<<<<<< HEAD
         boolean mayPass = guesser.rules().allowGuessedSkip(wiring.of(barrier).step, links.index);
         path = skipped == END || !mayPass ? END : paths.both(path, skipped);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-        path = skipped == END ? END : paths.both(path, skipped);
-=======
-        boolean passes =
-            skipped != END && guesser.rules().allowGuessedSkip(wiring.of(barrier).step, links);
-        path = passes ? paths.both(path, skipped) : END;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       }
     }
     return path;

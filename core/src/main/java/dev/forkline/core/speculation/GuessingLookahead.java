@@ -118,7 +118,7 @@ final class GuessingLookahead implements Planner.Lookahead {
 
   /** Until an upgrade has ended, a worker may neither pass a cache nor tell of one. */
   private boolean seesCaches() {
-    return catalog.format() >= Formats.FOURTH;
+    return catalog.format() >= Formats.SIXTH;
   }
 
   @Override

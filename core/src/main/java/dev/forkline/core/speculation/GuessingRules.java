@@ -28,17 +28,13 @@ final class GuessingRules {
   private final boolean[] hidesArguments;
   private final int[][] neverGuessedSources;
   private final List<Set<String>> pools;
-<<<<<<< HEAD
   private final boolean[] mayFetchFromACache;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   private final BitSet cached = new BitSet();
   private final BitSet hinted = new BitSet();
   private final BitSet hintedOnGuesses = new BitSet();
 
   /** The digest of its tool, if it may be scouted. */
   private final @Nullable String[] scoutedTools;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
   GuessingRules(Outlook outlook, GuessableFacets wiring, TrackRecord record) {
     List<Step> steps = outlook.runbook().steps();
@@ -92,7 +88,7 @@ final class GuessingRules {
         scoutedTools[step.index()] = outlook.tool(step).digest();
       }
       if (step.hint() != null) {
-        judgeHint(outlook, step.hint());
+        judgeHint(outlook, step.hint(), marked);
       }
     }
   }
@@ -107,7 +103,7 @@ final class GuessingRules {
   }
 
   /** Its reply stands for its step's, so it must come from no pool that the step's does not. */
-  private void judgeHint(Outlook outlook, Step hint) {
+  private void judgeHint(Outlook outlook, Step hint, dev.forkline.runbook.MarkedValues marked) {
     Tool tool = outlook.tool(hint);
     Set<String> allowed = pools.get(hint.index());
     hinted.set(
@@ -117,7 +113,7 @@ final class GuessingRules {
             && Arrays.stream(hint.dependencies())
                 .mapToObj(pools::get)
                 .allMatch(allowed::containsAll));
-    hintedOnGuesses.set(hint.index(), neverGuessedSources(hint, tool).length == 0);
+    hintedOnGuesses.set(hint.index(), neverGuessedSources(hint, tool, marked).length == 0);
   }
 
   /** If the barrier did run, a cache could answer the real read with this call's reply. */
@@ -203,20 +199,16 @@ final class GuessingRules {
     return true;
   }
 
-<<<<<<< HEAD
   /** If the barrier did run, the real read could get the guess's job, whose result is a GET. */
   boolean allowGuessedSkip(Step barrier, int read) {
     return barrier.isEnd() || !mayFetchFromACache[read];
   }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   /** Whether a step may be called on a guess at this source. */
   boolean allowReading(int step, int source) {
     return Arrays.stream(neverGuessedSources[step]).noneMatch(it -> it == source);
   }
 
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   boolean hasPoolsOf(GuessingRules other) {
     return equals(other) || pools.equals(other.pools);
   }

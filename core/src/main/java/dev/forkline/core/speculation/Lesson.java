@@ -34,7 +34,7 @@ sealed interface Lesson {
       implements Lesson {}
 
   /** A reply to a step, by the definition with the digest {@code tool}, showed a cache or none. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Cached(String namespace, String runbook, String step, String tool, boolean shown)
       implements Lesson {}
 }

@@ -23,7 +23,7 @@ record News(
     byte[] answers,
     List<Lesson.Timed> times,
     @Since(Formats.SECOND) @Nullable List<Lesson.Hedged> hedges,
-    @Since(Formats.FOURTH) @Nullable List<Lesson.Cached> caches) {
+    @Since(Formats.SIXTH) @Nullable List<Lesson.Cached> caches) {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final TypeReference<List<Lesson.Answered>> ANSWERS = new TypeReference<>() {};
 
@@ -47,7 +47,7 @@ record News(
               JSON.writeValueAsBytes(answers),
               times,
               hedges,
-              format >= Formats.FOURTH ? caches : null));
+              format >= Formats.SIXTH ? caches : null));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

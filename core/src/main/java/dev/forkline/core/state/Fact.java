@@ -109,10 +109,10 @@ public sealed interface Fact {
   record PostscriptsKept(WorkflowKey key, String nonce, List<Postscript> all) implements Fact {}
 
   /** A workflow has joined a lock's line, or has come to hold the lock. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record LockChanged(LockTicket ticket) implements Fact {}
 
   /** A workflow neither holds a lock nor waits for it. It may never have been stored. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record LockLeft(LockBid bid) implements Fact {}
 }

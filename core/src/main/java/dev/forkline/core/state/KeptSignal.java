@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param digest is the same for equal JSON values
  * @param body null once the step has an entry that a resume would keep
  */
-@Since(Formats.FOURTH)
+@Since(Formats.SIXTH)
 public record KeptSignal(String step, int index, String digest, @Nullable Json body) {
   public KeptSignal withBody(@Nullable Json other) {
     return new KeptSignal(step, index, digest, other);

@@ -8,7 +8,7 @@ import dev.forkline.core.codec.Since;
  *
  * @param nonce the workflow's {@link Submission#nonce}
  */
-@Since(Formats.FOURTH)
+@Since(Formats.SIXTH)
 public record LockBid(WorkflowKey workflow, String nonce, String key) {
   /**
    * Names the lock in the cluster. Its line is in the shard that a workflow of this id would be.

@@ -9,5 +9,5 @@ import org.jspecify.annotations.Nullable;
  *
  * @param skippedFor the holder on whose account it has completed with no steps
  */
-@Since(Formats.FOURTH)
+@Since(Formats.SIXTH)
 public record LockStanding(String key, @Nullable Long wonAt, @Nullable String skippedFor) {}

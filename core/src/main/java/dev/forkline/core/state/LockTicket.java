@@ -8,5 +8,5 @@ import dev.forkline.core.codec.Since;
  *
  * @param number orders those that wait
  */
-@Since(Formats.FOURTH)
+@Since(Formats.SIXTH)
 public record LockTicket(LockBid bid, long number, boolean holds) {}

@@ -114,11 +114,11 @@ public sealed interface Phase {
   }
 
   /** Another workflow holds its lock. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Locking(String key) implements Phase {}
 
   /** Waiting for a signal. The times are as for {@link Approving}. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Listening(String step, long since, long until, @Nullable Long deadline) implements Phase {}
 
   /**
@@ -132,5 +132,5 @@ public sealed interface Phase {
       long sentAt,
       long repliedAt,
       @Since(Formats.SECOND) @Nullable Integer refutedBy,
-      @Since(Formats.FOURTH) @Nullable Glimpse glimpse) {}
+      @Since(Formats.SIXTH) @Nullable Glimpse glimpse) {}
 }

@@ -46,10 +46,10 @@ public record Progress(
     @Since(Formats.THIRD) @Nullable KeyWait keyWait,
     @Since(Formats.FOURTH) @Nullable List<RequestPause> pauses,
     @Since(Formats.FOURTH) @Nullable List<GroupMember> members,
-    @Since(Formats.FOURTH) @Nullable Undoing undoing,
-    @Since(Formats.FOURTH) @Nullable LockStanding lock,
-    @Since(Formats.FOURTH) @Nullable List<KeptSignal> signals,
-    @Since(Formats.FOURTH) @Nullable Integer passed) {
+    @Since(Formats.SIXTH) @Nullable Undoing undoing,
+    @Since(Formats.SIXTH) @Nullable LockStanding lock,
+    @Since(Formats.SIXTH) @Nullable List<KeptSignal> signals,
+    @Since(Formats.SIXTH) @Nullable Integer passed) {
 
   public Progress(
       String request, int committed, Phase phase, List<StepRecord> items, @Nullable Stop stop) {
@@ -109,7 +109,7 @@ public record Progress(
       String step,
       String reason,
       boolean cleared,
-      @Since(Formats.FOURTH) @Nullable Status ending) {
+      @Since(Formats.SIXTH) @Nullable Status ending) {
     public OwedNotice(boolean ofFailure, String step, String reason, boolean cleared) {
       this(ofFailure, step, reason, cleared, null);
     }
@@ -166,7 +166,7 @@ public record Progress(
   /**
    * Why a workflow ends early: a person cancelled it, or, with no {@code by}, its deadline came.
    */
-  public record Stop(@Nullable String by, long at, @Since(Formats.FOURTH) @Nullable UndoWish undo) {
+  public record Stop(@Nullable String by, long at, @Since(Formats.SIXTH) @Nullable UndoWish undo) {
     public Stop(@Nullable String by, long at) {
       this(by, at, null);
     }
@@ -174,10 +174,10 @@ public record Progress(
 
   /** What has become of a cancel's request to undo. */
   public enum UndoWish {
-    @Since(Formats.FOURTH)
+    @Since(Formats.SIXTH)
     STANDS,
     /** By a plain cancel. */
-    @Since(Formats.FOURTH)
+    @Since(Formats.SIXTH)
     OVERRULED
   }
 

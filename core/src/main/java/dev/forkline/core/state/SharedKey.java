@@ -68,7 +68,7 @@ public record SharedKey(
       long at,
       @Since(Formats.THIRD) @Nullable Boolean restored,
       @Since(Formats.FOURTH) @Nullable Long earliestAt,
-      @Since(Formats.FOURTH) @Nullable String settledBy) {
+      @Since(Formats.SIXTH) @Nullable String settledBy) {
     public Receipt(
         Json args, Json output, @Nullable String error, @Nullable Resolution resolved, long at) {
       this(args, output, error, resolved, at, null, null, null);

@@ -28,8 +28,8 @@ public record StepRecord(
     boolean carriedOn,
     Timing timing,
     @Since(Formats.FOURTH) @Nullable Integer item,
-    @Since(Formats.FOURTH) @Nullable List<Integer> gaps,
-    @Since(Formats.FOURTH) @Nullable String settledBy) {
+    @Since(Formats.SIXTH) @Nullable List<Integer> gaps,
+    @Since(Formats.SIXTH) @Nullable String settledBy) {
   public StepRecord(
       String id,
       Result result,
@@ -136,32 +136,7 @@ public record StepRecord(
   /** A settled member, as the step that is confirmed once its whole group is settled. */
   public StepRecord asStep(Timing confirmed) {
     return new StepRecord(
-<<<<<<< HEAD
-        id, result, args, output, error, sharedFrom, resolved, carriedOn, confirmed);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-        id,
-        result,
-        args,
-        output,
-        error,
-        sharedFrom,
-        resolved,
-        carriedOn,
-        timing.confirmed(confirmedAt));
-=======
-        id,
-        result,
-        args,
-        output,
-        error,
-        sharedFrom,
-        resolved,
-        carriedOn,
-        timing.confirmed(confirmedAt),
-        null,
-        null,
-        settledBy);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+        id, result, args, output, error, sharedFrom, resolved, carriedOn, confirmed, null, null, settledBy);
   }
 
   /** The size of its JSON values. */

@@ -39,8 +39,8 @@ public record Submission(
     @Since(Formats.SECOND) @Nullable Long preparedAt,
     @Since(Formats.THIRD) @Nullable Origin origin,
     @Since(Formats.THIRD) @Nullable Integer rules,
-    @Since(Formats.FOURTH) @Nullable Map<String, String> labels,
-    @Since(Formats.FOURTH) @Nullable Integer version) {
+    @Since(Formats.SIXTH) @Nullable Map<String, String> labels,
+    @Since(Formats.SIXTH) @Nullable Integer version) {
 
   /** The id and the time that expressions see. In a resumed workflow, they are its first run's. */
   @Since(Formats.THIRD)

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param cause null if a cancel began it
  * @param index of the item whose undo was last in doubt, if that was of a {@code for_each}
  */
-@Since(Formats.FOURTH)
+@Since(Formats.SIXTH)
 public record Undoing(@Nullable Failure cause, @Nullable Integer index) {
   /** As {@code on_failure} reads it. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   public record Failure(String step, String reason) {}
 }

@@ -53,8 +53,8 @@ public record Write(Order order, State state) {
       long workflowStartedAt,
       @Since(Formats.SECOND) @Nullable Priority priority,
       @Since(Formats.THIRD) @Nullable Integer rules,
-      @Since(Formats.FOURTH) @Nullable Json check,
-      @Since(Formats.FOURTH) @Nullable List<String> included) {
+      @Since(Formats.SIXTH) @Nullable Json check,
+      @Since(Formats.SIXTH) @Nullable List<String> included) {
     public Order(
         WriteId id,
         String runbook,
@@ -266,7 +266,7 @@ public record Write(Order order, State state) {
         @Nullable String error,
         long sentAt,
         long at,
-        @Since(Formats.FOURTH) @Nullable String settledBy)
+        @Since(Formats.SIXTH) @Nullable String settledBy)
         implements Stage {
       public Applied(Json output, @Nullable String error, long sentAt, long at) {
         this(output, error, sentAt, at, null);
@@ -280,7 +280,7 @@ public record Write(Order order, State state) {
     record Withdrawn() implements Stage {}
 
     /** It would be in doubt, but its tool's check is still looking for it. */
-    @Since(Formats.FOURTH)
+    @Since(Formats.SIXTH)
     record Checking(String reason) implements Stage {}
   }
 }

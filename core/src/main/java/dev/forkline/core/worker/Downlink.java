@@ -41,7 +41,7 @@ public sealed interface Downlink {
       long revision,
       List<String> addresses,
       @Since(Formats.THIRD) @Nullable String cluster,
-      @Since(Formats.FOURTH) @Nullable List<Berth> berths)
+      @Since(Formats.SIXTH) @Nullable List<Berth> berths)
       implements Downlink {
     public Coordinators(long revision, List<String> addresses) {
       this(revision, addresses, null);
@@ -53,7 +53,7 @@ public sealed interface Downlink {
   }
 
   /** One coordinator, as a worker chooses among them. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Berth(String id, String zone, String address) {}
 
   /** Asks a worker in the same place whether this other one has exited. */
@@ -106,10 +106,10 @@ public sealed interface Downlink {
    * @param picked whether the leaders here may give it new calls
    * @param visit the coordinators that need a link to it
    */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Directions(boolean picked, ShardSet leads, List<String> visit) implements Downlink {}
 
   /** Times the way there and back, by the coordinator's monotonic clock. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Ping(long sentAt) implements Downlink {}
 }

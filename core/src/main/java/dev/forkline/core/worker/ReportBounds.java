@@ -76,17 +76,9 @@ public final class ReportBounds {
 
   private static Outcome outcome(Outcome outcome) {
     return switch (outcome) {
-<<<<<<< HEAD
       case Outcome.Succeeded _ when isTooLarge(outcome) -> new Outcome.Rejected(TOO_LARGE, false);
-      case Outcome.Succeeded(var output, var error) ->
-          new Outcome.Succeeded(output(output), error == null ? null : reason(error));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      case Outcome.Succeeded(var output, var error) ->
-          new Outcome.Succeeded(output(output), error == null ? null : reason(error));
-=======
       case Outcome.Succeeded(var output, var error, var cache) ->
           new Outcome.Succeeded(output(output), error == null ? null : reason(error), cache);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       case Outcome.NotApplied(var reason, long pause, boolean throttled) ->
           new Outcome.NotApplied(reason(reason), millis(pause), throttled);
       case Outcome.Rejected(var reason, boolean conflict, var grounds) ->
@@ -99,7 +91,7 @@ public final class ReportBounds {
 
   /** An older worker checks the size before it masks secrets, and would repeat this for ever. */
   private static boolean isTooLarge(Outcome outcome) {
-    return outcome instanceof Outcome.Succeeded(var output, _)
+    return outcome instanceof Outcome.Succeeded(var output, _, _)
         && output.standIn() == null
         && output.size() > Limits.MAX_OUTPUT_BYTES;
   }

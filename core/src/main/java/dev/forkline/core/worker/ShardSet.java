@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * Some of {@code count} shards. Each stands for its heirs and its forebear too, so two ends need
  * not have heard of the same growths.
  */
-@Since(Formats.FOURTH)
+@Since(Formats.SIXTH)
 public record ShardSet(int count, List<Integer> shards) {
   public static final ShardSet NONE = new ShardSet(1, List.of());
 

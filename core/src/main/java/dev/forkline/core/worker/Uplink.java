@@ -24,7 +24,7 @@ public sealed interface Uplink {
 
   /** Without what a link of this format cannot carry. */
   default Uplink inFormat(int format) {
-    return format < Formats.FOURTH && this instanceof Report(var message)
+    return format < Formats.SIXTH && this instanceof Report(var message)
         ? new Report(message.inThirdFormat())
         : this;
   }
@@ -86,10 +86,10 @@ public sealed interface Uplink {
    * @param home whether it wants new calls from this one
    * @param shards those whose leaders must be able to reach it
    */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Ties(boolean home, ShardSet shards) implements Uplink {}
 
   /** Answers a {@link Downlink.Ping} at once. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Pong(long sentAt) implements Uplink {}
 }

@@ -146,7 +146,6 @@ public final class Expression {
         && accesses.getFirst().purpose() == AccessPath.Purpose.VALUE;
   }
 
-<<<<<<< HEAD
   /** Whether {@link Dialect#SORTING} may give another value than the dialect before it. */
   public boolean differsWhenSorting() {
     return program != null && program.sortingMatters().get();
@@ -156,8 +155,6 @@ public final class Expression {
     return LoopOrder.mattersIn(tree) || TextPieces.maySplitFully(tree);
   }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   /** A race only makes them twice. */
   IndirectQuestions indirectQuestions() {
     IndirectQuestions known = indirectQuestions;
@@ -172,7 +169,6 @@ public final class Expression {
     return lists;
   }
 
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   boolean isPath() {
     return program == null;
   }

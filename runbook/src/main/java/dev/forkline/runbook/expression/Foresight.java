@@ -104,7 +104,6 @@ public final class Foresight {
     }
   }
 
-<<<<<<< HEAD
   /** Its value, with a gap for each part that is not known. */
   public JsonNode sketch(Gaps gaps) {
     try {
@@ -136,40 +135,6 @@ public final class Foresight {
     return visit(root, slots);
   }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-  /** Its value, with {@code gap} for each part that is not known. */
-  public JsonNode sketch(JsonNode gap) {
-    try {
-      return OpenContainers.sketch(whole(), values.dialect(), gap);
-    } catch (ExpressionException | WorkRation.RanOut | StackOverflowError e) {
-      return gap;
-    }
-  }
-
-  /** Sketches of the items that its list is sure to have, and that rest on the value on trial. */
-  public List<JsonNode> triedItems(JsonNode gap) {
-    try {
-      return OpenContainers.partsOf(whole(), ValueKind.LIST).stream()
-          .filter(item -> item.isSure() && item.isTried())
-          .map(item -> OpenContainers.sketch(item.value(), values.dialect(), gap))
-          .toList();
-    } catch (ExpressionException | WorkRation.RanOut | StackOverflowError e) {
-      return List.of();
-    }
-  }
-
-  private Foreseen whole() {
-    var slots = new HashMap<String, Foreseen>();
-    for (String name : namesBelow(root)) {
-      if (Hoisting.slot(name) >= 0) {
-        slots.put(name, read(accesses.get(Hoisting.slot(name))));
-      }
-    }
-    return visit(root, slots);
-  }
-
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private Foreseen read(AccessPath access) {
     List<JsonNode> rows = budget.isSpent() ? List.of() : values.unfinishedList(access);
     if (!rows.isEmpty()) {
@@ -330,19 +295,11 @@ public final class Foresight {
       case "_&&_" -> logic(operands, names, false);
       case "_||_" -> logic(operands, names, true);
       case "_?_:_" -> choice(operands, names);
-<<<<<<< HEAD
       case "or", "orValue" -> fallback(node, operands, names);
       default -> ofAll(operands, names, all -> apply(node, all));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      default ->
-          ofAll(operands, names, all -> SampledCall.of(function, all, it -> runner.call(node, it)));
-=======
-      default -> ofAll(operands, names, all -> apply(node, all));
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     };
   }
 
-<<<<<<< HEAD
   /** The alternative is not evaluated if there is a value. */
   private Foreseen fallback(CelExpr node, List<CelExpr> operands, Map<String, Foreseen> names) {
     Foreseen first = visit(operands.getFirst(), names);
@@ -369,19 +326,6 @@ public final class Foresight {
     return moved != null ? moved : requireNonNullElse(OpenTexts.call(function, operands), sampled);
   }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-  private Foreseen apply(CelExpr node, List<Foreseen> operands) {
-    String function = node.call().function();
-    Foreseen sampled = SampledCall.of(function, operands, it -> runner.call(node, it));
-    if (!(sampled instanceof Open)) {
-      return sampled;
-    }
-    Foreseen moved = OpenContainers.call(function, operands);
-    return moved != null ? moved : requireNonNullElse(OpenTexts.call(function, operands), sampled);
-  }
-
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   /** A side that gives {@code decisive} settles it, even if the other fails. */
   private Foreseen logic(List<CelExpr> operands, Map<String, Foreseen> names, boolean decisive) {
     var sides = new ArrayList<Foreseen>();
@@ -447,7 +391,6 @@ public final class Foresight {
               && goesOn.value().equals(false))) {
         break;
       }
-<<<<<<< HEAD
       Foreseen value =
           isOfKeys ? requireNonNullElse(item.key(), Foreseen.anything()) : item.value();
       names.put(loop.iterVar(), value);
@@ -455,22 +398,11 @@ public final class Foresight {
       names.put(
           loop.accuVar(),
           range.isTried() && (!item.isSure() || next.is(ValueKind.LIST)) ? next.tried() : next);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      names.put(loop.iterVar(), new Known(item, isTried));
-      names.put(loop.accuVar(), visit(loop.loopStep(), names));
-=======
-      Foreseen value =
-          isOfKeys ? requireNonNullElse(item.key(), Foreseen.anything()) : item.value();
-      names.put(loop.iterVar(), value);
-      Foreseen next = item.isSure() ? visit(loop.loopStep(), names) : anyRounds(loop, names, start);
-      names.put(loop.accuVar(), range.isTried() && !item.isSure() ? next.tried() : next);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       budget.spendQuietly(WorkCosts.ELEMENT);
     }
     return visit(loop.result(), names);
   }
 
-<<<<<<< HEAD
   /** What the loop has gathered after a round that runs any number of times. */
   private Foreseen anyRounds(
       CelExpr.CelComprehension loop, Map<String, Foreseen> outer, Foreseen start) {
@@ -497,30 +429,6 @@ public final class Foresight {
     return part instanceof Doomed && values.wantsCertainty() ? Foreseen.anything() : part;
   }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-  /** What the loop has gathered after a round that runs any number of times. */
-  private Foreseen anyRounds(
-      CelExpr.CelComprehension loop, Map<String, Foreseen> outer, Foreseen start) {
-    var names = new HashMap<>(outer);
-    boolean gathersItems = start.is(ValueKind.LIST);
-    Foreseen before = requireNonNull(names.get(loop.accuVar()));
-    names.put(loop.accuVar(), gathersItems ? start : new Open(start.kinds(), false));
-    Foreseen step = visit(loop.loopStep(), names);
-    if (step instanceof Doomed) {
-      // This item may be left out, so only what fails on every item counts.
-      names.put(loop.iterVar(), Foreseen.anything());
-      step = visit(loop.loopStep(), names);
-    }
-    if (before instanceof Doomed || step instanceof Doomed) {
-      return before instanceof Doomed ? before : step;
-    }
-    return gathersItems
-        ? OpenContainers.add(before, OpenContainers.someOf(step))
-        : new Open(start.kinds(), before.isTried() || step.isTried());
-  }
-
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private static Foreseen truth(Foreseen part) {
     return require(part, "true or false", ValueKind.TRUTH);
   }

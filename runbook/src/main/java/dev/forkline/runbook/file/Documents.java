@@ -397,8 +397,13 @@ public final class Documents {
 
   private void checkArgs(Function<String, @Nullable Tool> tools) {
     for (Document document : List.copyOf(documents)) {
-<<<<<<< HEAD
       UncheckedDocument draft = defined.get(label(document.kind(), document.name()));
+      if (draft != null && document.kind() == Document.Kind.TOOL) {
+        for (Mistake mistake : Settle.misfits(document.source(), catalog, tools)) {
+          problems.add(draft.problem(mistake));
+          documents.remove(document);
+        }
+      }
       if (draft != null) {
         var mistakes = new ArrayList<Mistake>();
         if (document.kind() == Document.Kind.RUNBOOK) {
@@ -408,23 +413,6 @@ public final class Documents {
         } else if (document.kind() == Document.Kind.TOOL && !draft.text("pool").isEmpty()) {
           mistakes.addAll(PoolSecrets.misusedBy(Tool.of(document.source())));
         }
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      UncheckedDocument draft = defined.get(label(Document.Kind.RUNBOOK, document.name()));
-      if (draft != null && document.kind() == Document.Kind.RUNBOOK) {
-        var mistakes = new ArrayList<>(UnusedArgs.in(document.source(), tools));
-        mistakes.addAll(StaleTime.in(document.source(), tools));
-=======
-      UncheckedDocument draft = defined.get(label(document.kind(), document.name()));
-      if (draft != null && document.kind() == Document.Kind.TOOL) {
-        for (Mistake mistake : Settle.misfits(document.source(), catalog, tools)) {
-          problems.add(draft.problem(mistake));
-          documents.remove(document);
-        }
-      }
-      if (draft != null && document.kind() == Document.Kind.RUNBOOK) {
-        var mistakes = new ArrayList<>(UnusedArgs.in(document.source(), tools));
-        mistakes.addAll(StaleTime.in(document.source(), tools));
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         for (Mistake mistake : mistakes) {
           problems.add(draft.problem(mistake));
           documents.remove(document);

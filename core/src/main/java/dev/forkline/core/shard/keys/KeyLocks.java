@@ -38,20 +38,12 @@ public final class KeyLocks {
   /** How long a sharer's shard may be out of touch, and still get a receipt that came late. */
   private static final long LATE_RECEIPT_MILLIS = 24 * 3_600_000L;
 
-<<<<<<< HEAD
   /** A receipt from so far ahead was dated before the time was set back, so its age is unknown. */
   private static final long SET_BACK_MILLIS = 10_000;
 
   /** {@code echo} is the number of the first that can follow its claim. */
   private record Waiter(KeyMessage.Claim claim, long since, long echo) {}
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private record Waiter(KeyMessage.Claim claim, long since) {}
-=======
-  /** By when those who wait have asked again, after a change of leader. */
   private static final long RECLAIM_MILLIS = 5 * ShardMail.REPEAT_MILLIS;
-
-  private record Waiter(KeyMessage.Claim claim, long since) {}
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
   private final Context context;
   private final ShardMail mail;
@@ -200,26 +192,10 @@ public final class KeyLocks {
         : since;
   }
 
-<<<<<<< HEAD
   private static boolean isFromBefore(long restoredAt, SharedKey.@Nullable Receipt receipt) {
     return receipt != null && (receipt.restored() != null || receipt.at() <= restoredAt);
   }
 
-  private boolean isHeld(KeyMessage.Claim claim) {
-    KeyId key = claim.key();
-    return claim.runbook() != null
-        && context.node.catalog().holds(key.namespace(), claim.runbook(), key.tool());
-  }
-
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private boolean isHeld(KeyMessage.Claim claim) {
-    KeyId key = claim.key();
-    return claim.runbook() != null
-        && context.node.catalog().holds(key.namespace(), claim.runbook(), key.tool());
-  }
-
-=======
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   /**
    * A held write would keep the key from runbooks that are not held. It cannot give a key back,
    * since it could not tell a later grant from a repeat of this one.

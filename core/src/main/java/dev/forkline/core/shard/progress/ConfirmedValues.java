@@ -17,12 +17,8 @@ import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.TreeSize;
 import dev.forkline.runbook.json.Usage;
-<<<<<<< HEAD
 import java.util.concurrent.atomic.AtomicLong;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 import java.util.BitSet;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,14 +42,10 @@ public final class ConfirmedValues {
   /** By step; 0 if the output reads as null. */
   private final int[] outputBytes;
 
-<<<<<<< HEAD
   private final AtomicLong keptSize = new AtomicLong();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   /** The steps that have no entry. */
   private final BitSet passed = new BitSet(0);
 
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private int length;
 
   /** Null while the store has every value, and none has been asked for. */
@@ -76,17 +68,11 @@ public final class ConfirmedValues {
   boolean add(Step step, @Nullable Json output, @Nullable JsonNode known) {
     JsonNode view =
         output == null ? NullNode.getInstance() : known != null ? known : step.view(output);
-<<<<<<< HEAD
     Usage usage = step.usage();
     if (output != null && usage != null && !mayKeep(view)) {
       view = LazyView.of(usage, output.size(), output::bytes, this::mayKeep);
     }
-    scope = scope().with(length, view);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    scope = scope().with(length, view);
-=======
     scope = scope().withNext(view);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     note(output);
     return LazyView.in(view) != null;
   }

@@ -351,19 +351,10 @@ public final class ProgressLog {
    * members of a group are not later, so they still ask.
    */
   public void clear() {
-<<<<<<< HEAD
     if (!isCleared() && progress.members() != null) {
       noteMembers(
           progress.openMembers().stream().map(it -> it.askingAfter(context.restoreId())).toList());
     }
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-    // That word covers no member that is open now. A parked workflow has not yet noted so.
-    if (!isCleared() && progress.members() != null) {
-      noteMembers(
-          progress.openMembers().stream().map(it -> it.askingAfter(context.restoreId())).toList());
-    }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     progress = progress.withClearedFor(context.restoreId());
     log();
   }

@@ -1,4 +1,3 @@
-<<<<<<< HEAD
 package dev.forkline.core.shard.reads;
 
 import static java.util.Objects.requireNonNull;
@@ -58,52 +57,3 @@ final class PausedVersions {
     return isPaused(version) || !requireNonNull(reads.find(version)).wouldKeepItsReply();
   }
 }
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-package dev.forkline.core.shard.reads;
-
-import dev.forkline.core.protocol.Version;
-import dev.forkline.core.shard.term.Alarms;
-import dev.forkline.core.shard.term.Context;
-import java.util.LinkedHashSet;
-import java.util.Set;
-
-/**
- * Wakes a workflow when the tool of one of its paused reads has changed. That may end the pause,
- * and nothing else need happen for minutes. A look here costs far less than a move.
- */
-final class PausedVersions {
-  private static final long LOOK_EVERY_MILLIS = 1000;
-
-  private final WorkflowReads reads;
-  private final Context context;
-  private final Set<Version> paused = new LinkedHashSet<>();
-  private final Alarms.Alarm alarm;
-
-  PausedVersions(WorkflowReads reads, Context context) {
-    this.reads = reads;
-    this.context = context;
-    alarm = context.alarms.make(() -> reads.guarded(this::look));
-  }
-
-  void watch(Version version) {
-    paused.add(version);
-    alarm.ringBy(context.now() + LOOK_EVERY_MILLIS);
-  }
-
-  private void look() {
-    paused.removeIf(version -> !isPaused(version));
-    if (paused.removeIf(version -> !reads.isCurrent(version))) {
-      reads.wake();
-    }
-    if (!paused.isEmpty()) {
-      alarm.ringBy(context.now() + LOOK_EVERY_MILLIS);
-    }
-  }
-
-  private boolean isPaused(Version version) {
-    ReadCall call = reads.find(version);
-    return call != null && call.isPaused(true);
-  }
-}
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)

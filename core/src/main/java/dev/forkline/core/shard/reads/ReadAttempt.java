@@ -51,18 +51,14 @@ final class ReadAttempt {
   /** Whether another attempt has had the same request open beside it, which a tool may reject. */
   boolean doubled;
 
-<<<<<<< HEAD
   /** Null unless this leader has seen it open. */
   RequestCopies.@Nullable Visit visit;
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   /** Whether it left while a scout had the same request open. */
   boolean followsScout;
 
   boolean cacheable;
 
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   /** Null unless it is a hedge, or has one. */
   @Nullable HedgedPair pair;
 

@@ -121,7 +121,6 @@ final class ReadAttempts {
     unseenUntil = Math.max(unseenUntil, time);
   }
 
-<<<<<<< HEAD
   /** Another workflow's guess may be a copy. It counts once, since guesses may never cease. */
   void mayHaveGuessedCopyUntil(long time) {
     if (!suspectedAGuess) {
@@ -132,25 +131,7 @@ final class ReadAttempts {
 
   /** Whether it may have met an attempt that this leader cannot follow, or with a 409 its hedge. */
   boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
-    return rejected.sentAt < unseenUntil || (conflict && rejected.doubled);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  /** Whether the tool may have rejected it only because it had the same request open. */
-  boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
-    return conflict
-        ? rejected.doubled || rejected.sentAt < unseenUntil
-        : rejected.doubled
-            && all.stream().takeWhile(it -> !it.equals(rejected)).anyMatch(ReadAttempt::isAtTool);
-=======
-  /** Whether the tool may have rejected it only because it had the same request open. */
-  boolean mayBeForACopy(ReadAttempt rejected, Outcome.Rejected how) {
-    if (rejected.followsScout && how.grounds() != Outcome.Rejected.Grounds.MISSING) {
-      return true;
-    }
-    return how.conflict()
-        ? rejected.doubled || rejected.sentAt < unseenUntil
-        : rejected.doubled
-            && all.stream().takeWhile(it -> !it.equals(rejected)).anyMatch(ReadAttempt::isAtTool);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    return rejected.followsScout || rejected.sentAt < unseenUntil || (conflict && rejected.doubled);
   }
 
   /** By when that copy is gone, as far as is known. */

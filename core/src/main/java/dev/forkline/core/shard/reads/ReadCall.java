@@ -537,31 +537,19 @@ public final class ReadCall implements Outlook.Call {
         }
       }
       case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
-<<<<<<< HEAD
       // It may have met another workflow's call, which is over by its turn.
       case Outcome.Rejected _ when attempt.guessed && hasTimeToAskAgain() -> awaitsTurn = true;
-      case Outcome.Rejected(String reason, _) when retries.hasAbandonedOneAtTool() ->
+      case Outcome.Rejected(String reason, _, _) when retries.hasAbandonedOneAtTool() ->
           onFailed(attempt, reason, null);
-      case Outcome.Rejected(_, boolean conflict) when mayBeForACopy(attempt, conflict) ->
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      case Outcome.Rejected(_, boolean conflict) when attempts.mayBeForACopy(attempt, conflict) ->
-=======
-      case Outcome.Rejected how when attempts.mayBeForACopy(attempt, how) ->
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+      case Outcome.Rejected(_, boolean conflict, _) when mayBeForACopy(attempt, conflict) ->
           retries.awaitCopy(attempt.id, attempts.copyGoneBy(attempt, now), now);
-<<<<<<< HEAD
-      case Outcome.Rejected(String reason, _) when mayBeForAnOverdueCopy(attempt) ->
+      case Outcome.Rejected(String reason, _, _) when mayBeForAnOverdueCopy(attempt) ->
           onFailed(attempt, reason, null);
       case Outcome.Rejected rejection -> {
         suspect = new SuspectRejection(reads, attempt, rejection);
         judgeSuspect();
       }
       case Outcome.NotApplied _ when outcome.equals(Outcome.awaitingItsTurn()) -> awaitsTurn = true;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      case Outcome.Rejected(String reason, _) -> end(ReadResult.of(attempt, null, reason));
-=======
-      case Outcome.Rejected(String reason, _, _) -> end(ReadResult.of(attempt, null, reason));
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       case Outcome.NotApplied(String reason, _, _) -> onFailed(attempt, reason, pause);
       case Outcome.Unknown(String reason, _) -> onFailed(attempt, reason, pause);
       case Outcome.NotSent() -> {

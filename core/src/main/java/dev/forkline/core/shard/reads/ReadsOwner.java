@@ -14,25 +14,11 @@ public interface ReadsOwner {
   /** One of its reads has thrown outside a move, so none of them can be trusted. */
   void onBug(String cause);
 
-<<<<<<< HEAD
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  /** Whether it is a workflow that has been submitted. */
-  default boolean isSubmitted() {
-    return true;
-  }
-
-=======
-  /** Whether it is a workflow that has been submitted. */
-  default boolean isSubmitted() {
-    return true;
-  }
-
   /** What its tool is told of the step that a call is for. */
   default String nameOf(Step step) {
     return step.id();
   }
 
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   /** When the turn of its next step came. */
   long turnAt();
 

@@ -43,14 +43,8 @@ final class SharingBarriers {
     boolean locks = prefix.runbook().lock() != null;
     return Stream.of(
             version.after() >= 0 ? ofBarrier(version.after()) : null,
-<<<<<<< HEAD
-            goesOn || tool.sharesOnlyFresh() ? start() : null,
-            polls ? firstLook(version.step()) : null,
-||||||| 60528240 (Set the unreleased features and speed work aside)
-            goesOn || tool.sharesOnlyFresh() ? start() : null,
-=======
             goesOn || locks || tool.sharesOnlyFresh() ? start() : null,
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+            polls ? firstLook(version.step()) : null,
             polls && version.round() > 0 ? lastRound() : null)
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(Milestone::number))

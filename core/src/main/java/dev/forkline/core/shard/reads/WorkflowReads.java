@@ -83,20 +83,15 @@ public final class WorkflowReads {
   /** In serial mode, the latest term whose reply a step has used. Older calls came before it. */
   private long serialTerm;
 
-<<<<<<< HEAD
   private final EarlierLeaders earlierLeaders;
   private long lostWorkerAt;
   private int overdueStep = -1;
-  private @Nullable PausedVersions paused;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   private @Nullable PausedVersions paused;
   private @Nullable ScoutTraces scouts;
 
   /** Whether its submission is known to be committed; null until a scout has asked. */
   private @Nullable Boolean durable;
 
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private ReadsOwner owner;
   private Prefix prefix;
 
@@ -182,19 +177,7 @@ public final class WorkflowReads {
 
   @Nullable Sharer sharer(ReadCall call, Tool tool) {
     SharedReads sharedReads = context.node.sharedReads();
-<<<<<<< HEAD
-    return sharedReads != null && prefix.shares(tool)
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    return sharedReads != null
-            && prefix.shares(tool)
-            && (!tool.sharesOnlyFresh() || owner.isSubmitted())
-=======
-    return sharedReads != null
-            && prefix.shares(tool)
-            && call.version().glimpse() == null
-            && (scouts == null || !scouts.includes(tool.name()))
-            && (!tool.sharesOnlyFresh() || owner.isSubmitted())
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    return sharedReads != null && prefix.shares(tool) && call.version().glimpse() == null && (scouts == null || !scouts.includes(tool.name()))
         ? new Sharer(call, this, context, parts.sharers(), sharedReads, tool)
         : null;
   }
@@ -210,33 +193,15 @@ public final class WorkflowReads {
 
   /** A step that was not skipped has just been confirmed. */
   public void onStepRan(Step step) {
-<<<<<<< HEAD
     earlierLeaders.onStepRan(step);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-    if (scouts == null && context.hasFormat(Formats.FOURTH) && wasPassed(step)) {
-      scouts = new ScoutTraces(); // To a cache, that guess was no different.
-    }
     Step hint = step.hint();
     if (hint != null) {
       Version any = prefix.version(hint, Json.NULL, 0);
       context.node.gate().creditHint(target(prefix.tool(hint), any), context.now());
     }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     if (precedents != null) {
       precedents.confirmed(step, prefix);
     }
-  }
-
-  /** Whether a later read has left on the guess that this step, which has run, would be skipped. */
-  private boolean wasPassed(Step ran) {
-    return Ordering.isBarrier(prefix::tool, ran)
-        && calls.keySet().stream()
-            .anyMatch(
-                it ->
-                    it.step() > ran.index()
-                        && it.glimpse() == null
-                        && Ordering.holdsBack(prefix::tool, ran, stepOf(it)));
   }
 
   public void onRoundAnswered(Step poll) {
@@ -269,13 +234,7 @@ public final class WorkflowReads {
         effect == ToolEffect.READ || (effect == ToolEffect.LIVE_READ && !early),
         "only a plain read starts early",
         want.version());
-<<<<<<< HEAD
-    if (!isCurrent(want.version()) || (early && !mayStartEarly(step))) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    if (!isCurrent(want.version())) {
-=======
-    if (!isCurrent(want.version()) || (want.version().glimpse() == Glimpse.SCOUT && !mayScout())) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    if (!isCurrent(want.version()) || (early && !mayStartEarly(step)) || (want.version().glimpse() == Glimpse.SCOUT && !mayScout())) {
       return;
     }
     ReadCall call = call(step, want.version());
@@ -289,7 +248,6 @@ public final class WorkflowReads {
     }
   }
 
-<<<<<<< HEAD
   /**
    * The planner may go by an older definition of the tool. The third format cannot log the pause
    * that a tool asks of an early read.
@@ -309,8 +267,6 @@ public final class WorkflowReads {
     paused.watch(version);
   }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   /** A submission that was lost and made again would not know of its scouts. */
   private boolean mayScout() {
     if (durable == null) {
@@ -325,30 +281,16 @@ public final class WorkflowReads {
     return durable;
   }
 
-  void watchPaused(Version version) {
-    if (paused == null) {
-      paused = new PausedVersions(this, context);
-    }
-    paused.watch(version);
-  }
-
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   boolean isToCome(Version version) {
     return version.step() >= prefix.length();
   }
 
   /** A call must use the definition that its name says, and the catalog can change at any time. */
-<<<<<<< HEAD
-  boolean isCurrent(Version version) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private boolean isCurrent(Version version) {
-=======
   boolean isCurrent(Version version) {
     return prefix.tool(stepOf(version)).digest().equals(version.tool());
   }
 
   private Step stepOf(Version version) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     Step step = prefix.runbook().steps().get(version.step());
     return version.glimpse() == Glimpse.HINT ? requireNonNull(step.hint()) : step;
   }
@@ -413,22 +355,10 @@ public final class WorkflowReads {
             null,
             null,
             submission.rules());
-<<<<<<< HEAD
+    noteScouts(attempt, tool);
     boolean early = step.index() > prefix.length();
     var order = new ToWorker.Read(early ? call.wantingAge() : call, version, deadline);
     if (parts.allowances().allow(place, within) && !attempts.isDoubtedBy(attempt.worker)) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    var order = new ToWorker.Read(call, version, deadline);
-    if (parts.allowances().allow(place, within)) {
-=======
-    noteScouts(attempt, tool);
-    boolean ahead =
-        attempt.guessed && context.hasFormat(Formats.FOURTH) && isPostAheadOfABarrier(step, tool);
-    var order =
-        new ToWorker.Read(
-            (ahead || passesCaches(version)) ? call.pastCaches(ahead) : call, version, deadline);
-    if (parts.allowances().allow(place, within)) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       send(attempt, order, tool);
     } else {
       context.pendingFacts.then(
@@ -436,42 +366,15 @@ public final class WorkflowReads {
     }
   }
 
-  /** A GET or a job passes only a barrier that is surely skipped. */
-  private boolean isPostAheadOfABarrier(Step read, Tool tool) {
-    if (!tool.endpoint().method().equals("POST") || tool.endpoint().job() != null) {
-      return false;
-    }
-    List<Step> steps = prefix.runbook().steps();
-    for (int index = prefix.length(); index < read.index(); index++) {
-      Step earlier = steps.get(index);
-      if (!earlier.isEnd() && Ordering.holdsBack(prefix::tool, earlier, read)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private void noteScouts(ReadAttempt attempt, Tool tool) {
     Version version = attempt.call.version();
     if (version.glimpse() == Glimpse.SCOUT) {
       scouts = scouts == null ? new ScoutTraces() : scouts;
-      scouts.add(attempt, tool.name(), patientUntil());
+      scouts.add(attempt, tool.name(), patientUntil(context.now()));
     } else if (scouts != null) {
       attempt.followsScout =
           scouts.copiesOf(version, context.now()).stream().anyMatch(attempts::isOpen);
     }
-  }
-
-  /**
-   * A cache must not answer a real read with a scout's reply. Any tool may make the scout's
-   * request, and no log says what an earlier leader has scouted.
-   */
-  private boolean passesCaches(Version version) {
-    return scouts != null
-        || (version.after() >= 0
-            && prefix.hasAPast()
-            && prefix.submission().mode() == Mode.SPECULATIVE
-            && context.hasFormat(Formats.FOURTH));
   }
 
   /**
@@ -638,25 +541,8 @@ public final class WorkflowReads {
     if (prefix.tool(step).endpoint().job() != null) {
       int barrier = prefix.version(step, Json.NULL, 0).after();
       var wanted = real.stream().map(Invocation::args).collect(Collectors.toSet());
-<<<<<<< HEAD
       dropOpenJobs(
-          step, it -> !wanted.contains(it.args()) || it.after() != barrier || !isCurrent(it));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      retire(
-          call ->
-              call.version().step() == step.index()
-                  && call.output() == null
-                  && !wanted.contains(call.version().args()),
-          List.of());
-=======
-      retire(
-          call ->
-              call.version().step() == step.index()
-                  && call.version().glimpse() != Glimpse.HINT
-                  && call.output() == null
-                  && !wanted.contains(call.version().args()),
-          List.of());
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+          step, it -> it.glimpse() != Glimpse.HINT && (!wanted.contains(it.args()) || it.after() != barrier || !isCurrent(it)));
     }
   }
 

@@ -208,15 +208,8 @@ public final class ClientRequests {
             submit.priority(),
             prepared == null ? null : prepared.submission().startedAt(),
             inherit == null ? null : Resumption.origin(context, inherit.from()),
-<<<<<<< HEAD
-            inherit == null ? SubmissionCheck.rulesFor(context, key, program) : rules);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-            rules);
-=======
-            commission.rules(),
-            commission.labels(),
-            commission.version());
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+            inherit == null ? SubmissionCheck.rulesFor(context, key, program) : commission.rules(),
+ commission.labels(), commission.version());
     boolean cleared = submit.possibleRepeat() == null;
     String lock = submit.dryRun() ? null : SubmissionCheck.lockOf(program, submit.input());
     if (inherit == null) {

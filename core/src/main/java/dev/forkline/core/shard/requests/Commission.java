@@ -58,7 +58,7 @@ record Commission(
     Integer rules = context.newestRules();
     check(context, submit, version == null ? null : version.program(), rules);
     Program program = requireNonNull(version).program();
-    return context.hasFormat(Formats.FOURTH)
+    return context.hasFormat(Formats.SIXTH)
         ? new Commission(program, rules, version.number(), labels(context, submit, program, given))
         : new Commission(program, rules, null, null);
   }
@@ -73,7 +73,7 @@ record Commission(
       throw new RefusedException(unfit);
     }
     // The node that was asked may hear of the upgrade's end a moment before this one.
-    if (submit.particulars() != null && !context.hasFormat(Formats.FOURTH)) {
+    if (submit.particulars() != null && !context.hasFormat(Formats.SIXTH)) {
       throw refused(Reply.Cause.OVERLOADED, "The upgrade is just ending. Ask again.");
     }
   }

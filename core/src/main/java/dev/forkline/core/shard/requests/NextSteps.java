@@ -21,14 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class NextSteps {
   private NextSteps() {}
 
-  /** A leader that is ahead of its log tells only of a group's committed doubts. */
+  /** Null if the leader is ahead of its log, or it would tell of steps not yet committed. */
   static @Nullable NextStep of(
-      Context context, WorkflowKey key, @Nullable Run run, Progress committed) {
+      Context context, @Nullable Run run, Progress committed) {
     if (run != null && !run.isOver() && committed.undoing() != null) {
       return ofUndo(context, run, committed);
-    }
-    if (committed.members() != null && committed.status() == Status.IN_DOUBT) {
-      return NextMembers.inDoubt(context.store, key, run, committed);
     }
     if (run == null
         || !run.takesSteps()

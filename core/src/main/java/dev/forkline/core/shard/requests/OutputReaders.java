@@ -74,20 +74,8 @@ public final class OutputReaders {
    * notice and in a resume. Once cancelled, it reads it at most in an undo and in {@code on_end}.
    */
   static OutputReaders waiting(Context context, Runs runs, WorkflowKey key, WriteId write) {
-<<<<<<< HEAD
     ProgressLog progressLog = runs.progressLog(key);
-    // If only the store has it, that is from a later leader, so no answer of this one will leave.
-    if (progressLog == null || progressLog.isCancelled()) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    ProgressLog progressLog = requireNonNull(runs.progressLog(key));
-    if (progressLog.isCancelled()) {
-=======
-    ProgressLog progressLog = runs.progressLog(key);
-    if (progressLog == null) { // The store has it from a later leader, so no answer will leave.
-      return new OutputReaders(_ -> Optional.of("its shard has another leader now"));
-    }
-    if (write.isUndo()) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    if (progressLog == null || write.isUndo()) {
       return NONE;
     }
     Run run = runs.get(key);

@@ -58,17 +58,11 @@ final class Resumption {
     if (!(progress.phase() instanceof Phase.Ended ended) || ended.status() != Status.FAILED) {
       return ClientRequests.conflict("Only a failed workflow can be resumed.");
     }
-<<<<<<< HEAD
-    Program program = context.programOf(from);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    Program program = context.store.program(from.program());
-=======
     if (!progress.undone().isEmpty()) {
       return ClientRequests.conflict(
           "It had writes to undo, so its steps no longer stand. Start a new workflow.");
     }
-    Program program = context.store.program(from.program());
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    Program program = context.programOf(from);
     if (program == null || context.now() - ended.at() > WITHIN_MILLIS) {
       return ClientRequests.conflict("It failed more than 23 hours ago. Start a new workflow.");
     }

@@ -209,15 +209,9 @@ public final class Watchers implements ProgressListener {
         endings.committedAt(key),
         retrying(key, committed),
         left == null ? null : requireNonNull(left.doubt()).withArgs(left.args()).onceCarriedOn(),
-<<<<<<< HEAD
         groupDoubts(committed) != null
             ? new GroupDoubts(context.store, writes, key, live.apply(key), committed).describe()
             : NextSteps.of(context, live.apply(key), committed),
-||||||| 60528240 (Set the unreleased features and speed work aside)
-        NextSteps.of(context, live.apply(key), committed),
-=======
-        NextSteps.of(context, key, live.apply(key), committed),
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         left == null || !fourth ? null : describe(left),
         fourth ? noticesUnderWay(key, committed) : null,
         NextMembers.waits(context, live.apply(key), committed),

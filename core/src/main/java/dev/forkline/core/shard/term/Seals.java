@@ -1,5 +1,7 @@
 package dev.forkline.core.shard.term;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.forkline.core.port.SealKey;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Version;
@@ -7,6 +9,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.BiPredicate;
 
@@ -64,40 +67,58 @@ public record Seals(Context context) {
   }
 
   private static long ofVersion(SealKey key, CallId call, WorkerId worker, Version version) {
-    return begin(key, call, worker, "read")
-        .add(version.workflow().namespace())
-        .add(version.workflow().id())
-        .add(version.nonce())
-        .add(version.tool())
-        .add(version.step())
-        .add(version.round())
-        .add(version.after())
-        .seal(version.args().bytes());
+    var workflow = version.workflow();
+    return begin(
+            key,
+            call,
+            worker,
+            "read",
+            workflow.namespace(),
+            workflow.id(),
+            version.nonce(),
+            version.tool())
+        .putInt(version.step())
+        .putInt(version.round())
+        .putInt(version.after())
+        .putBytes(version.args().bytes())
+        .hash()
+        .asLong();
   }
 
   private static long ofPlace(
       SealKey key, CallId call, WorkerId worker, String namespace, Json tool) {
-    return begin(key, call, worker, "place").add(namespace).add(tool.digest()).seal();
+    return begin(key, call, worker, "place", namespace, tool.digest()).hash().asLong();
   }
 
   private static long ofWrite(SealKey key, CallId call, WorkerId worker, WriteId write) {
-    return begin(key, call, worker, "write")
-        .add(write.workflow().namespace())
-        .add(write.workflow().id())
-        .add(write.nonce())
-        .add(write.step())
-        .add(write.item())
-        .seal();
+    var workflow = write.workflow();
+    return begin(
+            key,
+            call,
+            worker,
+            "write",
+            workflow.namespace(),
+            workflow.id(),
+            write.nonce(),
+            write.step())
+        .putInt(write.item())
+        .hash()
+        .asLong();
   }
 
-  private static SealedText begin(SealKey key, CallId call, WorkerId worker, String kind) {
-    return new SealedText(key)
-        .add(call.shard())
-        .add(call.term())
-        .add(call.number())
-        .add(worker.name())
-        .add(worker.incarnation())
-        .add(worker.token() == null ? "" : worker.token())
-        .add(kind);
+  private static Hasher begin(SealKey key, CallId call, WorkerId worker, String... subject) {
+    Hasher mac = Hashing.sipHash24(key.high(), key.low()).newHasher();
+    mac.putInt(call.shard()).putLong(call.term()).putLong(call.number());
+    put(mac, worker.name(), worker.incarnation(), worker.token() == null ? "" : worker.token());
+    put(mac, subject);
+    return mac;
+  }
+
+  /** With their lengths, so that no two lists of texts run together alike. */
+  private static void put(Hasher mac, String... texts) {
+    for (String text : texts) {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      mac.putInt(bytes.length).putBytes(bytes);
+    }
   }
 }

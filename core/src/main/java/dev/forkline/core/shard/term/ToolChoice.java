@@ -41,16 +41,9 @@ public final class ToolChoice {
   /** The same, from the three definitions. */
   public static Tool of(Tool pinned, @Nullable Tool beside, @Nullable Tool current) {
     Tool shape = withEffectOf(pinned, beside);
-<<<<<<< HEAD
-    Tool current = catalog.tool(namespace, pinned.name());
     Tool kept = RequestShape.keep(shape, withEffectOf(shape, current));
     boolean isAtOldPool = current != null && !Objects.equals(kept.pool(), current.pool());
     return isAtOldPool ? RequestShape.stranded(kept) : kept;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    return RequestShape.keep(shape, withEffectOf(shape, catalog.tool(namespace, pinned.name())));
-=======
-    return RequestShape.keep(shape, withEffectOf(shape, current));
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** The digest of the runbook that a notice is from, while the store has that. */

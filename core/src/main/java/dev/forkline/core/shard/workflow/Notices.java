@@ -15,13 +15,9 @@ import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Notice;
 import dev.forkline.runbook.Scope;
-<<<<<<< HEAD
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.UnusedArgs;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 import dev.forkline.runbook.Undo;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

@@ -269,16 +269,16 @@ public final class ParkedRun {
         return;
       }
     }
-<<<<<<< HEAD
     if (showsWrites) {
       boolean grouped = progressLog.progress().turn() instanceof TurnState.Grouped;
       UnrecordedWrites.of(context, made, grouped).forEach(progressLog::addMember);
       open.forEach(WriteDriver::detach);
+      tellOfEnd(step, error);
       progressLog.endAside(endStatus(), withCaveat(error), unrecorded);
       onEnded();
     } else {
       open.forEach(WriteDriver::detach);
-      end(error, unrecorded);
+      end(step, error, unrecorded);
     }
   }
 
@@ -291,47 +291,16 @@ public final class ParkedRun {
   }
 
   private Status endStatus() {
-    return progressLog.isCancelled() ? Status.CANCELLED : Status.FAILED;
+    Progress progress = progressLog.progress();
+    return (progress.undoing() == null ? progress.wasCancelled() : progress.wasCancelledPlainly()) ? Status.CANCELLED : Status.FAILED;
   }
 
   private String withCaveat(String error) {
     return progressLog.isCancelled() ? error : error + progressLog.caveat();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    open.forEach(WriteDriver::detach);
-    end(error, unrecorded);
-=======
-    open.forEach(WriteDriver::detach);
-    end(step, error, unrecorded);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
-<<<<<<< HEAD
-  private void end(String error, boolean unrecorded) {
-    progressLog.end(
-        endStatus(), null, unrecorded ? error : withCaveat(error), unrecorded, List.of(), 0);
-    onEnded();
-  }
-
-  private void onEnded() {
-    alarm.clear();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private void end(String error, boolean unrecorded) {
-    alarm.clear();
-    progressLog.end(
-        progressLog.isCancelled() ? Status.CANCELLED : Status.FAILED,
-        null,
-        error,
-        unrecorded,
-        List.of(),
-        0);
-=======
-  private void end(String at, String error, boolean unrecorded) {
-    Progress progress = progressLog.progress();
-    boolean cancelled =
-        progress.undoing() == null ? progress.wasCancelled() : progress.wasCancelledPlainly();
-    alarm.clear();
-    Status status = cancelled ? Status.CANCELLED : Status.FAILED;
-    var news = OwedNotice.ofEnd(status, at, error, progressLog.isCleared());
+  private void tellOfEnd(String at, String error) {
+    var news = OwedNotice.ofEnd(endStatus(), at, error, progressLog.isCleared());
     if (notices != null) {
       notices.sendOfEnd(news);
     } else if (unloaded.wants(news)) {
@@ -341,8 +310,17 @@ public final class ParkedRun {
           null,
           "its workflow cannot be loaded");
     }
-    progressLog.end(status, null, error, unrecorded, List.of(), 0);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+  }
+
+  private void end(String at, String error, boolean unrecorded) {
+    tellOfEnd(at, error);
+    progressLog.end(
+        endStatus(), null, unrecorded ? error : withCaveat(error), unrecorded, List.of(), 0);
+    onEnded();
+  }
+
+  private void onEnded() {
+    alarm.clear();
     for (KeyMessage.Granted grant : grants) {
       mail.tellKeyShard(grant.key(), new KeyMessage.Settled(grant.key(), grant.holder(), null));
     }

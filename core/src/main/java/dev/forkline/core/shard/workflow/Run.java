@@ -309,7 +309,6 @@ public final class Run implements ReadsOwner, TurnHost {
     if (!over) {
       reads.logPauses(progressLog);
     }
-<<<<<<< HEAD
     if (!over && progress().stop() != null) {
       // An open or doubted write can put the end off for long.
       reads.retire(call -> !call.isInTurn(), List.of());
@@ -318,24 +317,10 @@ public final class Run implements ReadsOwner, TurnHost {
       prefix.rest();
       return;
     }
-    if (over || readsBug != null || progress().stop() != null || progress().owedNotice() != null) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    if (over || readsBug != null || progress().stop() != null || progress().owedNotice() != null) {
-=======
-    if (!takesSteps()
-        || readsBug != null
-        || progress().stop() != null
-        || progress().owedNotice() != null) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    if (!takesSteps() || readsBug != null || progress().stop() != null || progress().owedNotice() != null) {
       return;
     }
-<<<<<<< HEAD
-    if (turn != null ? turn.nature().rests() : messageRoom.isAwaited()) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    if (turn != null && turn.nature().rests()) {
-=======
-    if (turn != null && turn.nature().rests() && !scoutsMeanwhile()) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    if (turn != null ? turn.nature().rests() && !scoutsMeanwhile() : messageRoom.isAwaited()) {
       rest();
     } else if (turn == null && kept != null) {
       if (kept.waitsForRoom()) {
@@ -645,20 +630,11 @@ public final class Run implements ReadsOwner, TurnHost {
   }
 
   @Override
-<<<<<<< HEAD
   public boolean noticeDoubt(String step, Doubt doubt) {
-    if (!hasNoticed(doubt) && !isCancelled()) {
+    if (!hasNoticed(doubt) && !progress().silences(step)) {
       if (progress().owedNotice() != null) {
         return false;
       }
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  public void noticeDoubt(String step, Doubt doubt) {
-    if (noticed.stream().noneMatch(told -> Notices.isSame(told, doubt)) && !isCancelled()) {
-=======
-  public void noticeDoubt(String step, Doubt doubt) {
-    if (noticed.stream().noneMatch(told -> Notices.isSame(told, doubt))
-        && !progress().silences(step)) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       noticed =
           Stream.concat(
                   noticed.stream().filter(told -> !told.write().equals(doubt.write())),
@@ -703,20 +679,12 @@ public final class Run implements ReadsOwner, TurnHost {
       return;
     }
     if (output.value() == null) {
-<<<<<<< HEAD
-      failOnceReady("output", "output failed: " + output.error());
-    } else if (room.admits(output.value())) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      failOnceReady("output", "output failed: " + output.error());
-    } else {
-=======
       // Every step has done its work, so nothing is undone.
       String error = "output failed: " + output.error();
       if (mayFail("output", error)) {
         tellAndFail("output", error);
       }
-    } else {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    } else if (room.admits(output.value())) {
       end(Status.COMPLETED, output.value(), null);
     } else {
       reads.offThreadEvals().forget(prefix.length());
@@ -766,6 +734,7 @@ public final class Run implements ReadsOwner, TurnHost {
     }
     endTurn();
     dropPlans();
+    room.giveBack();
     progressLog.beginUndoing(cause);
     wake();
     return true;
@@ -807,15 +776,6 @@ public final class Run implements ReadsOwner, TurnHost {
     }
   }
 
-<<<<<<< HEAD
-  private void endFailed(String error) {
-
-    if (isCancelled()) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private void endFailed(String error) {
-    String caveat = isCleared() ? "" : " (after a restore; the old cluster may have got further)";
-    if (isCancelled()) {
-=======
   private void payDoubtsNotice() {
     Progress.OwedNotice doubt = progress().owedNotice();
     if (doubt != null) {
@@ -824,22 +784,14 @@ public final class Run implements ReadsOwner, TurnHost {
   }
 
   private void endFailed(String step, String error) {
-    String caveat = isCleared() ? "" : " (after a restore; the old cluster may have got further)";
     if (isCancelled() && !isUndoing()) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       endStopped();
     } else {
-<<<<<<< HEAD
-      end(Status.FAILED, null, error + progressLog.caveat());
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      end(Status.FAILED, null, error + caveat);
-=======
       end(
           progress().wasCancelledPlainly() ? Status.CANCELLED : Status.FAILED,
           null,
-          error + caveat,
+          error + progressLog.caveat(),
           step);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     }
   }
 

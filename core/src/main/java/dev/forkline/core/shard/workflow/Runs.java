@@ -63,17 +63,9 @@ public final class Runs {
       add(
           submission,
           progress,
-<<<<<<< HEAD
           () ->
               requireNonNull(programs.computeIfAbsent(submission.program(), _ -> load(submission))),
-          program -> Prefix.stored(context, submission, program, progress.committed()),
-||||||| 60528240 (Set the unreleased features and speed work aside)
-          () -> requireNonNull(programs.computeIfAbsent(submission.program(), store::program)),
-          program -> Prefix.stored(context, submission, program, progress.committed()),
-=======
-          () -> requireNonNull(programs.computeIfAbsent(submission.program(), store::program)),
           program -> Prefix.stored(context, submission, program, progress),
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
           null);
     }
   }

@@ -193,7 +193,7 @@ public final class WriteDriver {
   /** Its step's turn has taken it up. Before that nobody knows whether the step still wants it. */
   public void attach(
       Step waiting, Tool pinned, long deadline, Supplier<Tool> definition, Runnable listener) {
-    workflowDeadline = deadline;
+    workflowDeadline = order().id().isUndo() ? Alarms.NEVER : deadline;
     step = waiting;
     pinnedTool = pinned;
     currentTool = definition;
@@ -595,18 +595,9 @@ public final class WriteDriver {
     boolean first = state.attempts() == 0;
     WorkerId chosen =
         first && preferred != null && workers.takesCalls(preferred) ? preferred : bound;
-<<<<<<< HEAD
-    WorkerId worker = chosen != null ? chosen : workers.pick();
-    // A pick can lag behind a link's end. Such an attempt would be taken back and made again.
-    if (worker == null || !workers.takesCalls(worker)) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    WorkerId worker = chosen != null ? chosen : workers.pick();
-    if (worker == null) {
-=======
     WorkerId worker = chosen != null ? chosen : first ? workers.pick() : workers.pickForRetry();
     // A pick can lag behind a link's end. Such an attempt would be taken back and made again.
     if (worker == null || !workers.takesCalls(worker)) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       leaveQueue();
       alarm.ringBy(context.now() + Backoff.RECHECK_MILLIS);
       return;

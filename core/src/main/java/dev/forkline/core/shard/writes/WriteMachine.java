@@ -108,12 +108,8 @@ final class WriteMachine {
     original = state.original();
     firstToLeave = state.firstToLeave();
     digest = state.digest();
-<<<<<<< HEAD
     answeredLate = state.answeredLate();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
     checks = hasCheck && isCleared();
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   static Write.State fresh(boolean detached, @Nullable String clearedFor) {
@@ -464,20 +460,8 @@ final class WriteMachine {
    * An attempt that a person wrote off had the same key, and maybe a secret that has been rotated
    * since.
    */
-<<<<<<< HEAD
-  private boolean mayBeAboutOtherBytes(String reason, boolean conflict) {
-    return resolved != null
-        && tool.hasSecretInBytes()
-        && (conflict || reason.startsWith(Outcome.naming(422)));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private boolean mayBeAboutOtherBytes(String reason, boolean conflict) {
-    return resolved != null
-        && tool.hasSecretInBytes()
-        && (conflict || reason.startsWith("HTTP 422"));
-=======
   private boolean mayBeAboutOtherBytes(Outcome.Rejected rejected) {
     return resolved != null && tool.hasSecretInBytes() && rejected.maySayKeyReused();
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** Alone, one attempt's refusal would read as proof that the write was not applied. */
@@ -577,13 +561,7 @@ final class WriteMachine {
 
   private void sendAt(long at, String reason, boolean unsent) {
     if (halted) {
-<<<<<<< HEAD
-      stage = mayBeWithdrawn() ? new Write.Stage.Withdrawn() : new Write.Stage.InDoubt(reason);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      stage = isUnsure() ? new Write.Stage.InDoubt(reason) : new Write.Stage.Withdrawn();
-=======
-      stage = isUnsure() ? unknown(reason) : new Write.Stage.Withdrawn();
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+      stage = mayBeWithdrawn() ? new Write.Stage.Withdrawn() : unknown(reason);
     } else {
       stage = at < lastSafeAt() ? new Write.Stage.Due(at, reason, unsent) : unknown(reason);
     }

@@ -11,12 +11,8 @@ import dev.forkline.core.shard.Quarantine;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Postscript;
-<<<<<<< HEAD
 import dev.forkline.core.state.Priority;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 import dev.forkline.core.state.Progress;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;

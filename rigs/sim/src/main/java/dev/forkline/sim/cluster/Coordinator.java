@@ -55,19 +55,10 @@ final class Coordinator extends Host {
     courier = new VirtualCourier(name, ++cluster.lives, keptBytes, new SharingLinks(cluster, this));
     Consumer<CallGate.Target> onHedge = target -> cluster.oracle.hedged(target);
     gate =
-<<<<<<< HEAD
         cluster.setting.guarded()
             ? new CountedGate(
                 world, limiter.guard, () -> cluster.oracle.guardAdmittedSpeculation(), onHedge)
             : new CountedGate(world, new OpenGate(), () -> {}, onHedge);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-        cluster.setting.guarded()
-            ? new CountedGate(world, limiter.guard, () -> cluster.oracle.guardAdmittedSpeculation())
-            : new CountedGate(world, new OpenGate(), () -> {});
-=======
-        new CountedGate(
-            world, cluster.setting.guarded() ? limiter.guard : new OpenGate(), this::onAdmitted);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     speculator = new Speculator(catalog);
     Planner chosen =
         cluster.setting.hostilePlanner() ? new HostilePlanner(world.dice()) : speculator;

@@ -21,26 +21,14 @@ import org.jspecify.annotations.Nullable;
 final class CountedGate implements CallGate {
   private final World world;
   private final CallGate gate;
-<<<<<<< HEAD
   private final Runnable onSpeculation;
   private final Consumer<Target> onHedge;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private final Runnable onSpeculation;
-=======
-  private final Consumer<Bid> onSpeculation;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private final Set<Target> shed = new HashSet<>();
   private int outstanding;
 
-<<<<<<< HEAD
   /** {@code onHedge} runs as a hedge's order leaves its leader. */
   CountedGate(World world, CallGate gate, Runnable onSpeculation, Consumer<Target> onHedge) {
     this.onHedge = onHedge;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  CountedGate(World world, CallGate gate, Runnable onSpeculation) {
-=======
-  CountedGate(World world, CallGate gate, Consumer<Bid> onSpeculation) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     this.onSpeculation = onSpeculation;
     this.world = world;
     this.gate = gate;
@@ -69,18 +57,10 @@ final class CountedGate implements CallGate {
       shed.add(target);
       return null;
     }
-<<<<<<< HEAD
     onSpeculation.run();
     var counted = new Counted(target.tool().name(), permit, true);
     counted.hedged = bid.hedge() ? target : null;
     return counted;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    onSpeculation.run();
-    return new Counted(target.tool().name(), permit, true);
-=======
-    onSpeculation.accept(bid);
-    return new Counted(target.tool().name(), permit, true);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   @Override
@@ -89,7 +69,6 @@ final class CountedGate implements CallGate {
   }
 
   @Override
-<<<<<<< HEAD
   public boolean hadGuessesSince(Target target, long time) {
     return gate.hadGuessesSince(target, time);
   }
@@ -100,14 +79,11 @@ final class CountedGate implements CallGate {
   }
 
   @Override
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   public void creditHint(Target target, long now) {
     gate.creditHint(target, now);
   }
 
   @Override
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   public boolean expectsRoom(Target target) {
     return gate.expectsRoom(target);
   }

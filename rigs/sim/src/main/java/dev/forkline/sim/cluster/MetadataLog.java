@@ -6,12 +6,8 @@ import dev.forkline.core.growth.Growth;
 import dev.forkline.core.growth.Growth.GrowthStage;
 import dev.forkline.core.growth.Headway;
 import dev.forkline.core.state.EndedWorkflow;
-<<<<<<< HEAD
 import dev.forkline.core.state.Progress;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 import dev.forkline.core.state.LockTicket;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Status;
@@ -130,25 +126,17 @@ final class MetadataLog {
         .forEach(key -> compare(parent, key.shard(to), key, store -> allOf(key, store)));
     Stream.concat(
             parent.openKeys().stream().map(SharedKey::id), parent.appliedKeys(null, ALL).stream())
-<<<<<<< HEAD
-        .map(id -> Objects.requireNonNull(parent.key(id)))
+        .map(id -> java.util.Objects.requireNonNull(parent.key(id)))
         .filter(key -> key.shard(done.from()) == shard)
         .forEach(
             key ->
                 compare(
                     parent, key.shard(to), key.id(), store -> Arrays.asList(store.key(key.id()))));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-        .filter(id -> id.shard(done.from()) == shard)
-        .forEach(id -> compare(parent, id.shard(to), id, store -> Arrays.asList(store.key(id))));
-=======
-        .filter(id -> id.shard(done.from()) == shard)
-        .forEach(id -> compare(parent, id.shard(to), id, store -> Arrays.asList(store.key(id))));
     for (LockTicket ticket : parent.lockTickets()) {
       WorkflowKey lock = ticket.bid().lock();
       compare(parent, lock.shard(to), lock, store -> lineOf(lock, store));
       world.reachedIf(!ticket.holds() && lock.shard(to) != shard, Race.GROWS_WITH_A_LINE);
     }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     parent.alerts(null, ALL).stream()
         .filter(key -> key.shard(done.from()) == shard)
         .forEach(

@@ -230,13 +230,7 @@ final class Term {
       cluster.oracle.dispatched(release.call(), worker.id);
       world.reachedIf(!tenure.leads(), Race.DEPOSED_LEADER_RELEASES);
     } else if (order instanceof ToWorker.Read(var call, var version, _)) {
-<<<<<<< HEAD
-      cluster.oracle.ordered(call, version.after(), version.round());
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      cluster.oracle.ordered(call, version.after());
-=======
       cluster.oracle.ordered(call, version);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     } else if (order instanceof ToWorker.Forget(var calls)) {
       cancelled.addAll(calls);
     }

@@ -88,7 +88,6 @@ final class LabGuard implements CallGate, LeaseProtocol.Cluster {
   }
 
   @Override
-<<<<<<< HEAD
   public boolean hadGuessesSince(Target target, long time) {
     return guard.hadGuessesSince(target, time);
   }
@@ -99,14 +98,11 @@ final class LabGuard implements CallGate, LeaseProtocol.Cluster {
   }
 
   @Override
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   public void creditHint(Target target, long now) {
     guard.creditHint(target, now);
   }
 
   @Override
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   public boolean expectsRoom(Target target) {
     return guard.expectsRoom(target);
   }

@@ -131,14 +131,23 @@ public final class Oracle {
     history.lastThrownAt = world.now();
   }
 
-<<<<<<< HEAD
+  public void hedgeAdmitted(Version version) {
+ history.hedgesToOrder.add(version);
+ }
+
   /** A leader orders a hedge. */
   public void hedged(CallGate.Target read) {
     history.hedges.add(new History.Hedge(read.namespace(), read.step(), read.args(), world.now()));
   }
 
   /** A leader orders a read, as one that follows the step {@code after}. */
-  public void ordered(ToolCall read, int after, int round) {
+  public void ordered(ToolCall read, Version version) {
+    if (history.hedgesToOrder.remove(version)) {
+ history.hedgeIds.add(read.id());
+ }
+    int after = version.after();
+    int round = version.round();
+    history.glimpses.compute(read.id(), (_, _) -> version.glimpse());
     history.rounds.put(read.id(), new History.Round(after, round));
     history.orderedAt.putIfAbsent(read.id(), world.now());
   }
@@ -146,25 +155,6 @@ public final class Oracle {
   /** A coordinator has work of this namespace that waits for room. */
   public void waitsForRoom(String namespace) {
     history.lackedRoomAt.put(namespace, world.now());
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  /** A leader orders a read, as one that follows the step {@code after}. */
-  public void ordered(ToolCall read, int after) {
-    history.barriers.put(read.id(), after);
-=======
-  /** A leader orders a read, under this name. */
-  public void ordered(ToolCall read, Version version) {
-    history.barriers.put(read.id(), version.after());
-    history.glimpses.compute(read.id(), (_, _) -> version.glimpse());
-    history.orders.putIfAbsent(read.id(), world.now());
-    if (history.hedgesToOrder.remove(version)) {
-      history.hedges.add(read.id());
-    }
-  }
-
-  /** A planner has asked for a second attempt beside an open one, and the gate has room for it. */
-  public void hedgeAdmitted(Version version) {
-    history.hedgesToOrder.add(version);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** A leader has a call for a pool, and finds no worker in it. */
@@ -274,20 +264,10 @@ public final class Oracle {
     deed.resolved = true;
     restores.resolving(deed, word);
     if (word.output() == null) {
-<<<<<<< HEAD
       // After a restore, the count includes an attempt that only the old cluster may have made.
       int logged = Math.min(attempts, deed.intents.size());
       deed.cleared = Math.max(deed.cleared, logged);
       deed.writtenOff = Math.max(deed.writtenOff, word.force() ? logged : 0);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      deed.cleared = Math.max(deed.cleared, attempts);
-      deed.writtenOff = Math.max(deed.writtenOff, word.force() ? attempts : 0);
-=======
-      // A restore's doubt counts as an attempt, but has no intent.
-      int intents = Math.min(attempts, deed.intents.size());
-      deed.cleared = Math.max(deed.cleared, intents);
-      deed.writtenOff = Math.max(deed.writtenOff, word.force() ? intents : 0);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     }
   }
 

@@ -99,14 +99,8 @@ record ReadRules(World world, History history) {
 
   private void checkFailure(
       Course course, ScriptStep.Use use, List<Json> args, String error, long turnAt) {
-<<<<<<< HEAD
-    if (new PoolRules(world, history).explainsRead(course, use, error)) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    if (new PoolRules(world, history).explains(course, use, error)) {
-=======
     int step = course.steps.size();
-    if (new PoolRules(world, history).explains(course, step, 0, error)) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    if (new PoolRules(world, history).explainsRead(course, use, error)) {
       return;
     }
     for (Exchange read : history.exchanges) {

@@ -57,17 +57,9 @@ record RetryRules(World world, History history) {
         pause = SHORTEST_PAUSE_MILLIS;
       } else if (!sameLeader) {
         pause = SHORTEST_PAUSE_MILLIS; // A new leader always makes one attempt.
-<<<<<<< HEAD
       } else if (failed.call.idempotencyKey() != null || !mayBeCrowdedOut(failed)) {
         spared = mayBeCrowdedOut(failed) ? SPARED_MILLIS : spared;
         spent += Math.min(failed.endedAt - failed.sentAt, patienceMillis(failed, next, course));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      } else if (!mayBeCrowdedOut(failed)) {
-        spent += Math.min(failed.endedAt - failed.sentAt, patienceMillis(failed, course));
-=======
-      } else if (!mayBeCrowdedOut(failed)) {
-        spent += chargedUntil(failed, next) - failed.sentAt;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         world.reachedIf(true, Race.RETRY_JUDGED);
         require(
             spent - spared
@@ -81,17 +73,9 @@ record RetryRules(World world, History history) {
   }
 
   /**
-<<<<<<< HEAD
    * A retry that is due at its step's time-out can wait for room until the attempt has ended. At a
    * worker, that wait begins no sooner than its order.
-||||||| 60528240 (Set the unreleased features and speed work aside)
-   * A retry that is ordered at its step's time-out can wait for room until the attempt has ended.
-=======
-   * After a step's own time-out, a retry can be ordered while the attempt is open, and wait for
-   * room at its worker until that has ended. That wait alone is not the tool's time.
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
    */
-<<<<<<< HEAD
   private long patienceMillis(Exchange attempt, Exchange retry, Course course) {
     if (attempt.step < 0
         || !world.mix().has(Fault.SHORT_OF_ROOM)
@@ -105,20 +89,6 @@ record RetryRules(World world, History history) {
     }
     long orderedAt = requireNonNull(history.orderedAt.get(retry.call.id()));
     return Math.max(use.timeoutMillis(), orderedAt - attempt.sentAt);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private long patienceMillis(Exchange attempt, Course course) {
-    return attempt.call.idempotencyKey() == null
-            && world.mix().has(Fault.SHORT_OF_ROOM)
-            && course.script.steps().get(attempt.step).action() instanceof ScriptStep.Use use
-            && use.timeoutMillis() > 0
-        ? use.timeoutMillis()
-        : Long.MAX_VALUE;
-=======
-  private long chargedUntil(Exchange failed, Exchange next) {
-    return world.mix().has(Fault.SHORT_OF_ROOM)
-        ? Math.min(failed.endedAt, history.orders.getOrDefault(next.call.id(), failed.endedAt))
-        : failed.endedAt;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   private boolean hasAny(Set<Fault> faults) {

@@ -161,23 +161,17 @@ record WriteStepRules(World world, History history) {
           "rule 5: a write with an unknown outcome never fails",
           deed);
     }
+    var use = (ScriptStep.Use) course.script.steps().get(ScriptStep.indexOf(record.id())).action();
     // One that fails unsent can begin and be forgotten within one batch.
     return (deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error)))
-<<<<<<< HEAD
         || (deed != null && new PoolRules(world, history).explainsMove(deed, use, error))
         || new PoolRules(world, history).explainsWrite(course, record, item, use, error);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-        || new PoolRules(world, history).explains(course, use, error);
-=======
-        || new PoolRules(world, history)
-            .explains(course, ScriptStep.indexOf(record.id()), item, error);
   }
 
   private static boolean carriesOnFrom(StepRecord step, int item, String error) {
     Json rows = step.output();
     return (step.carriedOn() && error.equals(step.error()))
         || (rows != null && error.equals(rows.tree().path(item).path("error").asText()));
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   private void checkFailure(Course course, int item, StepRecord record) {
