@@ -19,14 +19,10 @@ public final class Workflows {
   /** Short, because a connection that died silently looks like a quiet workflow until then. */
   private static final Duration POLL = Duration.ofSeconds(10);
 
-<<<<<<< HEAD
   /** A group's doubts can change while its status does not. */
   private static final Duration POLL_OF_DOUBTS = Duration.ofSeconds(1);
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   private static final int MAX_PAGE = 1000;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private static final Set<String> ENDED = Set.of("completed", "failed", "cancelled");
 
   private final Cluster cluster;
@@ -186,21 +182,13 @@ public final class Workflows {
     return act(id, "resume", object());
   }
 
-<<<<<<< HEAD
-  private Request poll(String id, Duration wait) {
-    return all.under(id).with("wait", wait.toSeconds() + "s").heldFor(wait);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private Request poll(String id) {
-    return all.under(id).with("wait", POLL.toSeconds() + "s").heldFor(POLL);
-=======
   /** Not a state: the {@code holder} of a runbook's lock, and how many are {@code waiting}. */
   public JsonNode lock(String key) throws InterruptedException {
     return cluster.send(locks.with("key", key));
   }
 
-  private Request poll(String id) {
-    return all.under(id).with("wait", POLL.toSeconds() + "s").heldFor(POLL);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+  private Request poll(String id, Duration wait) {
+    return all.under(id).with("wait", wait.toSeconds() + "s").heldFor(wait);
   }
 
   private JsonNode act(String id, String action, JsonNode body) throws InterruptedException {

@@ -551,7 +551,7 @@ final class CoordinatorWiring {
         shards.workers().status(),
         health.finding(),
         dataSize.bytes(),
-        metadata.catalog().format() >= Formats.FOURTH
+        metadata.catalog().format() >= Formats.SIXTH
             ? ((NodeConfig.Coordinator) config.duties()).advertisedApi().toString()
             : null);
   }

@@ -12,9 +12,7 @@ import java.util.UUID;
  * @param replicas of each shard; while there are fewer coordinators, each holds one
  */
 public record Founding(String clusterId, List<Contact> coordinators, int shards, int replicas) {
-  /** Each costs rounds and threads. Six carry the usual peak, and divide among 2, 3 or 6 nodes. */
-  public static final int DEFAULT_SHARDS = 6;
-
+  public static final int DEFAULT_SHARDS = 24;
   public static final int DEFAULT_REPLICAS = 3;
 
   public Founding {

@@ -42,26 +42,10 @@ public record HostConfig(
    *
    * @param electionMillis a follower that hears no leader campaigns after one to three times this
    * @param stopSeconds the node halts if a replica hangs for this long as it stops
-   * @param keptEntries at most, for an absent replica. Ratis has a record on the heap for each.
    */
   public record Tuning(
-      long electionMillis,
-      long snapshotEveryEntries,
-      long snapshotEveryBytes,
-      int stopSeconds,
-      long keptEntries) {
-    /** A start replays the log since the snapshot, with code that is not compiled yet. */
-    public static final Tuning DEFAULT = new Tuning(500, 5_000, 32L << 20, 120, 160_000);
-
-    public Tuning(
-        long electionMillis, long snapshotEveryEntries, long snapshotEveryBytes, int stopSeconds) {
-      this(
-          electionMillis,
-          snapshotEveryEntries,
-          snapshotEveryBytes,
-          stopSeconds,
-          8 * snapshotEveryEntries);
-    }
+      long electionMillis, long snapshotEveryEntries, long snapshotEveryBytes, int stopSeconds) {
+    public static final Tuning DEFAULT = new Tuning(500, 20_000, 64L << 20);
 
     public Tuning(long electionMillis, long snapshotEveryEntries, long snapshotEveryBytes) {
       this(electionMillis, snapshotEveryEntries, snapshotEveryBytes, 120);

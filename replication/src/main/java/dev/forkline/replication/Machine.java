@@ -1,7 +1,6 @@
 package dev.forkline.replication;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,6 @@ public interface Machine {
    */
   void restore(@Nullable Path snapshot) throws IOException;
 
-<<<<<<< HEAD
   /**
    * The disk is full: deletes what no snapshot holds. The next use begins with {@link #restore}.
    */
@@ -32,17 +30,6 @@ public interface Machine {
 
   /** Applies one committed entry. Indexes rise, but skip those that the log uses for itself. */
   void apply(long index, byte[] entry) throws IOException;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  /** Applies one committed entry. Indexes rise, but skip those that the log uses for itself. */
-  void apply(long index, byte[] entry) throws IOException;
-=======
-  /**
-   * Applies one committed entry. Indexes rise, but skip those that the log uses for itself.
-   *
-   * @param entry it has an array, which is the log's own and must not be changed
-   */
-  void apply(long index, ByteBuffer entry) throws IOException;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
   /**
    * Creates {@code directory}, and fills it with the state after the last applied entry. Applying

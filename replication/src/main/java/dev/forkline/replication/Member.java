@@ -1,7 +1,6 @@
 package dev.forkline.replication;
 
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
  * A node that holds a replica.
@@ -9,10 +8,8 @@ import java.util.regex.Pattern;
  * @param address where other nodes reach its replication port, as {@code host:port}
  */
 public record Member(String id, String address) {
-  private static final Pattern HOST_AND_PORT = Pattern.compile(".+:\\d{1,5}");
-
   public Member {
-    if (!HOST_AND_PORT.matcher(address).matches()) {
+    if (!address.matches(".+:\\d{1,5}")) {
       throw new IllegalArgumentException(id + "'s address is not host:port: " + address);
     }
   }

@@ -51,7 +51,6 @@ class CatchUpTest extends ClusterStory {
     commitUntilLogsAreShort();
   }
 
-<<<<<<< HEAD
   @Test
   void norIfItsLeaderStepsDownJustAsItTrimsItsLog() throws Exception {
     loseCAfterALongHistory();
@@ -103,25 +102,6 @@ class CatchUpTest extends ClusterStory {
     }
   }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-  @Test
-  void aFollowerGetsEntriesThatItsLeaderHasOnlyInTheSegmentThatItIsWriting() throws Exception {
-    cluster.snapshotEvery = 100_000;
-    cluster.found("a", "b", "c");
-    cluster.lead("a");
-    cluster.kill("c");
-    cluster.commitMany("small", 40);
-    cluster.commitMany(ENTRY, 10);
-
-    cluster.wires.drop(call -> call.request() instanceof Message.Vote);
-    cluster.start("c");
-    cluster.commitMany(ENTRY, 20);
-
-    cluster.assertNothingLost("a", "b", "c");
-  }
-
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aSnapshotIsOfferedFirstOnlyWhenEveryNodeReadsOffers(int format) throws Exception {

@@ -11,14 +11,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-<<<<<<< HEAD
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,14 +115,9 @@ class FullDiskTest {
       // Each election adds an entry, and past 80 of them a log is purged whatever the room.
       cluster.countsEntries = false;
       foundWithALargeStore(cluster);
-<<<<<<< HEAD
       // Followers keep only what their leader keeps.
       cluster.wires.drop(call -> call.from().equals("c") && call.request() instanceof Message.Vote);
       cluster.awaitNoLag("a");
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-      cluster.lead("a"); // Followers keep only what their leader keeps.
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       cluster.kill("b");
       cluster.ledger("c").whenVerifying = () -> LockSupport.parkNanos(100_000_000);
 
@@ -139,25 +128,8 @@ class FullDiskTest {
         cluster.commit("x".repeat(20_000) + last);
       }
 
-<<<<<<< HEAD
       cluster.await("c to purge", () -> cluster.logBytes("c") < 200_000);
       assertThat(cluster.logBytes("a")).as("%s", cluster.status("a")).isGreaterThan(1_000_000);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      cluster.await("c to purge", () -> cluster.logBytes("c") < 200_000);
-      assertThat(cluster.logBytes("a")).isGreaterThan(1_000_000);
-=======
-      // The log since the last snapshot but one is always kept, and only an entry brings another.
-      // Each of these is large enough for one, and they stay far fewer than a keeps.
-      var tries = new AtomicInteger();
-      cluster.await(
-          "c to purge",
-          () -> {
-            Thread.sleep(250L << tries.incrementAndGet());
-            cluster.commit("y".repeat(1_000) + tries);
-            return cluster.logBytes("c") < 200_000;
-          });
-      assertThat(cluster.logBytes("a")).isGreaterThan(1_000_000);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     }
   }
 

@@ -3,7 +3,6 @@ package dev.forkline.replication;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,20 +65,14 @@ final class Ledger implements Machine {
   }
 
   @Override
-<<<<<<< HEAD
   public void discard() throws IOException {
     whenDiscarding.run();
   }
 
   @Override
   public void apply(long index, byte[] entry) throws IOException {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  public void apply(long index, byte[] entry) throws IOException {
-=======
-  public void apply(long index, ByteBuffer entry) throws IOException {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     beforeApply.run();
-    String text = ISO_8859_1.decode(entry).toString();
+    String text = new String(entry, ISO_8859_1);
     if (text.equals(BULK) && !Files.exists(bulk)) {
       Files.write(bulk, new byte[BULK_BYTES]);
     }

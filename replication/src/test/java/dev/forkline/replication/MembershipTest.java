@@ -178,8 +178,6 @@ class MembershipTest extends ClusterStory {
    */
   @Test
   void aLeaderElectedInMidChangeCannotSplitTheGroup() throws Exception {
-    // If c took longer than this to answer, it would be removed first, which is another story.
-    cluster.electionMillis = 1_000;
     cluster.found("a", "b", "c");
     cluster.start("d");
     cluster.wires.drop(call -> call.request() instanceof Message.Vote && !call.from().equals("a"));

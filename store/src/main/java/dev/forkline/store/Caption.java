@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param labels null in a stored row, and if there are none
  * @param labelsAt only in a stored row: where the history files have them
  */
-@Since(Formats.FOURTH)
+@Since(Formats.SIXTH)
 public record Caption(
     int version, boolean dryRun, @Nullable Map<String, String> labels, @Nullable Extent labelsAt) {
-  /** Null if it began before the fourth format. */
+  /** Null if it began before the sixth format. */
   static @Nullable Caption of(Submission it) {
     return it.version() == null ? null : new Caption(it.version(), it.dryRun(), it.labels(), null);
   }

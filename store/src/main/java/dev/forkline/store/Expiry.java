@@ -230,6 +230,7 @@ final class Expiry {
     for (Key row : Keys.rows(ended)) {
       change.delete(row);
     }
+    tables.labels.drop(change, ended);
     tables.histories.onDropped(ended.key());
     try {
       StoredHistory history = tables.histories.of(ended);
@@ -249,7 +250,6 @@ final class Expiry {
     if (ended.contents() != null) {
       tables.files.release(ended.contents());
     }
-    tables.labels.drop(change, ended);
   }
 
   static void dropId(Change change, WorkflowKey key, long ending) throws RocksDBException {

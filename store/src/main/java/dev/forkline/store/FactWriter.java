@@ -133,25 +133,9 @@ final class FactWriter {
       case Fact.PostscriptsKept(var key, var nonce, var all) ->
           addPostscripts(new Fact.PostscriptsAdded(key, nonce, all), true);
       case Fact.KeyChanged(var key) -> store(key);
-<<<<<<< HEAD
-      case Fact.FiringChanged(var firing) -> store(firing);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      case Fact.FiringChanged(var firing) -> {
-        change.put(Keys.firing(firing.alert()), firing);
-        change.put(
-            Keys.firingExpiry(firing.expiresAt(), firing.alert()),
-            new Expiry.FiringDue(firing.expiresAt(), firing.alert()));
-      }
-=======
       case Fact.LockChanged(var ticket) -> change.put(Keys.ticket(ticket.bid()), ticket);
       case Fact.LockLeft(var bid) -> change.delete(Keys.ticket(bid));
-      case Fact.FiringChanged(var firing) -> {
-        change.put(Keys.firing(firing.alert()), firing);
-        change.put(
-            Keys.firingExpiry(firing.expiresAt(), firing.alert()),
-            new Expiry.FiringDue(firing.expiresAt(), firing.alert()));
-      }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+      case Fact.FiringChanged(var firing) -> store(firing);
       case Fact.KeyFreed(var id) -> {
         change.delete(Keys.openKey(id));
         change.delete(Keys.appliedKey(id));

@@ -88,7 +88,7 @@ final class HistoryFiles {
   }
 
   /** No file that exists now changes any more. */
-  private void endFile() {
+  void endFile() {
     if (failedWrite != null) {
       throw failedWrite;
     }
@@ -147,17 +147,11 @@ final class HistoryFiles {
     if (start.hasRemaining() || !RecordHeader.isOf(extent, ByteBuffer.wrap(into))) {
       throw new CorruptStoreException(path(file) + " fails its checksum at " + offset, null);
     }
-<<<<<<< HEAD
-    if (RecordHeader.isStandIn(extent.address(), record, 0)) {
+    if (RecordHeader.isStandIn(extent.address(), ByteBuffer.wrap(into), 0)) {
       throw new CorruptStoreException.BeyondRepair(
           path(file) + " has lost the record at " + offset);
     }
-    return record.array();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    return record.array();
-=======
     return new Slice(into, 0, extent.length()).from(RecordHeader.BYTES);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** Says that nothing needs the record any more. */

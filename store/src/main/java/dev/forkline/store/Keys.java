@@ -21,12 +21,8 @@ import java.util.zip.CRC32C;
  *          w write                              Write
  *          v write                              Fact.WriteMoved, if it has moved since
  *          k key                                SharedKey without a receipt
-<<<<<<< HEAD
  *          d alert                              WorkflowKey, while its Firing holds a delivery
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
  *          t workflow nonce                     LockTicket
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
  *          u digest                             Programs.Use
  *          z digest namespace                   ProgramUsers.User
  *          m                                    Marks

@@ -4,5 +4,5 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 
 /** A label that a listing asks for. */
-@Since(Formats.FOURTH)
+@Since(Formats.SIXTH)
 public record Label(String name, String value) {}

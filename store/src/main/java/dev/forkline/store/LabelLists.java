@@ -36,7 +36,7 @@ final class LabelLists {
     for (Key entry : entries(row)) {
       change.putBytes(entry, TAIL.bytes());
     }
-    Extent place = tables.files.append(Slice.of(Codec.encode(caption, Formats.FOURTH)));
+    Extent place = tables.files.append(Slice.of(Codec.encode(caption, Formats.SIXTH)));
     return row.with(new Caption(caption.version(), caption.dryRun(), null, place));
   }
 

@@ -86,6 +86,9 @@ final class Orphans {
       return;
     }
     note(ended.contents());
+    if (ended.caption() != null && ended.caption().labelsAt() != null) {
+      note(ended.caption().labelsAt());
+    }
     try {
       if (tables.histories.of(ended) instanceof HistoryInFiles inFiles) {
         inFiles.contents().all().forEach(this::note);

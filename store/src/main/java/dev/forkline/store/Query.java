@@ -30,7 +30,7 @@ public record Query(
     long before,
     @Nullable Cursor after,
     int limit,
-    @Since(Formats.FOURTH) @Nullable List<Label> labels) {
+    @Since(Formats.SIXTH) @Nullable List<Label> labels) {
   public Query(
       String namespace,
       Set<Status> statuses,

@@ -24,7 +24,7 @@ final class RecordHeader {
   /** Takes a lost record's place. It passes a file's check, and fails every read of that record. */
   static ByteBuffer standInFor(Extent lost) {
     var record = ByteBuffer.allocate(lost.length());
-    put(record, ~lost.address(), new byte[lost.length() - BYTES]);
+    put(record, ~lost.address(), Slice.of(new byte[lost.length() - BYTES]));
     return record;
   }
 

@@ -44,13 +44,12 @@ final class SpareReceipts {
   private static long bytes(Tables tables, ToIntFunction<SharedKey> copies)
       throws RocksDBException {
     var bytes = new LongAdder();
-    var asInABlob = new Compressor();
     tables.database.scanBytes(
         Keys.ALL_APPLIED_KEYS,
         record -> {
           long count = copies.applyAsInt(Codec.decode(record, SharedKey.class));
           if (count > 0) {
-            bytes.add(count * asInABlob.compress(record).length);
+            bytes.add(count * Compressor.compress(dev.forkline.core.codec.Slice.of(record)).length());
           }
         });
     return bytes.sum();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param endedAt 0 while the workflow is live
  * @param phase what it is doing; null once it has ended, unless it has left a write in doubt
  * @param contents only in the queue of endings, if its history went to files
- * @param caption null if it began before the fourth format
+ * @param caption null if it began before the sixth format
  */
 public record Summary(
     WorkflowKey key,
@@ -31,7 +31,7 @@ public record Summary(
     int committed,
     @Nullable Phase phase,
     @Since(Formats.FOURTH) @Nullable Extent contents,
-    @Since(Formats.FOURTH) @Nullable Caption caption) {
+    @Since(Formats.SIXTH) @Nullable Caption caption) {
 
   public Summary(
       WorkflowKey key,

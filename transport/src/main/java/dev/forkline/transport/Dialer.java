@@ -21,12 +21,8 @@ public final class Dialer implements AutoCloseable {
   private final Bootstrap bootstrap;
   private final EventLoop loop;
   private final Address address;
-<<<<<<< HEAD
   private final AddressTurns turns = new AddressTurns();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   private final BooleanSupplier networkClosed;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private long pauseMillis = FIRST_PAUSE_MILLIS;
   private String lastTrouble = "";
   private volatile @Nullable Channel channel;

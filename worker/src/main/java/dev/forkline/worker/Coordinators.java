@@ -182,7 +182,7 @@ final class Coordinators {
   }
 
   private void tellTies(Link link) {
-    if (link.format() >= Formats.FOURTH && (!berths.isEmpty() || told.containsKey(link))) {
+    if (link.format() >= Formats.SIXTH && (!berths.isEmpty() || told.containsKey(link))) {
       var ties =
           berths.isEmpty()
               ? new Uplink.Ties(true, ShardSet.NONE)

@@ -258,18 +258,12 @@ final class OpenCalls {
   }
 
   private static byte[] encode(@Nullable Link link, FromWorker report) {
-<<<<<<< HEAD
     if (report instanceof FromWorker.WriteOpen open && open.reason() != null) {
       // A pool's link does not follow its cluster's format, but a gateway reads its own.
       int format = Math.min(requireNonNull(link).peer().format(), Formats.FIFTH);
       return Codec.encode(new Uplink.Report(open.inFormat(format)), format);
     }
-    return requireNonNull(link).encode(new Uplink.Report(report));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    return requireNonNull(link).encode(new Uplink.Report(report));
-=======
     return requireNonNull(link).encode(new Uplink.Report(report).inFormat(link.format()));
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   private final class OpenCall implements Sending.Watcher {

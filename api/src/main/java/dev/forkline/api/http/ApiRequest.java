@@ -116,23 +116,19 @@ public final class ApiRequest {
     }
   }
 
-<<<<<<< HEAD
   void refuseRepeatedParameters() {
     for (String name : routing.queryParams().names()) {
-      if (routing.queryParam(name).stream().distinct().count() > 1) {
+      if (!name.equals("label") && routing.queryParam(name).stream().distinct().count() > 1) {
         throw query().wrong(name, "is given twice");
       }
     }
   }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   /** Each value of a parameter that may be repeated, in a {@link #query} that is well formed. */
   public List<String> queryValues(String name) {
     return routing.queryParam(name);
   }
 
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   public RequestFields body() {
     return read(BodyTree.Value.NONE);
   }

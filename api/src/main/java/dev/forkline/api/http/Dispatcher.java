@@ -69,22 +69,14 @@ final class Dispatcher {
     var finished = new CompletableFuture<Boolean>();
     CompletableFuture<ApiAnswer> answer;
     try {
-<<<<<<< HEAD
       if (route.lacksAName(requireNonNullElse(request.path(), ""))) {
         throw new ProblemException(404, "A name in the path is empty, or only dots.");
       }
-      String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
-      Token token = tokenFor(route, authorization, namespace);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
-      Token token = tokenFor(route, authorization, namespace);
-=======
       Gatekeeper.Presented secret =
           route.access() == RouteAccess.NONE
               ? null
               : Gatekeeper.presented(request.getHeader(HttpHeaders.AUTHORIZATION));
       Token token = secret == null ? null : tokenFor(route, secret, namespace);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       Runnable admission =
           secret == null ? () -> {} : () -> gatekeeper.admit(secret, route.access(), namespace);
       OpenRequests.Seat seat = token == null ? null : open.seat(holder(token, namespace), request);

@@ -8,12 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-<<<<<<< HEAD
-||||||| 60528240 (Set the unreleased features and speed work aside)
-import io.netty.channel.FixedRecvByteBufAllocator;
-=======
 import io.netty.channel.WriteBufferWaterMark;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import io.vertx.core.http.Http1ServerConfig;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
@@ -60,19 +55,11 @@ final class WatchedTransport extends NioTransport implements Transport {
   @Override
   public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
     super.configure(config, domainSocket, bootstrap);
-<<<<<<< HEAD
-    bootstrap.childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadPortions(System::nanoTime));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    bootstrap.childOption(
-        ChannelOption.RECVBUF_ALLOCATOR,
-        new FixedRecvByteBufAllocator(READ_BYTES_PER_TURN).maxMessagesPerRead(1));
-=======
     bootstrap.childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadPortions(System::nanoTime));
     // Each time that a connection fills or empties, HTTP/2 visits all its open streams.
     bootstrap.childOption(
         ChannelOption.WRITE_BUFFER_WATER_MARK,
         new WriteBufferWaterMark(AnswerPlan.INLINE_BYTES, 2 * AnswerPlan.INLINE_BYTES));
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     bootstrap.handler(
         new ChannelInitializer<>() {
           @Override

@@ -113,16 +113,7 @@ record DoubtView(
       return List.of();
     }
     Doubt left = found.remarks().notice();
-<<<<<<< HEAD
-    boolean halted = left == null ? found.progress().stop() != null : isHalted(left, found);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    boolean halted =
-        left == null
-            ? found.progress().stop() != null
-            : !left.write().isNotice() || found.progress().wasCancelled();
-=======
     boolean halted = isHalted(found.progress(), left);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     NextStep next = found.remarks().next();
     boolean toldByNext = next != null && next.doubts() == null;
     return shownBy(found).stream()
@@ -137,7 +128,6 @@ record DoubtView(
         .toList();
   }
 
-<<<<<<< HEAD
   /** From the answer to {@link Request.Get#leftDoubts}. */
   static List<DoubtView> allLeft(
       Reply.Found left, Function<ShownDoubt, List<String>> neededBySharers) {
@@ -151,19 +141,13 @@ record DoubtView(
           of(
               left.submission().key(),
               shown,
-              isHalted(shown.doubt(), left),
+              isHalted(left.progress(), shown.doubt()),
               byStep.computeIfAbsent(shown.step(), _ -> neededBySharers.apply(shown)),
               Details.of(writes.size() == doubts.size() ? writes.get(views.size()) : null)));
     }
     return views;
   }
 
-  private static boolean isHalted(Doubt left, Reply.Found found) {
-    return !left.write().isNotice() || found.progress().wasCancelled();
-  }
-
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   private static boolean isHalted(Progress progress, @Nullable Doubt left) {
     if (left == null ? progress.undoing() != null : left.write().servesUndoing()) {
       return progress.wasCancelledPlainly();
@@ -173,7 +157,6 @@ record DoubtView(
         : !left.write().isNotice() || progress.wasCancelled();
   }
 
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   /** Null unless the state shows the very doubt that this word is about. */
   static @Nullable ShownDoubt named(Reply.Found found, Request.Resolve word) {
     return shownBy(found).stream()

@@ -52,7 +52,7 @@ public final class LabelFields {
 
   /** An older node would drop them in silence. */
   static void requireUpgraded(ApiRequest apiRequest, String what) {
-    if (apiRequest.coordinator().catalog().format() < Formats.FOURTH) {
+    if (apiRequest.coordinator().catalog().format() < Formats.SIXTH) {
       throw new ProblemException(503, Formats.needsUpgrade(what));
     }
   }

@@ -25,7 +25,7 @@ public final class LockRoutes {
     if (key.length() > Limits.MAX_LOCK_KEY_CHARS) {
       throw query.wrong("key", "must have at most " + Limits.MAX_LOCK_KEY_CHARS + " characters");
     }
-    if (apiRequest.coordinator().catalog().format() < Formats.FOURTH) {
+    if (apiRequest.coordinator().catalog().format() < Formats.SIXTH) {
       throw new ProblemException(503, "Locks need every node to be upgraded.");
     }
     return apiRequest

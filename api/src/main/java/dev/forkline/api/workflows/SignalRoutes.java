@@ -18,7 +18,7 @@ public final class SignalRoutes {
   private SignalRoutes() {}
 
   public static CompletableFuture<ApiAnswer> post(ApiRequest apiRequest) {
-    if (apiRequest.coordinator().format() < Formats.FOURTH) {
+    if (apiRequest.coordinator().format() < Formats.SIXTH) {
       throw new ProblemException(503, Formats.needsUpgrade("A signal"));
     }
     WorkflowKey key = WorkflowRoutes.key(apiRequest);

@@ -7,14 +7,10 @@ import dev.forkline.api.http.PieceSource;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.api.observe.Tracing;
-<<<<<<< HEAD
 import dev.forkline.coordinator.clock.ClusterClock;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 import dev.forkline.coordinator.catalog.Role;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Particulars;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
@@ -140,7 +136,6 @@ public final class WorkflowRoutes {
         .thenCompose(
             reply -> {
               apiRequest.readmit(); // Even a refusal tells something of the workflow.
-<<<<<<< HEAD
               long left = until - ClusterClock.monotonicMillis();
               // A leader also answers when a group's doubts change, as event streams need.
               return left > 0
@@ -148,12 +143,7 @@ public final class WorkflowRoutes {
                       && get.whileStatus() == Status.IN_DOUBT
                       && !get.isMetBy(found.progress())
                   ? poll(apiRequest, get.waiting(left))
-                  : show(apiRequest, reply);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-              return show(apiRequest, reply);
-=======
-              return show(apiRequest, reply).whenComplete((_, _) -> letGoOfSteps(reply));
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+                  : show(apiRequest, reply).whenComplete((_, _) -> letGoOfSteps(reply));
             });
   }
 
@@ -178,24 +168,12 @@ public final class WorkflowRoutes {
   }
 
   public static CompletableFuture<ApiAnswer> cancel(ApiRequest apiRequest) {
-<<<<<<< HEAD
-    // An emergency stop takes any body, but must not pass for a rehearsal.
-    if (DRY_RUN.matcher(new String(apiRequest.bodyBytes(), UTF_8)).find()) {
-      throw ProblemException.invalid(
-          "A cancel has no \"dry_run\". POST /bulk/cancel gives a preview.");
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    // An emergency stop takes any body, but must not pass for a rehearsal.
-    if (new String(apiRequest.bodyBytes(), UTF_8).contains("\"dry_run\"")) {
-      throw ProblemException.invalid(
-          "A cancel has no \"dry_run\". POST /bulk/cancel gives a preview.");
-=======
     // A mistyped "undo" must not pass for a plain cancel, after which nothing can be undone.
     boolean undo =
         !Arrays.equals(apiRequest.bodyBytes(), Json.NULL.bytes())
             && apiRequest.body().only("undo").flag("undo", false);
-    if (undo && apiRequest.coordinator().catalog().format() < Formats.FOURTH) {
+    if (undo && apiRequest.coordinator().catalog().format() < Formats.SIXTH) {
       throw new ProblemException(503, "\"undo\" needs every node to be upgraded.");
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     }
     return ask(
         apiRequest,

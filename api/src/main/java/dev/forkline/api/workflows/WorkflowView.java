@@ -7,12 +7,8 @@ import dev.forkline.api.observe.TraceParent;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.core.protocol.Reply;
-<<<<<<< HEAD
 import dev.forkline.core.protocol.Request;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 import dev.forkline.core.shard.progress.ResumeIds;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
@@ -151,18 +147,11 @@ record WorkflowView(
     Json output = ended == null ? null : ended.output();
     int leftOut = steps == null ? 0 : progress.committed() - steps.size();
     long lead = submission.leadMillis();
-<<<<<<< HEAD
+    boolean isOlder = submission.version() == null;
     List<DoubtView> doubts =
         left == null
             ? DoubtView.all(found, neededBySharers)
             : DoubtView.allLeft(left, neededBySharers);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    List<DoubtView> doubts = DoubtView.all(found, neededBySharers);
-=======
-    // An ended state never changes, and a node of release 0.2 may have shown this one.
-    boolean isOlder = submission.version() == null;
-    List<DoubtView> doubts = DoubtView.all(found, neededBySharers);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     return new WorkflowView(
         submission.key().id(),
         submission.key().namespace(),

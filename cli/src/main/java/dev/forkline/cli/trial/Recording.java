@@ -62,16 +62,6 @@ final class Recording {
         }
       }
     }
-<<<<<<< HEAD
-    int committed = state.path("steps").size();
-    if (committed < runbook.steps().size() && !failedAtAStep() && !state.has("output")) {
-      Step open = runbook.steps().get(committed);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    // What it stopped at, in doubt or at its deadline, never gave a reply.
-    int committed = state.path("steps").size();
-    if (committed < runbook.steps().size() && !failedAtAStep() && !state.has("output")) {
-      Step open = runbook.steps().get(committed);
-=======
     for (JsonNode undo : state.path("undone")) {
       replies
           .computeIfAbsent(Undo.PREFIX + undo.path("id").asText(), _ -> new ArrayList<>())
@@ -85,7 +75,6 @@ final class Recording {
     int next = nextStep();
     if (next < runbook.steps().size() && !failedAtAStep() && !state.has("output")) {
       Step open = runbook.steps().get(next);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       WriteGroup group = runbook.groupOf(open);
       for (Step step : group == null ? List.of(open) : group.steps()) {
         replies.putIfAbsent(step.id(), takesNoReply(step) ? List.of() : repliesSoFar(step));
@@ -100,7 +89,17 @@ final class Recording {
         });
   }
 
-<<<<<<< HEAD
+  /** Rounds that did not run may lie between it and the last entry. */
+  private int nextStep() {
+    JsonNode entries = state.path("steps");
+    Matcher late =
+        Pattern.compile("deadline passed at step ([\\w.]+)").matcher(state.path("error").asText());
+    String named = late.find() ? late.group(1) : state.path("in_doubt").path("step").asText();
+    return Math.max(
+        runbook.indexOf(named),
+        runbook.indexOf(entries.path(entries.size() - 1).path("id").asText()) + 1);
+  }
+
   /** What it stopped at, in doubt or at its deadline, never gave a reply. */
   private List<JsonNode> repliesSoFar(Step step) {
     Stream<JsonNode> settled =
@@ -113,22 +112,6 @@ final class Recording {
   }
 
   private List<JsonNode> replies(Step step, JsonNode entry) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private static List<JsonNode> replies(Step step, JsonNode entry) {
-=======
-  /** Rounds that did not run may lie between it and the last entry. */
-  private int nextStep() {
-    JsonNode entries = state.path("steps");
-    Matcher late =
-        Pattern.compile("deadline passed at step ([\\w.]+)").matcher(state.path("error").asText());
-    String named = late.find() ? late.group(1) : state.path("in_doubt").path("step").asText();
-    return Math.max(
-        runbook.indexOf(named),
-        runbook.indexOf(entries.path(entries.size() - 1).path("id").asText()) + 1);
-  }
-
-  private static List<JsonNode> replies(Step step, JsonNode entry) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     String status = entry.path("status").asText();
     JsonNode output = entry.has("output") ? entry.get("output") : NullNode.getInstance();
     if (status.equals("skipped") || takesNoReply(step)) {

@@ -58,17 +58,9 @@ final class Trial implements LoneLeader.Outside {
     boolean goesOn = true;
     while (goesOn) {
       goesOn =
-<<<<<<< HEAD
           switch (requireNonNull(leader.store().progress(key)).phase()) {
-            case Phase.Ended _, Phase.Doubting _, Phase.Held _ -> false;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-          switch (requireNonNull(store.progress(key)).phase()) {
-            case Phase.Ended _, Phase.Doubting _, Phase.Held _ -> false;
-=======
-          switch (requireNonNull(store.progress(key)).phase()) {
             case Phase.Ended _, Phase.Doubting _, Phase.Held _, Phase.Locking _ -> false;
             case Phase.Listening listening -> signal(listening.step());
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
             case Phase.Approving approval -> decide(approval);
             case Phase.Running _, Phase.Sleeping _ -> leader.skipAhead(Long.MAX_VALUE);
           };
@@ -94,8 +86,8 @@ final class Trial implements LoneLeader.Outside {
   private boolean signal(String step) {
     Cue.Answer answer = cast.decision(step);
     return answer instanceof Cue.Output(var body)
-        ? ask(new Request.Signal(key, step, body, body.digest(), null)) instanceof Reply.Signalled
-        : (answer != null && skipAhead(Long.MAX_VALUE));
+        ? leader.ask(new Request.Signal(key, step, body, body.digest(), null)) instanceof Reply.Signalled
+        : (answer != null && leader.skipAhead(Long.MAX_VALUE));
   }
 
   /** Returns false if the workflow is left waiting. */

@@ -63,18 +63,14 @@ final class WorkflowPrinter {
               : " waits for its shared key, which another workflow may hold");
     }
     JsonNode retrying = state.path("retrying");
-<<<<<<< HEAD
-    if (retrying.isObject() && retrying.path("attempts").asInt() == 0) {
-      return "it cannot go on: " + text(retrying, "reason");
-    }
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
     if (retrying.has("checking_with")) {
       return "%s is looking for the write of %s, whose outcome is unknown: %s"
           .formatted(
               text(retrying, "checking_with"), text(retrying, "step"), text(retrying, "reason"));
     }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    if (retrying.isObject() && retrying.path("attempts").asInt() == 0) {
+      return "it cannot go on: " + text(retrying, "reason");
+    }
     if (retrying.isObject()) {
       return "attempt %s of %s failed, and it is tried again: %s"
           .formatted(text(retrying, "attempts"), text(retrying, "step"), text(retrying, "reason"));

@@ -24,8 +24,8 @@ public record AlertRoute(
     Mode mode,
     @Since(Formats.SECOND) @Nullable Priority priority,
     @Since(Formats.SECOND) @Nullable PendingSource prepare,
-    @Since(Formats.FOURTH) @Nullable Map<String, String> labels,
-    @Since(Formats.FOURTH) @Nullable String onResolved) {
+    @Since(Formats.SIXTH) @Nullable Map<String, String> labels,
+    @Since(Formats.SIXTH) @Nullable String onResolved) {
 
   /** As in Alertmanager, a missing label equals an empty one. */
   public boolean matches(Map<String, String> labels) {

@@ -3,12 +3,8 @@ package dev.forkline.coordinator.catalog;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.port.Catalog;
-<<<<<<< HEAD
 import dev.forkline.core.state.PoolId;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 import dev.forkline.core.port.RunbookVersion;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Json;

@@ -37,7 +37,7 @@ public record Namespace(
     @Since(Formats.SECOND) @Nullable HostLimit hosts,
     @Since(Formats.SECOND) @Nullable NamespaceQuota quota,
     @Since(Formats.FOURTH) @Nullable RetiredRunbooks retired,
-    @Since(Formats.FOURTH) @Nullable Map<String, Integer> deleted) {
+    @Since(Formats.SIXTH) @Nullable Map<String, Integer> deleted) {
   public static final String DEFAULT = "default";
   static final Namespace EMPTY =
       new Namespace(Map.of(), Map.of(), List.of(), null, null, null, null);

@@ -15,7 +15,7 @@ public enum Role {
   WORKER,
 
   /** May send signals, as {@link #RUN} may, and do nothing else. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   SIGNAL;
 
   public boolean includes(Role other) {

@@ -60,13 +60,8 @@ public final class HealthMonitor implements AutoCloseable {
   private final CpuTimer cpu = new CpuTimer(this::isSuspect);
   private final Headroom headroom = new Headroom();
   private final HealthVerdict illness = new HealthVerdict(ClusterClock.monotonicMillis());
-<<<<<<< HEAD
-  private final LeaseLapse lapse = new LeaseLapse();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   private final LastingDelay lastingDelay = new LastingDelay();
   private final LeaseLapse lapse = new LeaseLapse();
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private final Map<String, Vitals> others = new ConcurrentHashMap<>();
   private volatile Shedding shedding = Shedding.NONE;
   private volatile Load load = Load.NONE;
@@ -141,14 +136,7 @@ public final class HealthMonitor implements AutoCloseable {
       leaseExpectedAt = Math.min(leaseExpectedAt, now + FIRST_LEASE_MILLIS);
     }
     Ailment ailment = illness.ailment();
-<<<<<<< HEAD
-    boolean lacksLease = now >= leaseExpectedAt && !own.leased();
-    if (lapse.lasts(lacksLease && isAloneWithoutLease(live, known), now)) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    if (now >= leaseExpectedAt && !own.leased() && isAloneWithoutLease(live, known)) {
-=======
     if (lapse.isOwnFault(own, known, now) && now >= leaseExpectedAt && isOneOfSeveral()) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       ailment = Ailment.NO_LEASE;
     } else if (deaf) {
       ailment = Ailment.NO_WORKERS;

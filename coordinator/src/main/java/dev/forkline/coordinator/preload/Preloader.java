@@ -16,18 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
-<<<<<<< HEAD
  * Loads the code that leaders need, by a {@link LeadRehearsal} and by compiling runbooks as they
  * reach this node. That takes two seconds of a core, and a leader that did so itself would stall
  * all its workflows.
-||||||| 60528240 (Set the unreleased features and speed work aside)
- * Compiles runbooks as they reach this node. The first takes a second or more, as it loads the
- * expression library, and a leader that did so itself would stall all its workflows.
-=======
- * Rehearses a leader, and compiles runbooks as they reach this node. The first takes a second or
- * more, as it loads the expression library, and a leader that did so itself would stall all its
- * workflows.
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
  */
 public final class Preloader implements AutoCloseable {
   /** Enough to load every class. The rest take milliseconds each, at their first use. */
@@ -40,18 +31,10 @@ public final class Preloader implements AutoCloseable {
   private volatile boolean warm;
   private final Set<String> compiled = new HashSet<>();
 
-<<<<<<< HEAD
   public Preloader() {
     thread.execute(this::rehearse);
   }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-  public Preloader() {
-    thread.execute(LeaderRehearsal::play);
-  }
-
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   public void take(CatalogState catalog) {
     if (next.getAndSet(catalog) == null) {
       thread.execute(this::compile);

@@ -11,13 +11,7 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Slice;
 import dev.forkline.core.history.AnswerPlan;
-<<<<<<< HEAD
-import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.protocol.FromWorker;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-import dev.forkline.core.history.BatchPacker;
-=======
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;

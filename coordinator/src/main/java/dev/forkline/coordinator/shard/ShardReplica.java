@@ -115,22 +115,14 @@ final class ShardReplica implements Machine {
   }
 
   @Override
-<<<<<<< HEAD
   public void discard() throws IOException {
     store.discard();
   }
 
   @Override
-  public void apply(long index, byte[] entry) {
-    if (entry.length > 0) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  public void apply(long index, byte[] entry) {
-    if (entry.length > 0) {
-=======
   public void apply(long index, ByteBuffer logged) {
     Slice entry = Slice.remainingIn(logged);
     if (entry.length() > 0) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       LeaderShell current = term;
       LeaderShell.InFlight own = current == null ? null : current.inFlight();
       boolean known = own != null && own.is(entry);

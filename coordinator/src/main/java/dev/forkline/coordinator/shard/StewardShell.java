@@ -116,23 +116,9 @@ final class StewardShell implements StewardPorts {
   /** The next leader would copy the same, and could fail the same way for ever. */
   private void giveUp(RuntimeException cause) {
     LOG.error("Shard {} met an error as it grew, and gives up its term", log.group(), cause);
-<<<<<<< HEAD
     String where = "shard " + log.group() + " met an error on " + node.mesh().self();
     String what = cause instanceof StoreFailedException ? " (" + cause.getMessage() + ")" : "";
     var _ = node.metadata().abandonGrowth(where + what);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    var _ =
-        node.metadata()
-            .abandonGrowth("shard " + log.group() + " met an error on " + node.mesh().self());
-=======
-    String where = "shard " + log.group() + " met an error on " + node.mesh().self();
-    var _ =
-        node.metadata()
-            .abandonGrowth(
-                cause instanceof StoreFailedException
-                    ? where + " (" + cause.getMessage() + ")"
-                    : where);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     after(PAUSE_AFTER_BUG_MILLIS, () -> log.resign(term));
   }
 

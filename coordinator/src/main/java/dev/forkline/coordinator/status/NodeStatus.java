@@ -36,7 +36,7 @@ public record NodeStatus(
     List<Worker> workers,
     @Since(Formats.SECOND) HealthMonitor.@Nullable Finding health,
     @Since(Formats.THIRD) @Nullable Long dataBytes,
-    @Since(Formats.FOURTH) @Nullable String api) {
+    @Since(Formats.SIXTH) @Nullable String api) {
 
   /**
    * A replica of a shard.

@@ -98,14 +98,8 @@ public final class WorkerPool implements Workers, Link.Handler {
   private volatile @Nullable PoolReach pools;
   private volatile boolean usesKeys;
   private volatile boolean cutOff;
-<<<<<<< HEAD
-  private volatile long usualLateMillis;
-  private volatile long pulsedAt = ClusterClock.monotonicMillis();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private volatile long usualLateMillis;
-=======
   private volatile LateBeats late = LateBeats.NONE;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+  private volatile long pulsedAt = ClusterClock.monotonicMillis();
 
   public WorkerPool(Listener listener, Peers peers, ClusterTokens tokens) {
     sealKeys = tokens.keysFor("seals of calls").stream().map(SealKey::parse).toList();
@@ -437,7 +431,7 @@ public final class WorkerPool implements Workers, Link.Handler {
     worker.clockOffset = heartbeat.clockMillis() - ClusterClock.monotonicMillis();
     worker.heartbeat = heartbeat;
     worker.orders.reportDelays();
-    if (worker.link.format() >= Formats.FOURTH
+    if (worker.link.format() >= Formats.SIXTH
         && worker.roundTrip.isDue(worker.callsPerBeat.isUsed())) {
       worker.send(new Downlink.Ping(worker.heartbeatAt));
     }

@@ -39,10 +39,10 @@ public final class WorkerSubset {
   private static final long ANSWER_MILLIS = 500;
 
   /** Asks for the workers that are tied to these shards, those that are named, and so many more. */
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Summons(String to, ShardSet shards, List<WorkerId> named, int spare) {}
 
-  @Since(Formats.FOURTH)
+  @Since(Formats.SIXTH)
   record Summoned(List<WorkerId> coming, List<WorkerId> exited) {}
 
   private static final PeerQuestion<Summons, Summoned> SUMMON =

@@ -150,7 +150,6 @@ final class GroupCalls {
       case Message.Leaving _,
           Message.Leave _,
           Message.CheckIn _,
-          Message.Heartbeats _,
           Message.ShowMark _,
           Message.TakeOver _,
           Message.Probe _,

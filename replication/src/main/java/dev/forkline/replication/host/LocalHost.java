@@ -23,12 +23,7 @@ import dev.forkline.replication.wire.ReplicaDialer;
 import dev.forkline.replication.wire.ReplicaNetwork;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-<<<<<<< HEAD
 import java.util.HashMap;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-import java.util.BitSet;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,7 +54,6 @@ public final class LocalHost implements Host {
   private final Listener listener;
   private final ReplicaDialer dialer;
   private final ReplicaNetwork network;
-  private final SharedHeartbeats heartbeats;
   private final SyncTimer syncs;
   private final DiskSpace room;
   private boolean closed;
@@ -97,7 +91,6 @@ public final class LocalHost implements Host {
         interference.apply(
             (to, group, request, timeout) ->
                 dialer.call(moved.getOrDefault(to.id(), to), group, request, timeout));
-    heartbeats = new SharedHeartbeats(config.tuning().electionMillis(), network);
     for (int group : groups) {
       open(dirOf(GroupName.of(group)));
     }
@@ -109,40 +102,17 @@ public final class LocalHost implements Host {
   }
 
   private void open(GroupDir dir) throws IOException {
-    var mark = new Mark(marks, dir.group());
-    var replica = new Replica(config, dir, mark, syncs, network, heartbeats, machines);
+    var replica = new Replica(config, dir, new Mark(marks, dir.group()), syncs, network, machines);
     replicas.put(dir.group(), replica);
     replica.start();
   }
 
-<<<<<<< HEAD
   private Message.Reply handle(int number, Message.Request request) throws IOException {
     var name = GroupName.of(number);
     Replica replica = replicas.get(name.group());
     return replica != null && replica.generation() == name.generation()
         ? replica.handle(request)
         : handleAbsent(dirOf(name), request);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private Message.Reply handle(int group, Message.Request request) throws IOException {
-    Replica replica = replicas.get(group);
-    return replica != null ? replica.handle(request) : handleAbsent(dirOf(group), request);
-=======
-  private Message.Reply handle(int group, Message.Request request) throws IOException {
-    if (request instanceof Message.Heartbeats(var claims)) {
-      return hear(claims);
-    }
-    Replica replica = replicas.get(group);
-    return replica != null ? replica.handle(request) : handleAbsent(dirOf(group), request);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
-  }
-
-  private Message.Reply hear(List<Message.Unchanged> claims) {
-    var agreed = new BitSet();
-    for (int i = 0; i < claims.size(); i++) {
-      Replica replica = replicas.get(claims.get(i).group());
-      agreed.set(i, replica != null && replica.agreesWith(claims.get(i)));
-    }
-    return new Message.Agreed(agreed);
   }
 
   /**

@@ -14,6 +14,8 @@ import org.apache.ratis.server.raftlog.RaftLog;
  * what their leader keeps, since any of them may lead when the absent replica returns.
  */
 final class LogRetention {
+  /** Ratis has a small record on the heap for each entry. */
+  private static final int MAX_SNAPSHOTS_OF_ENTRIES = 8;
 
   private final GroupDir.Opened files;
   private final DiskSpace room;
@@ -67,6 +69,7 @@ final class LogRetention {
 
   /** Whether a log is the shorter way to catch up, and small enough for the heap. */
   static boolean isShorter(long entries, long bytes, long snapshotBytes, Tuning tuning) {
-    return bytes < snapshotBytes && entries < tuning.keptEntries();
+    return bytes < snapshotBytes
+        && entries < MAX_SNAPSHOTS_OF_ENTRIES * tuning.snapshotEveryEntries();
   }
 }

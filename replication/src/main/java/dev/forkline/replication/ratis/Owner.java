@@ -5,7 +5,6 @@ import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.recovery.Roster;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
@@ -14,7 +13,7 @@ public interface Owner {
   /** A small request that has no answer by then has failed. */
   long LONGEST_ANSWER_MILLIS = 2_000;
 
-  void apply(long index, ByteBuffer entry) throws IOException;
+  void apply(long index, byte[] entry) throws IOException;
 
   void snapshot(Path directory) throws IOException;
 
@@ -51,9 +50,6 @@ public interface Owner {
   void failed(Throwable cause);
 
   Message.Reply call(Member to, Message.Request request) throws IOException;
-
-  /** Takes over a follower's heartbeats, and says whether it has. Must not block. */
-  boolean beatsDuring(Lull lull);
 
   Message.Ballot askForVote(Member voter, RequestVoteRequestProto request) throws IOException;
 }

@@ -22,12 +22,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.util.LifeCycle;
-<<<<<<< HEAD
 import org.apache.ratis.util.MemoizedSupplier;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-import org.apache.ratis.util.Timestamp;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import org.jspecify.annotations.Nullable;
 
 /** All that we do to the private parts of Ratis 3.3.0. Each has a story test that needs it. */
@@ -159,15 +154,6 @@ final class RatisInternals {
     if (last != null && ((Future<?>) get(last, "replyFuture")).isDone()) {
       pending.compareAndSet(last, null);
     }
-  }
-
-  /** Resets a follower's election timer, if it is one. It needs no lock. */
-  static boolean hearLeader(RaftServer.Division division) {
-    Object follower = ofRole(division, "followerState");
-    if (follower != null) {
-      set(follower, "lastRpcTime", Timestamp.currentTime());
-    }
-    return follower != null;
   }
 
   static @Nullable LeaderState leaderState(RaftServer.Division division) {

@@ -5,7 +5,6 @@ import dev.forkline.replication.disk.GroupDir;
 import dev.forkline.replication.disk.Snapshot;
 import dev.forkline.replication.recovery.Position;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -97,11 +96,11 @@ final class RatisMachine extends BaseStateMachine {
       return CompletableFuture.completedFuture(Message.EMPTY);
     }
     try {
-      ByteBuffer entry = parts.add(record);
+      byte[] entry = parts.add(record);
       if (entry != null) {
         promise(); // A leader has counted its own disk.
         owner.apply(logged.getIndex(), entry);
-        snapshotIfDue(new Position(logged.getTerm(), logged.getIndex()), entry.capacity());
+        snapshotIfDue(new Position(logged.getTerm(), logged.getIndex()), entry.length);
       }
     } catch (IOException | RuntimeException e) {
       halt();

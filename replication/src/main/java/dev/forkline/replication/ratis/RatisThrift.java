@@ -6,17 +6,22 @@ import static dev.forkline.replication.ratis.Reflection.set;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.ForwardingExecutorService;
+import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.JvmPauseMonitor;
+import org.apache.ratis.util.PureJavaCrc32C;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
 
@@ -32,18 +37,16 @@ final class RatisThrift implements AutoCloseable {
   }
 
   private final RaftServer.Division division;
-
+  private final Supplier<@Nullable Object> openSegment;
   private volatile @Nullable Thread logWriter;
+  private @Nullable Object summedSegment;
 
   /** {@code isIntake} says whether the calling thread is passing a leader's request on. */
   RatisThrift(RaftServer.Division division, BooleanSupplier isIntake) throws IOException {
     this.division = division;
-
+    openSegment = Reflection.reader(get(division.getRaftLog(), "fileLogWorker"), "out");
     evictOnDemand(division.getRaftLog());
-    set(
-        call(get(division, "state"), "getStateMachineUpdater"),
-        "awaitForSignal",
-        new ApplierSignal(division));
+    applyWithoutPolling();
     finishAppendsInPlace(isIntake);
     RUNNING.add(division);
     ((JvmPauseMonitor) get(division.getRaftServer(), "pauseMonitor")).stop();
@@ -52,9 +55,14 @@ final class RatisThrift implements AutoCloseable {
         .shutdown();
   }
 
-  /** Call this on the thread that writes the log. */
+  /** Call this on the thread that writes the log. Each segment's stream has a checksum. */
   void beforeSync() {
     logWriter = Thread.currentThread();
+    Object segment = openSegment.get();
+    if (segment != null && !segment.equals(summedSegment)) {
+      set(segment, "checksum", new IntrinsicCrc());
+      summedSegment = segment;
+    }
   }
 
   private static void stepDownAfter(TimeDuration pause) throws IOException {
@@ -95,6 +103,27 @@ final class RatisThrift implements AutoCloseable {
     }
   }
 
+  /** Ratis's signal is lost if nobody waits for it yet, so its applier looks ten times a second. */
+  private void applyWithoutPolling() throws IOException {
+    var commits = new Semaphore(1);
+    set(
+        call(get(division, "state"), "getStateMachineUpdater"),
+        "awaitForSignal",
+        new AwaitForSignal(division.getMemberId()) {
+          @Override
+          public void signal() {
+            commits.release();
+          }
+
+          @Override
+          public boolean await(long time, TimeUnit unit) throws InterruptedException {
+            commits.acquire();
+            commits.drainPermits();
+            return true;
+          }
+        });
+  }
+
   /** Ratis would wake another thread to note that an append is synced, or that none was needed. */
   private void finishAppendsInPlace(BooleanSupplier isIntake) {
     var own = (ExecutorService) get(division, "serverExecutor");
@@ -121,5 +150,30 @@ final class RatisThrift implements AutoCloseable {
   @Override
   public void close() {
     RUNNING.remove(division);
+  }
+
+  /** The same sum from the processor's own instruction. Ratis's writer makes only these calls. */
+  private static final class IntrinsicCrc extends PureJavaCrc32C {
+    private final CRC32C sum = new CRC32C();
+    private boolean used;
+
+    @Override
+    public void reset() {
+      used = false; // Ratis's constructor calls this, before there is a sum.
+    }
+
+    @Override
+    public void update(ByteBuffer bytes) {
+      if (!used) {
+        sum.reset();
+        used = true;
+      }
+      sum.update(bytes);
+    }
+
+    @Override
+    public long getValue() {
+      return sum.getValue();
+    }
   }
 }

@@ -4,16 +4,29 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Reaches Ratis's private members by name. */
 final class Reflection {
-  private static final Map<Class<?>, Map<String, Field>> FIELDS = new ConcurrentHashMap<>();
-
   private Reflection() {}
+
+  /** For a field that is read often. */
+  static Supplier<@Nullable Object> reader(Object holder, String name) {
+    try {
+      Field field = field(holder, name);
+      return () -> {
+        try {
+          return field.get(holder);
+        } catch (IllegalAccessException e) {
+          throw changed(name, e);
+        }
+      };
+    } catch (NoSuchFieldException e) {
+      throw changed(name, e);
+    }
+  }
 
   static Object get(Object holder, String name) {
     try {
@@ -41,21 +54,8 @@ final class Reflection {
     }
   }
 
-  /** For a method that is called often, and declares no exception. */
-  static @Nullable Object invoke(Method method, Object holder, Object... arguments) {
-    try {
-      return method.invoke(holder, arguments);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException(method.getName() + " failed", e);
-    }
-  }
-
   static Method method(Object holder, String name, int parameters) {
-    return methodOf(holder.getClass(), name, parameters);
-  }
-
-  static Method methodOf(Class<?> type, String name, int parameters) {
-    for (Method method : type.getDeclaredMethods()) {
+    for (Method method : holder.getClass().getDeclaredMethods()) {
       if (method.getName().equals(name) && method.getParameterCount() == parameters) {
         method.setAccessible(true);
         return method;
@@ -69,14 +69,8 @@ final class Reflection {
   }
 
   static Field field(Object holder, String name) throws NoSuchFieldException {
-    Map<String, Field> known =
-        FIELDS.computeIfAbsent(holder.getClass(), _ -> new ConcurrentHashMap<>());
-    Field field = known.get(name);
-    if (field == null) {
-      field = holder.getClass().getDeclaredField(name);
-      field.setAccessible(true);
-      known.put(name, field);
-    }
+    Field field = holder.getClass().getDeclaredField(name);
+    field.setAccessible(true);
     return field;
   }
 }

@@ -3,7 +3,6 @@ package dev.forkline.replication.ratis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.replication.CorruptSnapshotException;
-import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.ReplicaSnapshots;
 import dev.forkline.replication.disk.Snapshot;
 import dev.forkline.replication.disk.SnapshotManifest;
@@ -35,13 +34,9 @@ import org.slf4j.LoggerFactory;
 final class Sender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(Sender.class);
 
-  /** Then the two ends compare all the rest again. */
-  private static final int HEARTBEATS_IN_A_LULL = 24;
-
   private final Owner owner;
   private final ReplicaSnapshots snapshots;
   private final LogRetention backlog;
-  private final EntryCache entries;
   private final LongSupplier heldByTheStaying;
   private final long term;
   private final long heartbeatNanos;
@@ -53,7 +48,6 @@ final class Sender extends LogAppenderBase {
   private volatile boolean reportsAll;
   private volatile @Nullable RaftConfiguration memberOf;
   private boolean complained;
-  private boolean hasToldAll;
   private @Nullable Snapshot pinned;
 
   Sender(
@@ -68,7 +62,6 @@ final class Sender extends LogAppenderBase {
     this.owner = owner;
     this.snapshots = snapshots;
     this.backlog = backlog;
-    entries = new EntryCache(server.getRaftLog());
     this.heldByTheStaying = heldByTheStaying;
     held = backlog.heldByAll();
     term = server.getInfo().getCurrentTerm();
@@ -150,14 +143,8 @@ final class Sender extends LogAppenderBase {
     try {
       while (isRunning()) {
         long due = System.nanoTime() + heartbeatNanos;
-<<<<<<< HEAD
         long before = held;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-        hasToldAll = false;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         boolean onward = exchange();
-<<<<<<< HEAD
         // One commit often brings the next, which would wait for a slow heartbeat's answer.
         if (held != before && due - System.nanoTime() < heartbeatNanos / 2) {
           due = System.nanoTime() + heartbeatNanos / 2;
@@ -165,14 +152,6 @@ final class Sender extends LogAppenderBase {
         while (isRunning() && !(onward && hasAppendEntries()) && due - System.nanoTime() > 0) {
           LockSupport.parkNanos(due - System.nanoTime());
         }
-||||||| 60528240 (Set the unreleased features and speed work aside)
-        while (isRunning() && !(onward && hasAppendEntries()) && due - System.nanoTime() > 0) {
-          LockSupport.parkNanos(due - System.nanoTime());
-        }
-=======
-        var lull = new Rest(onward, due + HEARTBEATS_IN_A_LULL * heartbeatNanos);
-        (hasToldAll && owner.beatsDuring(lull) ? lull : new Rest(onward, due)).await();
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       }
     } catch (IOException | RuntimeException e) {
       if (isRunning()) { // Otherwise it is the interrupt that stopped us.
@@ -183,52 +162,6 @@ final class Sender extends LogAppenderBase {
     }
     if (isLeaving()) {
       Thread.startVirtualThread(this::tellItHasLeft); // Ratis interrupts this one.
-    }
-  }
-
-  /** The wait after one exchange. */
-  private final class Rest implements Lull {
-    private final boolean endsAtAnEntry;
-    private final long lastIndex = held;
-    private final long due;
-    private volatile boolean ended;
-
-    Rest(boolean endsAtAnEntry, long due) {
-      this.endsAtAnEntry = endsAtAnEntry;
-      this.due = due;
-    }
-
-    void await() {
-      while (!isOver() && !(endsAtAnEntry && hasAppendEntries())) {
-        LockSupport.parkNanos(due - System.nanoTime());
-      }
-      ended = true;
-    }
-
-    @Override
-    public Member follower() {
-      return Protos.member(getFollower().getPeer());
-    }
-
-    @Override
-    public Message.Unchanged claim(int group) {
-      return new Message.Unchanged(group, term, lastIndex);
-    }
-
-    @Override
-    public boolean isOver() {
-      return ended || !isRunning() || due - System.nanoTime() <= 0;
-    }
-
-    @Override
-    public void heard() {
-      getFollower().updateLastRpcResponseTime();
-    }
-
-    @Override
-    public void end() {
-      ended = true;
-      LockSupport.unpark(thread);
     }
   }
 
@@ -283,12 +216,6 @@ final class Sender extends LogAppenderBase {
           unpin();
         }
         heard();
-        hasToldAll =
-            request.getEntriesCount() == 0
-                && synced == request.getLeaderCommit()
-                && synced == follower.getNextIndex() - 1
-                && !isJoining()
-                && !isLeaving();
         boolean rose = follower.updateMatchIndex(synced);
         // Each report wakes a thread, and the slower follower's commits nothing.
         if ((rose && (reportsAll || synced > getRaftLog().getLastCommittedIndex()))
@@ -399,7 +326,7 @@ final class Sender extends LogAppenderBase {
   /** Null if the entry has been purged, perhaps while it was being read. */
   private @Nullable LogEntryProto read(long index) throws RaftLogIOException {
     try {
-      return entries.read(index);
+      return getRaftLog().get(index);
     } catch (RaftLogIOException | IllegalStateException e) {
       if (getRaftLog().getTermIndex(index) == null) {
         return null;

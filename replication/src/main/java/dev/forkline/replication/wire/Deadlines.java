@@ -1,7 +1,6 @@
 package dev.forkline.replication.wire;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.nio.channels.Channel;
 import java.util.Map;
@@ -13,10 +12,7 @@ import org.apache.ratis.util.IOUtils;
  * peer, and costs four more system calls on each read.
  */
 final class Deadlines {
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
-
-  /** No time-out is shorter, so one that is set during a sleep is not up before its end. */
-  private static final long LONGEST_SLEEP_NANOS = MILLISECONDS.toNanos(1_000);
+  private static final long TICK_MILLIS = 100;
 
   private final Map<Channel, Long> dueNanos = new ConcurrentHashMap<>();
   private final Thread reaper =
@@ -45,26 +41,17 @@ final class Deadlines {
     dueNanos.keySet().forEach(this::drop);
   }
 
-  /** Returns how long it is until the next may be due. */
-  private long closeThoseDue() {
-    long now = System.nanoTime();
-    dueNanos.forEach(
-        (channel, due) -> {
-          if (now - due > 0 && dueNanos.remove(channel, due)) {
-            IOUtils.cleanup(null, channel);
-          }
-        });
-    long soonest = LONGEST_SLEEP_NANOS;
-    for (long due : dueNanos.values()) {
-      soonest = Math.min(soonest, due - now);
-    }
-    return soonest;
-  }
-
   private void reap() {
     try {
       while (true) {
-        NANOSECONDS.sleep(Math.max(TICK_NANOS, closeThoseDue()));
+        Thread.sleep(TICK_MILLIS);
+        long now = System.nanoTime();
+        dueNanos.forEach(
+            (channel, due) -> {
+              if (now - due > 0 && dueNanos.remove(channel, due)) {
+                IOUtils.cleanup(null, channel);
+              }
+            });
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();

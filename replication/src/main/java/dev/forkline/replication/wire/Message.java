@@ -7,7 +7,6 @@ import dev.forkline.replication.recovery.MarkStamp;
 import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.recovery.Trust;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -62,16 +61,7 @@ public sealed interface Message {
   /** From a replica that has started. A {@link Report} confirms its mark. Fourth format. */
   record ShowMark(Standing from, MarkStamp stamp) implements Request {}
 
-  /** A group's leader still leads in this term, and its log still ends at this index. */
-  record Unchanged(int group, long term, long lastIndex) {}
-
-  /** To a node, for several of its replicas. It acknowledges and commits nothing. Fourth format. */
-  record Heartbeats(List<Unchanged> claims) implements Request {}
-
   sealed interface Reply extends Message {}
-
-  /** The places of the {@link Heartbeats} whose replicas agree, and have reset their timers. */
-  record Agreed(BitSet places) implements Reply {}
 
   /** The log matches the leader's through the request's end, and is synced through this index. */
   record Appended(long syncedIndex) implements Reply {}

@@ -9,9 +9,6 @@ import dev.forkline.replication.wire.Message.Vote;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -21,7 +18,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 /** A message is its kind in one byte, then its fields: binary if it is frequent, otherwise JSON. */
 final class MessageCodec {
   private static final int MAX_BYTES = 16 << 20;
-  private static final int CLAIM_BYTES = Integer.BYTES + 2 * Long.BYTES;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** A kind's number is its place here, so add at the end only. */
@@ -51,9 +47,7 @@ final class MessageCodec {
           Message.Leave.class,
           Message.ReportWithFarewell.class,
           Message.CheckIn.class,
-          Message.ShowMark.class,
-          Message.Heartbeats.class,
-          Message.Agreed.class);
+          Message.ShowMark.class);
 
   private MessageCodec() {}
 
@@ -73,8 +67,6 @@ final class MessageCodec {
         out.writeLong(chunk.offset());
         write(chunk.data(), out);
       }
-      case Message.Heartbeats(var claims) -> write(pack(claims), out);
-      case Message.Agreed(var places) -> write(places.toByteArray(), out);
       default -> write(JSON.writeValueAsBytes(message), out);
     }
     out.flush();
@@ -101,26 +93,8 @@ final class MessageCodec {
       case 2 -> new Vote(RequestVoteRequestProto.parseFrom(bytes(in)));
       case 3 -> new TakeOver(StartLeaderElectionRequestProto.parseFrom(bytes(in)));
       case 4 -> new Chunk(in.readLong(), in.readUTF(), in.readLong(), bytes(in));
-      case 25 -> new Message.Heartbeats(unpack(bytes(in)));
-      case 26 -> new Message.Agreed(BitSet.valueOf(bytes(in)));
       default -> JSON.readValue(bytes(in), KINDS.get(kind));
     };
-  }
-
-  private static byte[] pack(List<Message.Unchanged> claims) {
-    var packed = ByteBuffer.allocate(CLAIM_BYTES * claims.size());
-    for (Message.Unchanged claim : claims) {
-      packed.putInt(claim.group()).putLong(claim.term()).putLong(claim.lastIndex());
-    }
-    return packed.array();
-  }
-
-  private static List<Message.Unchanged> unpack(byte[] bytes) {
-    var claims = new ArrayList<Message.Unchanged>();
-    for (var packed = ByteBuffer.wrap(bytes); packed.remaining() >= CLAIM_BYTES; ) {
-      claims.add(new Message.Unchanged(packed.getInt(), packed.getLong(), packed.getLong()));
-    }
-    return claims;
   }
 
   private static byte[] bytes(DataInputStream in) throws IOException {

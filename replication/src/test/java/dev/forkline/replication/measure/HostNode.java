@@ -7,7 +7,6 @@ import dev.forkline.replication.Member;
 import dev.forkline.replication.host.Hosts;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -54,7 +53,7 @@ record HostNode(Log log, Load load) implements Machine {
   public void restore(@Nullable Path snapshot) {}
 
   @Override
-  public void apply(long index, ByteBuffer entry) {}
+  public void apply(long index, byte[] entry) {}
 
   @Override
   public void leaderChanged(@Nullable String leader) {}

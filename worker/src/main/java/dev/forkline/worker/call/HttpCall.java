@@ -52,7 +52,6 @@ final class HttpCall {
   private final Consumer<Outcome> report;
   private final LongConsumer askedToWait;
   private final Paging paging;
-<<<<<<< HEAD
   private final Redirects redirects;
   private int redirectsInARow;
 
@@ -62,16 +61,6 @@ final class HttpCall {
   /** Whether a submit has started its job, so that only the request after its 303 may repeat. */
   private boolean jobExists;
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private int redirects;
-=======
-  private final boolean aheadOfBarrier;
-  private int redirects;
-
-  /** Whether a redirect has made it a request whose reply caches keep. */
-  private boolean becameGet;
-
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private boolean timedOut;
 
   HttpCall(
@@ -89,7 +78,6 @@ final class HttpCall {
     this.paging = new Paging(part.verdicts());
     this.redirects = part.redirects();
     this.pass = part.pass();
-    this.aheadOfBarrier = part.call().aheadOfBarrier() != null;
     this.signer = signer;
     this.maker = maker;
     this.reader = part.reader();
@@ -159,10 +147,7 @@ final class HttpCall {
   private @Nullable Outcome read(ToolRequest request, RequestEnding.Replied reply) {
     try {
       Outcome broken = paging.verdicts().brokenOff(reply);
-      Outcome outcome = broken != null ? broken : next(request, paging.verdicts().read(reply));
-      return becameGet && outcome instanceof Outcome.Succeeded success
-          ? Outcome.Succeeded.with(success.output(), true)
-          : outcome;
+      return broken != null ? broken : next(request, paging.verdicts().read(reply));
     } catch (RuntimeException | StackOverflowError e) {
       return Verdicts.unreadable(e);
     }
@@ -244,27 +229,9 @@ final class HttpCall {
       return Outcome.awaitingItsTurn();
     }
     try {
-<<<<<<< HEAD
       ToolRequest there = redirects.follow(request, status, location, home());
       jobExists |= status == 303 && redirects.namesItsJob().test(there.target());
       ledAstray |= paging.pages() > 0 && !Redirects.asksForTheSame(there, request);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      ToolRequest there = Links.follow(request, Links.inHeader(location), home());
-      // Only a 303 says that the answer is ready. A GET in any other case would drop the arguments.
-      if (status == 303 && there.method().equals("POST")) {
-        there = new ToolRequest("GET", there.target(), there.headers(), new byte[0]);
-      }
-=======
-      ToolRequest there = Links.follow(request, Links.inHeader(location), home());
-      // Only a 303 says that the answer is ready. A GET in any other case would drop the arguments.
-      if (status == 303 && there.method().equals("POST")) {
-        if (aheadOfBarrier) {
-          return new Outcome.NotApplied("an early call does not follow HTTP 303", 0, false);
-        }
-        there = new ToolRequest("GET", there.target(), there.headers(), new byte[0]);
-        becameGet = true;
-      }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       send(there, Long.MAX_VALUE, INLINE);
       return null;
     } catch (IllegalArgumentException e) {

@@ -130,22 +130,12 @@ final class JobCall implements JobMachine.Shell {
   @Override
   public void send(JobRequest request, long sendBy, long timeoutAt) {
     room.setNeeded(request != JobRequest.FETCH);
-<<<<<<< HEAD
     long deadline =
         sendBy == JobMachine.NEVER ? sendBy : clock.forRequest(sendBy) + clock.delayMillis();
     long dueAt = clock.forRequest(timeoutAt);
     boolean first = !hasAsked;
     hasAsked = true;
     ASIDE.of(call.line()).execute(() -> new RoundTrip(request).send(first, deadline, dueAt));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    long deadline = sendBy == JobMachine.NEVER ? sendBy : sendBy + room.waitedMillis();
-    ASIDE.of(call.line()).execute(() -> new RoundTrip(request).send(deadline, timeoutAt));
-=======
-    long deadline =
-        sendBy == JobMachine.NEVER ? sendBy : clock.forRequest(sendBy) + clock.delayMillis();
-    long dueAt = clock.forRequest(timeoutAt);
-    ASIDE.of(call.line()).execute(() -> new RoundTrip(request).send(deadline, dueAt));
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   private Keyring newKeyring() {
@@ -204,7 +194,6 @@ final class JobCall implements JobMachine.Shell {
       }
       JobNews heard = newsOf(outcome);
       // Otherwise the room of every poll's reply would be held until the job ends.
-<<<<<<< HEAD
       room.hold(
           heard instanceof JobNews.Over(Outcome last) ? last.bytes() : 2L * id.asText().length());
       onLoop(
@@ -216,21 +205,6 @@ final class JobCall implements JobMachine.Shell {
             }
             machine.heard(request, heard, clock.now());
           });
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      room.hold(heard instanceof JobNews.Over(Outcome last) ? last.bytes() : 0);
-      onLoop(() -> machine.heard(request, heard, now()));
-=======
-      room.hold(heard instanceof JobNews.Over(Outcome last) ? last.bytes() : 0);
-      onLoop(
-          () -> {
-            if (heard instanceof JobNews.Running && request == JobRequest.SUBMIT) {
-              clock.jobStarted();
-            } else if (heard instanceof JobNews.Running) {
-              clock.jobOutlasted(delayBeforeMillis);
-            }
-            machine.heard(request, heard, clock.now());
-          });
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     }
 
     private JobNews newsOf(Outcome outcome) {

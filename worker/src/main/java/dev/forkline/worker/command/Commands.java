@@ -66,26 +66,15 @@ public final class Commands implements AutoCloseable {
   static Outcome unstarted(Verdicts verdicts, IOException cause) {
     String why =
         "the command cannot be started: " + verdicts.quote(String.valueOf(cause.getMessage()));
-<<<<<<< HEAD
     return cause instanceof NoSuchFileException
         ? new Outcome.Rejected(why, false)
         : new Outcome.NotApplied(why, 0, false);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    boolean missing = Pattern.compile("error[=:] ?(2|13)\\b").matcher(why).find();
-    return missing ? new Outcome.Rejected(why, false) : new Outcome.Unknown(why, 0);
-=======
-    boolean missing =
-        cause instanceof NoSuchFileException
-            || Pattern.compile("error[=:] ?(2|13)\\b").matcher(why).find();
-    return missing ? new Outcome.Rejected(why, false) : new Outcome.Unknown(why, 0);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   static String describeExit(Verdicts verdicts, ProcessSession session, int code) {
     String errors = session.lastErrors();
     String said =
         verdicts.quote(errors.substring(Math.max(0, errors.length() - SHOWN_ERROR_CHARS)));
-<<<<<<< HEAD
     return "the command exited with " + code + (said.isEmpty() ? "" : ": " + said);
   }
 
@@ -108,13 +97,6 @@ public final class Commands implements AutoCloseable {
     Consumer<Outcome> report = order.report(); // The order's arguments are not kept.
     var _ = stopped.thenRun(() -> report.accept(unknown));
     return null;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    return session.neverStarted(code)
-        ? "the command cannot be started: " + said.replaceFirst("^setsid: ", "")
-        : "the command exited with " + code + (said.isEmpty() ? "" : ": " + said);
-=======
-    return "the command exited with " + code + (said.isEmpty() ? "" : ": " + said);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   /** Waits until the worker has room for so much more of the call's reply. */

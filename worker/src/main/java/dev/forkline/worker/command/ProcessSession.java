@@ -28,7 +28,6 @@ final class ProcessSession {
   private static final int KEPT_ERROR_BYTES = 2 << 10;
   private static final long LAST_WORDS_MILLIS = 200;
 
-<<<<<<< HEAD
   /** Well within the 2 s for which a leader awaits the report of a time-out. */
   private static final long KILLING_MILLIS = 500;
 
@@ -37,10 +36,6 @@ final class ProcessSession {
   /** All of it, with nothing spared. */
   final ProcessTree tree;
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private final String name;
-=======
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private final Process program;
   private final CompletableFuture<Void> errorsEnded;
   private volatile byte[] errors = {};
@@ -52,7 +47,6 @@ final class ProcessSession {
   ProcessSession(
       CommandConfig command, Map<String, String> environment, KeptPipes pipes, @Nullable File input)
       throws IOException {
-<<<<<<< HEAD
     this.pipes = pipes;
     try {
       ProgramFile.requireRunnable(command, environment.getOrDefault("PATH", "/bin:/usr/bin"));
@@ -69,35 +63,6 @@ final class ProcessSession {
     }
     tree = ProcessTree.of(ProcessEntry.Identity.of(program));
     pipes.started(tree);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    name = command.words().getFirst();
-    var builder =
-        new ProcessBuilder(
-                Stream.concat(Stream.of("setsid", "--"), command.words().stream()).toList())
-            .directory(command.directory().toFile())
-            .redirectInput(input);
-    builder.environment().clear();
-    builder.environment().putAll(environment);
-    // Java closes a pipe when its process exits, while a child such as tee may have more to say.
-    var relay = new ProcessBuilder("setsid", "cat").redirectError(ProcessBuilder.Redirect.DISCARD);
-    List<Process> both = ProcessBuilder.startPipeline(List.of(builder, relay));
-    program = both.getFirst();
-    output = both.getLast();
-=======
-    ProgramFile.requireRunnable(command, environment.getOrDefault("PATH", "/bin:/usr/bin"));
-    var builder =
-        new ProcessBuilder(
-                Stream.concat(Stream.of("setsid", "--"), command.words().stream()).toList())
-            .directory(command.directory().toFile())
-            .redirectInput(input);
-    builder.environment().clear();
-    builder.environment().putAll(environment);
-    // Java closes a pipe when its process exits, while a child such as tee may have more to say.
-    var relay = new ProcessBuilder("setsid", "cat").redirectError(ProcessBuilder.Redirect.DISCARD);
-    List<Process> both = ProcessBuilder.startPipeline(List.of(builder, relay));
-    program = both.getFirst();
-    output = both.getLast();
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     errorsEnded = CompletableFuture.runAsync(this::keepLastErrors, PIPES);
   }
 
@@ -116,7 +81,6 @@ final class ProcessSession {
     return new String(errors, UTF_8).strip();
   }
 
-<<<<<<< HEAD
   /** Returns once none of these runs, and lets the rest go. */
   private void kill(ProcessTree doomed) throws InterruptedException {
     pipes.bequeath(doomed, new Will.Kill());
@@ -130,33 +94,6 @@ final class ProcessSession {
     if (call.write()) {
       kill(doomed);
       return;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  /** Whether this exit code is that of {@code setsid}, which could not run the program. */
-  boolean neverStarted(int code) {
-    String said = code == 126 || code == 127 ? lastErrors() : "";
-    return said.startsWith("setsid: ") && said.contains(name) && !said.contains("\n");
-  }
-
-  /** Stops reading, and leaves alone what the program has left running on purpose. */
-  void letGo() {
-    output.toHandle().destroyForcibly();
-  }
-
-  /** Returns once none of it runs. For a process that it may not kill, that can take long. */
-  synchronized void kill() throws InterruptedException {
-    if (ended) {
-      return; // Its number may be another session's by now.
-=======
-  /** Stops reading, and leaves alone what the program has left running on purpose. */
-  void letGo() {
-    output.toHandle().destroyForcibly();
-  }
-
-  /** Returns once none of it runs. For a process that it may not kill, that can take long. */
-  synchronized void kill() throws InterruptedException {
-    if (ended) {
-      return; // Its number may be another session's by now.
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     }
     var gone = new CountDownLatch(1);
     PIPES.execute(

@@ -22,12 +22,7 @@ public final class Http {
   private final Resolutions resolutions;
   private final Connections connections;
   private final PacedTasks dialling;
-<<<<<<< HEAD
   private final PacedTasks decoding;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-  private final RareTimers timers;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
   public Http(Bootstrap bootstrap, Proxies proxies, EventLoop loop, LongSupplier clock) {
     this(bootstrap, proxies, LinkLocal.BARRED, loop, clock);
@@ -43,7 +38,6 @@ public final class Http {
     this.proxies = proxies;
     this.loop = loop;
     this.clock = clock;
-    this.timers = new RareTimers(loop, clock);
     this.dialling = new PacedTasks(loop);
     this.decoding = new PacedTasks(loop);
     this.resolutions = new Resolutions(bootstrap.config().resolver(), loop, clock);
@@ -89,95 +83,23 @@ public final class Http {
     long halfTime = (now() + order.dueAt()) / 2;
     onLoop(
         () -> {
-<<<<<<< HEAD
           var found = resolutions.find(order.origin().firstHop(), order.dueAt());
           Runnable start = () -> start(order, found.getNow(), halfTime, tap, listener);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-          var found = resolutions.find(order.origin().firstHop(), order.dueAt());
-          Runnable start =
-              () ->
-                  startWithEitherTls(
-                      order, heard -> start(order, found.getNow(), halfTime, tap, heard), listener);
-=======
-          Address firstHop = order.origin().firstHop();
-          List<InetSocketAddress> known = resolutions.fresh(firstHop);
-          if (known != null) {
-            sendTo(known, order, halfTime, tap, listener);
-            return;
-          }
-          var found = resolutions.find(firstHop, order.dueAt());
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
           found.addListener(
               _ -> {
-                if (found.isSuccess()) {
-                  sendTo(found.getNow(), order, halfTime, tap, listener);
-                } else {
+                if (!found.isSuccess()) {
                   listener.accept(
                       new RequestEnding.NoConnection(String.valueOf(found.cause().getMessage())));
+                } else if (order.write() || connections.hasIdle(order.origin())) {
+                  start.run();
+                } else {
+                  // By its turn, another read may have left a connection.
+                  dialling.execute(order.room(), start);
                 }
               });
         });
   }
 
-<<<<<<< HEAD
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  /** No byte of the request has left when a handshake fails, so even a write may start again. */
-  private static void startWithEitherTls(
-      Order order, Consumer<Consumer<RequestEnding>> start, Consumer<RequestEnding> listener) {
-    ToolTls tls = order.origin().tls();
-    Address to = order.origin().address();
-    if (tls == null || tls.needsGeneral(to)) {
-      start.accept(listener);
-      return;
-    }
-    start.accept(
-        ending -> {
-          if (ending instanceof RequestEnding.NoConnection && tls.needsGeneral(to)) {
-            start.accept(listener);
-          } else {
-            listener.accept(ending);
-          }
-        });
-  }
-
-=======
-  private void sendTo(
-      List<InetSocketAddress> found,
-      Order order,
-      long halfTime,
-      @Nullable BodySink tap,
-      Consumer<RequestEnding> listener) {
-    Runnable start =
-        () ->
-            startWithEitherTls(order, heard -> start(order, found, halfTime, tap, heard), listener);
-    if (order.write() || connections.hasIdle(order.origin())) {
-      start.run();
-    } else {
-      // By its turn, another read may have left a connection.
-      dialling.execute(order.room(), start);
-    }
-  }
-
-  /** No byte of the request has left when a handshake fails, so even a write may start again. */
-  private static void startWithEitherTls(
-      Order order, Consumer<Consumer<RequestEnding>> start, Consumer<RequestEnding> listener) {
-    ToolTls tls = order.origin().tls();
-    Address to = order.origin().address();
-    if (tls == null || tls.needsGeneral(to)) {
-      start.accept(listener);
-      return;
-    }
-    start.accept(
-        ending -> {
-          if (ending instanceof RequestEnding.NoConnection && tls.needsGeneral(to)) {
-            start.accept(listener);
-          } else {
-            listener.accept(ending);
-          }
-        });
-  }
-
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private void start(
       Order order,
       List<InetSocketAddress> found,
@@ -189,7 +111,6 @@ public final class Http {
       listener.accept(new RequestEnding.Barred(LinkLocal.refusal(order.origin())));
       return;
     }
-<<<<<<< HEAD
     ToolTls tls = order.origin().tls();
     Address to = order.origin().address();
     boolean tunnels = order.wantsATunnel();
@@ -233,20 +154,6 @@ public final class Http {
     var intake = new ReplyIntake(order, connection, decoding, loop);
     new HttpExchange(
             order, halfTime, connection, intake, tap, listener, connections, backlogs, loop, clock)
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    ToolConnection connection =
-        order.write()
-            ? connections.forWrite(order.origin(), addresses)
-            : connections.forRead(order.origin(), addresses);
-    new HttpExchange(order, halfTime, connection, tap, listener, connections, backlogs, loop, clock)
-=======
-    ToolConnection connection =
-        order.write()
-            ? connections.forWrite(order.origin(), addresses)
-            : connections.forRead(order.origin(), addresses);
-    new HttpExchange(
-            order, halfTime, connection, tap, listener, connections, backlogs, loop, timers, clock)
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         .start();
   }
 

@@ -4,35 +4,22 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.runbook.tool.ToolRequest;
-<<<<<<< HEAD
 import io.netty.buffer.Unpooled;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-=======
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-<<<<<<< HEAD
 import java.util.concurrent.Future;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.Future;
-=======
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +46,6 @@ final class HttpExchange {
   private final long halfTime;
   private final Consumer<RequestEnding> listener;
   private final EventLoop loop;
-  private final RareTimers timers;
   private final LongSupplier clock;
   private final Connections connections;
   private final UnacceptedWrites backlogs;
@@ -70,7 +56,7 @@ final class HttpExchange {
   private final @Nullable BodySink tap;
   private final ReplyIntake intake;
   private Stage stage = Stage.CONNECTING;
-  private RareTimers.Pending timer;
+  private Future<?> timer;
   private @Nullable Long placeInBacklog;
   private @Nullable ToolRequest unsent;
   private @Nullable ChannelFuture writing;
@@ -87,7 +73,6 @@ final class HttpExchange {
       Connections connections,
       UnacceptedWrites backlogs,
       EventLoop loop,
-      RareTimers timers,
       LongSupplier clock) {
     this.origin = order.origin();
     this.write = order.write();
@@ -106,8 +91,7 @@ final class HttpExchange {
     this.connections = connections;
     this.backlogs = backlogs;
     this.connection = connection;
-    this.timers = timers;
-    this.timer = timers.at(order.dueAt(), this::timedOut);
+    this.timer = loop.schedule(this::timedOut, order.dueAt() - clock.getAsLong(), MILLISECONDS);
   }
 
   void start() {
@@ -118,10 +102,9 @@ final class HttpExchange {
   }
 
   void connectionReady() {
-    String method = requireNonNull(unsent).method();
-    ByteBuf request;
+    FullHttpRequest request;
     try {
-      request = RequestText.of(unsent, origin, write, connection.buffers());
+      request = encode(requireNonNull(unsent));
     } catch (IllegalArgumentException e) {
       hangUp(new RequestEnding.NoConnection("a header holds a character that HTTP does not allow"));
       return;
@@ -132,10 +115,8 @@ final class HttpExchange {
     }
     // Connecting takes time, and so can a pause of this process. This is the last chance to look.
     if (clock.getAsLong() > sendBy || (write && sending.isCut())) {
-      request.release();
       hangUp(new RequestEnding.TooLate());
     } else if (write && clock.getAsLong() > halfTime) {
-      request.release();
       // The tool would have too little time to answer, and our own delay would end in a doubt.
       hangUp(new RequestEnding.NoConnection("connecting took more than half of the time-out"));
     } else {
@@ -146,7 +127,7 @@ final class HttpExchange {
       if (write) {
         sending.leftBy(this);
       }
-      writing = connection.write(method, request, write);
+      writing = connection.write(request, write);
     }
   }
 
@@ -155,18 +136,6 @@ final class HttpExchange {
         stage == Stage.CONNECTING
             ? new RequestEnding.NoConnection(reason)
             : new RequestEnding.Broken(reason));
-  }
-
-  void received(CommonReply reply) {
-    if (reply.body().length > maxBytes) {
-      hangUp(new RequestEnding.Replied(reply.status(), reply.headers(), new byte[0], true));
-    } else {
-      tapped = tap != null && tap.takes(reply.headers());
-      keep(reply.body());
-      finish(
-          new RequestEnding.Replied(reply.status(), reply.headers(), wholeBody(), false),
-          reply.keepsAlive());
-    }
   }
 
   void received(HttpObject part) {
@@ -214,7 +183,6 @@ final class HttpExchange {
   }
 
   private void replied(HttpResponse reply) {
-<<<<<<< HEAD
     byte[] body = intake.wholeBody();
     if (ReplyHeaders.isStillChunked(reply.headers(), body)) {
       hangUp(new RequestEnding.Broken("the reply is chunked twice"));
@@ -224,53 +192,19 @@ final class HttpExchange {
         HttpUtil.isContentLengthSet(reply) || HttpUtil.isTransferEncodingChunked(reply)
             ? RequestEnding.End.MARKED
             : connection.end();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    boolean brokenOff =
-        connection.hasBrokenOff()
-            && !HttpUtil.isContentLengthSet(reply)
-            && !HttpUtil.isTransferEncodingChunked(reply);
-=======
-    boolean brokenOff =
-        connection.hasBrokenOff()
-            && !HttpUtil.isContentLengthSet(reply)
-            && !HttpUtil.isTransferEncodingChunked(reply);
-    finish(
-        new RequestEnding.Replied(
-            reply.status().code(), reply.headers(), wholeBody(), false, brokenOff),
-        HttpUtil.isKeepAlive(reply));
-  }
-
-  private void finish(RequestEnding.Replied reply, boolean keepsAlive) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     leaveBacklog(true);
-    connection.setReading(true); // An earlier wait may have ended without its readOn having run.
+    connection.setReading(true);
     connection.release();
     if (write) {
-<<<<<<< HEAD
       loop.schedule(connection::close, LET_TOOL_CLOSE_MILLIS, MILLISECONDS);
     } else if (HttpUtil.isKeepAlive(reply) && isWritten() && connection.isFitForReuse()) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      loop.schedule(connection::close, LET_TOOL_CLOSE_MILLIS, MILLISECONDS);
-    } else if (HttpUtil.isKeepAlive(reply) && isWritten()) {
-=======
-      connection.closeBy(timers, clock.getAsLong() + LET_TOOL_CLOSE_MILLIS);
-    } else if (keepsAlive && isWritten()) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       connections.giveBack(origin, connection);
     } else {
       connection.close();
     }
-<<<<<<< HEAD
     end(
         new RequestEnding.Replied(
             reply.status().code(), reply.headers(), body, false, end, mayBeRepeated));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    end(
-        new RequestEnding.Replied(
-            reply.status().code(), reply.headers(), wholeBody(), false, brokenOff));
-=======
-    end(reply);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     if (write && isWritten()) {
       connection.dropUnsentOnClose(false); // The tool would log a reset.
     }
@@ -279,12 +213,12 @@ final class HttpExchange {
   private void timedOut() {
     long left = timeoutAt + room.waitedMillis() - clock.getAsLong();
     if (left > 0 && stage != Stage.LINGERING) {
-      timer = timers.at(clock.getAsLong() + left, this::timedOut);
+      timer = loop.schedule(this::timedOut, left, MILLISECONDS);
     } else if (stage == Stage.CONNECTING) {
       hangUp(new RequestEnding.NoConnection("the time-out came first"));
     } else if (stage == Stage.SENT && write && isWritten() && sending.lingerMillis() > 0) {
       stage = Stage.LINGERING;
-      timer = timers.at(clock.getAsLong() + sending.lingerMillis(), this::timedOut);
+      timer = loop.schedule(this::timedOut, sending.lingerMillis(), MILLISECONDS);
       if (sending.isWatched()) {
         sending.becameOverdue();
       } else {
@@ -303,7 +237,7 @@ final class HttpExchange {
             "it was closed, since the tool may have forgotten the key by now"));
   }
 
-  boolean isWritten() {
+  private boolean isWritten() {
     return writing != null && writing.isSuccess();
   }
 
@@ -323,16 +257,8 @@ final class HttpExchange {
   private void end(RequestEnding ending) {
     Stage before = stage;
     stage = Stage.ENDED;
-<<<<<<< HEAD
     timer.cancel(false);
     intake.close();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    timer.cancel(false);
-    body.clear();
-=======
-    timer.cancel();
-    body.clear();
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     if (before != Stage.ENDED
         && (before != Stage.LINGERING || ending instanceof RequestEnding.Replied)) {
       listener.accept(ending);
@@ -340,7 +266,6 @@ final class HttpExchange {
       listener.accept(new RequestEnding.TimedOut());
     }
   }
-<<<<<<< HEAD
 
   private FullHttpRequest encode(ToolRequest request) {
     var method = HttpMethod.valueOf(request.method());
@@ -370,34 +295,4 @@ final class HttpExchange {
     }
     return encoded;
   }
-||||||| 60528240 (Set the unreleased features and speed work aside)
-
-  private FullHttpRequest encode(ToolRequest request) {
-    var method = HttpMethod.valueOf(request.method());
-    var encoded =
-        new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, method, request.target(), Unpooled.wrappedBuffer(request.body()));
-    var headers = encoded.headers();
-    headers.set("Host", origin.authority());
-    headers.set("User-Agent", "forkline");
-    headers.set("Accept-Encoding", "identity"); // Without it, a server may pick any coding.
-    request.headers().forEach(headers::set);
-    if (origin.proxy() != null && origin.tls() == null) {
-      encoded.setUri("http://" + origin.authority() + request.target());
-      origin.proxy().authorize(headers);
-      // A reply from its cache could be older than the workflow's last write, or its last poll.
-      if (!headers.contains("Cache-Control")) {
-        headers.set("Cache-Control", "no-cache");
-      }
-    }
-    if (request.body().length > 0 || !method.equals(HttpMethod.GET)) {
-      headers.setInt("Content-Length", request.body().length);
-    }
-    if (write) {
-      headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    }
-    return encoded;
-  }
-=======
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 }

@@ -44,17 +44,6 @@ final class Resolutions {
     this.clock = clock;
   }
 
-  /** What {@link #find} would give at once, with no new lookup; or else null. */
-  @Nullable List<InetSocketAddress> fresh(Address address) {
-    Name name = names.get(address);
-    return name != null
-            && name.lookup.isDone()
-            && clock.getAsLong() - name.askedAt < FRESH_MILLIS
-            && name.isUsable()
-        ? name.known
-        : null;
-  }
-
   /** Its addresses, best first. It is done by {@code timeoutAt}. */
   Future<List<InetSocketAddress>> find(Address address, long timeoutAt) {
     long now = clock.getAsLong();
@@ -103,10 +92,7 @@ final class Resolutions {
       asked.addListener(
           _ -> {
             if (asked.isSuccess()) {
-              var answer =
-                  inOrder(asked.getNow().stream().map(InetSocketAddress.class::cast).toList());
-              known =
-                  answer.equals(known) ? known : answer; // Connections know the old list by sight.
+              known = inOrder(asked.getNow().stream().map(InetSocketAddress.class::cast).toList());
               answeredAt = clock.getAsLong();
             }
             noted.setSuccess(true);

@@ -3,39 +3,21 @@ package dev.forkline.worker.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-<<<<<<< HEAD
 import dev.forkline.transport.ServerNames;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-<<<<<<< HEAD
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpClientCodec;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpClientCodec;
-=======
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
-<<<<<<< HEAD
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.proxy.ProxyConnectionEvent;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-import io.netty.handler.codec.http.HttpResponseDecoder;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -52,15 +34,6 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** With the slice in which it ends, which may be mostly body. */
   private static final int USUAL_HEAD_BYTES = 24 << 10;
 
-  /** Safe for a client that has one request open on a connection, and passes nothing on. */
-  static final HttpDecoderConfig LENIENT =
-      new HttpDecoderConfig()
-          .setMaxInitialLineLength(MAX_HEAD_BYTES)
-          .setMaxHeaderSize(MAX_HEAD_BYTES)
-          .setMaxChunkSize(MAX_HEAD_BYTES)
-          .setStrictLineParsing(false)
-          .setAllowDuplicateContentLengths(true);
-
   /** Small, so that a request counts as sent only when the tool has nearly all of it. */
   private static final int SEND_BUFFER_BYTES = 64 << 10;
 
@@ -68,7 +41,6 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final boolean tunnel;
   private final Future<Channel> connecting;
   private List<InetSocketAddress> addresses;
-  private @Nullable List<InetSocketAddress> approved;
   private @Nullable Channel channel;
   private @Nullable SslHandler tls;
   private final ReplyValve valve = new ReplyValve(this::countAsHead);
@@ -80,17 +52,9 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private TunnelRefusal refusal = TunnelRefusal.OTHER;
   private boolean ready;
   private boolean used;
-  private boolean decodes;
-  private boolean asksForHead;
   private boolean saidGoodbye;
   private boolean dropsUnsent;
-<<<<<<< HEAD
   private @Nullable Future<?> patience;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-  private RareTimers.@Nullable Pending closing;
-  private @Nullable CommonReply arriving;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private @Nullable String failure;
   private @Nullable HttpExchange holder;
 
@@ -124,7 +88,6 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
       tls = origin.tls().newHandler(opened.alloc(), origin.address());
       opened.pipeline().addLast(tls);
     }
-<<<<<<< HEAD
     // Safe for a client that has one request open on a connection, and passes nothing on.
     var lenient =
         new HttpDecoderConfig()
@@ -138,33 +101,13 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
             .setAllowDuplicateContentLengths(true);
     opened.pipeline().addLast(valve, new HttpClientCodec(lenient, false, false), this);
     if (origin.tls() == null && !tunnel) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    // Safe for a client that has one request open on a connection, and passes nothing on.
-    var lenient =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_HEAD_BYTES)
-            .setMaxHeaderSize(MAX_HEAD_BYTES)
-            .setMaxChunkSize(MAX_HEAD_BYTES)
-            .setStrictLineParsing(false)
-            .setAllowDuplicateContentLengths(true);
-    opened.pipeline().addLast(new HttpClientCodec(lenient, false, false), this);
-    if (origin.tls() == null) {
-=======
-    opened.pipeline().addLast(this);
-    if (origin.tls() == null) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       becomeReady();
     }
   }
 
   /** Whether it goes to one of these, whichever address it is still trying. */
-  @SuppressWarnings("ReferenceEquality") // It only spares a comparison.
   boolean leadsTo(List<InetSocketAddress> current) {
-    if (current == approved) {
-      return true;
-    }
-    approved = current.containsAll(addresses) ? current : null;
-    return approved != null;
+    return current.containsAll(addresses);
   }
 
   /** Whether a proxy reads its requests, and makes its own to the tool. */
@@ -213,38 +156,19 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
     holder = null;
   }
 
-<<<<<<< HEAD
   ChannelFuture write(HttpRequest request, boolean isWrite) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  ChannelFuture write(FullHttpRequest request, boolean isWrite) {
-=======
-  ByteBufAllocator buffers() {
-    return requireNonNull(channel).alloc();
-  }
-
-  ChannelFuture write(String method, ByteBuf request, boolean isWrite) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     used = true;
-    asksForHead = method.equals("HEAD");
     Channel open = requireNonNull(channel);
-<<<<<<< HEAD
     if (isWrite && HttpUtil.getContentLength(request, 0) > SEND_BUFFER_BYTES) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    if (isWrite && request.content().readableBytes() > SEND_BUFFER_BYTES) {
-=======
-    if (isWrite && request.readableBytes() > SEND_BUFFER_BYTES) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       open.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
     }
     ChannelFuture written = open.writeAndFlush(request);
-    return written.isSuccess()
-        ? written
-        : written.addListener(
-            _ -> {
-              if (!written.isSuccess()) {
-                fail(written.cause());
-              }
-            });
+    return written.addListener(
+        _ -> {
+          if (!written.isSuccess()) {
+            fail(written.cause());
+          }
+        });
   }
 
   /**
@@ -300,10 +224,6 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
     return failure != null;
   }
 
-  void closeBy(RareTimers timers, long time) {
-    closing = timers.at(time, this::close);
-  }
-
   void close() {
     fail("the connection was closed");
   }
@@ -327,49 +247,6 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
       saidGoodbye = true;
       // Nothing more can come, but the server may wait for our goodbye before it closes.
       context.executor().execute(context::close);
-    }
-  }
-
-  @Override
-  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-    if (!(message instanceof ByteBuf bytes) || decodes) {
-      super.channelRead(context, message);
-      return;
-    }
-    HttpExchange exchange = holder;
-    if (exchange == null || !ready) {
-      bytes.release();
-      close();
-      return;
-    }
-    if (arriving == null && !asksForHead && exchange.isWritten()) {
-      arriving = CommonReply.begin(bytes);
-    }
-    CommonReply reply = arriving;
-    if (reply == null) {
-      decodes = true;
-      var decoder = new AnyReplyDecoder();
-      context.pipeline().addBefore(context.name(), null, decoder);
-      decoder.channelRead(context.pipeline().context(decoder), bytes);
-      return;
-    }
-    boolean whole = reply.fill(bytes);
-    bytes.release();
-    if (whole) {
-      arriving = null;
-      exchange.received(reply);
-    }
-  }
-
-  /** It has the connection from the first reply that is not a {@link CommonReply}. */
-  private final class AnyReplyDecoder extends HttpResponseDecoder {
-    AnyReplyDecoder() {
-      super(LENIENT);
-    }
-
-    @Override
-    protected boolean isContentAlwaysEmpty(HttpMessage reply) {
-      return asksForHead || super.isContentAlwaysEmpty(reply);
     }
   }
 
@@ -431,14 +308,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void fail(String reason) {
     if (failure == null) {
       failure = reason;
-<<<<<<< HEAD
       endPatience();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-      if (closing != null) {
-        closing.cancel();
-      }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       var first = channel == null ? null : channel.pipeline().firstContext();
       if (channel == null) {
         connecting.cancel(false);

@@ -146,16 +146,9 @@ final class Injector {
         return cutLink(random.nextBoolean() ? metadataLeader() : node, millis);
       }
       case WORKER_LINK_PARTITION -> {
-<<<<<<< HEAD
         // A pool's worker has only one link, which ISOLATE_WORKER cuts.
         List<Node> own = cluster.workers().stream().filter(it -> !it.isOfPool()).toList();
         return cutLink(node.isOfPool() ? anyOf(own) : node, millis);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-        return cutLink(node, millis);
-=======
-        List<Node> own = cluster.workers().stream().filter(it -> !it.isOfPool()).toList();
-        return cutLink(node.isOfPool() ? anyOf(own) : node, millis);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       }
       case POWER_CUT -> {
         cutPower();

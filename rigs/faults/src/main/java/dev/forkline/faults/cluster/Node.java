@@ -27,13 +27,9 @@ final class Node {
   private final OptionalLong group;
   private volatile Optional<ProcessHandle> process = Optional.empty();
   private volatile boolean inGroup;
-<<<<<<< HEAD
   private volatile long logBytesAtStart;
   private volatile long dialledAfterBytes = -1;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   private volatile Optional<Process> child = Optional.empty();
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
   /** {@code group} is a Unix group to start it in, by which a firewall can tell its packets. */
   Node(JsonNode description, Path logs, OptionalLong group) {
@@ -51,10 +47,6 @@ final class Node {
     return description.has("api");
   }
 
-  /** Such a worker has one link, to the API's port of any coordinator. */
-  boolean isOfPool() {
-    return id().startsWith("p");
-  }
 
   /** Whether this pool's worker runs, and has got so far since its start as to ask for a link. */
   boolean isDialling() {
