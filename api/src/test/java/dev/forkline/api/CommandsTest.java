@@ -108,32 +108,8 @@ class CommandsTest {
   }
 
   @Test
-<<<<<<< HEAD
   void aWriteThatRanIsNotTakenForUnstartedWhateverItSays() throws IOException {
     site.start("cd /; setsid ./it; exit $?", "effect: write, run: [./it]");
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  void anyOtherExitRetriesARead() throws IOException {
-    start("[ -e tried ] && exit; touch tried; exit 127", "effect: read, run: [./it]");
-=======
-  void aWriteThatRanIsNotTakenForUnstartedWhateverItSays() throws IOException {
-    start("cd /; setsid ./it; exit $?", "effect: write, run: [./it]");
-
-    assertThat(run("effect: write").get("status").asText()).isEqualTo("in_doubt");
-  }
-
-  @Test
-  void aScriptWithWindowsLineEndsFailsUnsent() throws IOException {
-    start("", "effect: write, run: [./it]");
-    Files.writeString(directory.resolve("it"), "#!/bin/sh\r\ntouch ran\r\n");
-
-    assertThat(run("effect: write").at("/steps/0/error").asText())
-        .contains("cannot be started", "Windows line ends");
-  }
-
-  @Test
-  void anyOtherExitRetriesARead() throws IOException {
-    start("[ -e tried ] && exit; touch tried; exit 127", "effect: read, run: [./it]");
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
     assertThat(site.run("effect: write").get("status").asText()).isEqualTo("in_doubt");
   }

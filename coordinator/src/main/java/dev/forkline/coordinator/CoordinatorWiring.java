@@ -475,7 +475,7 @@ final class CoordinatorWiring {
     removedSeeds.note(copy.topology());
     follow(copy);
     // Never the founding's list: workers would drop every coordinator that has joined since.
-    shards.workers().advertise(copy.version(), linkAddresses(copy), copy.topology());
+    shards.workers().advertise(copy.version(), linkAddresses(copy), copy.topology(), copy.format());
     admitWorkers(copy.catalog().tokenTable());
     preloader.take(copy.catalog());
   }

@@ -23,17 +23,6 @@ final class TestTools implements AutoCloseable {
   private volatile CompletableFuture<Integer> pageStatus = CompletableFuture.completedFuture(200);
 
   TestTools() throws IOException {
-<<<<<<< HEAD
-    server.createContext("/echo", call -> answer(call, 200));
-    pager.createContext(
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 256);
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/echo", call -> answer(call, 200));
-    server.createContext(
-=======
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 256);
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext(
         "/echo",
         call -> {
@@ -41,8 +30,7 @@ final class TestTools implements AutoCloseable {
           echoDue.join();
           answer(call, 200);
         });
-    server.createContext(
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    pager.createContext(
         "/page",
         call -> {
           pages.merge(call.getRequestHeaders().getFirst("Forkline-Workflow"), 1, Integer::sum);

@@ -1,5 +1,6 @@
 package dev.forkline.store;
 
+import dev.forkline.core.codec.Slice;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.state.Descent;
 import dev.forkline.core.state.Remit;
@@ -49,7 +50,7 @@ final class SpareReceipts {
         record -> {
           long count = copies.applyAsInt(Codec.decode(record, SharedKey.class));
           if (count > 0) {
-            bytes.add(count * Compressor.compress(dev.forkline.core.codec.Slice.of(record)).length());
+            bytes.add(count * Compressor.compress(Slice.of(record)).length());
           }
         });
     return bytes.sum();

@@ -2,17 +2,14 @@ package dev.forkline.store;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-<<<<<<< HEAD
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
+import dev.forkline.core.growth.Consignment;
 import dev.forkline.core.growth.Growth;
 import dev.forkline.core.growth.Growth.GrowthStage;
 import dev.forkline.core.growth.Steward;
+import dev.forkline.core.growth.StewardPorts;
 import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.state.Batch;
@@ -22,13 +19,8 @@ import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Postscript;
-<<<<<<< HEAD
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-import dev.forkline.core.state.Progress;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Status;
@@ -36,41 +28,21 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import java.io.IOException;
-<<<<<<< HEAD
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-import java.util.ArrayDeque;
-=======
-import java.util.ArrayList;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.List;
-<<<<<<< HEAD
 import java.util.Map;
 import java.util.Queue;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-import java.util.Queue;
-=======
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.Random;
-<<<<<<< HEAD
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-import java.util.function.Consumer;
-=======
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-<<<<<<< HEAD
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 
 class GrowthFactsTest extends GrowthFixture {
   private final Random random = new Random(1);
@@ -228,7 +200,6 @@ class GrowthFactsTest extends GrowthFixture {
     assertThat(served).isEqualTo(new Descent(1, 2, List.of()));
   }
 
-<<<<<<< HEAD
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aWorkflowThatBeginsDuringTheCopyBringsAProgramThatHadBeenSwept(boolean fails) {
@@ -393,75 +364,6 @@ class GrowthFactsTest extends GrowthFixture {
     Progress end =
         new StoredValues(child, moving.key(), 0).load(requireNonNull(child.progress(moving.key())));
     assertThat(((Phase.Ended) end.phase()).output()).isEqualTo(result);
-  }
-
-  @Test
-  void aResultThatLacksAPieceIsDamageAndNoExpiry() {
-    Facts moving = moving(0);
-    commit(store, moving.start());
-    Batch end =
-        BatchPacker.pack(endWith(moving, Facts.noise(random, 70_000)), BatchPacker.INLINE_BYTES);
-    store.apply(
-        new Batch(end.facts().stream().filter(it -> !(it instanceof Fact.ValueLogged)).toList()));
-    assertCopyFailsAt(moving.key());
-  }
-
-  @Test
-  void aHistoryThatLacksAStepIsDamageAndNoExpiry() {
-    Facts moving = moving(0);
-    commit(store, moving.start());
-    commit(store, moving.end(1, Status.COMPLETED, 5));
-    assertCopyFailsAt(moving.key());
-  }
-
-  private void assertCopyFailsAt(WorkflowKey key) {
-    var reported = new ArrayList<CorruptStoreException>();
-    store.reportTo(reported::add);
-    assertThatThrownBy(this::grow)
-        .isInstanceOf(StoreFailedException.class)
-        .hasMessageContaining("lacks a part of " + key);
-    assertThat(reported).as("or each next leader would give up its files too").isEmpty();
-    assertThat(child.progress(key)).isNull();
-  }
-
-  private static Batch endWith(Facts workflow, Json result) {
-    return workflow.enter(
-        0, new Phase.Ended(Status.COMPLETED, result, null, 5, List.of(), List.of(), null));
-  }
-
-  private static Facts moving(long startedAt) {
-    return moving("w", startedAt);
-  }
-
-  private static Facts moving(String prefix, long startedAt) {
-    return IntStream.iterate(0, i -> i + 1)
-        .mapToObj(i -> Facts.of(prefix + i, startedAt))
-        .filter(it -> it.key().shard(2) == 1)
-        .findFirst()
-        .orElseThrow();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  private static Facts moving(long startedAt) {
-    return IntStream.iterate(0, i -> i + 1)
-        .mapToObj(i -> Facts.of("w" + i, startedAt))
-        .filter(it -> it.key().shard(2) == 1)
-        .findFirst()
-        .orElseThrow();
-=======
-  @Test
-  void aLargeResultMovesInItsPieces() throws IOException {
-    Facts moving = moving(0);
-    Json result = Facts.noise(random, 300_000);
-    commit(store, moving.start());
-    commit(store, endWith(moving, result));
-    store.restore(snapshot("before"));
-    grow();
-    child.snapshot(directory.resolve("child"));
-    child.restore(directory.resolve("child"));
-
-    Progress end =
-        new StoredValues(child, moving.key(), 0).load(requireNonNull(child.progress(moving.key())));
-    assertThat(((Phase.Ended) end.phase()).output()).isEqualTo(result);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   @Test

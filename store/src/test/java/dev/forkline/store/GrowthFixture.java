@@ -46,8 +46,12 @@ abstract class GrowthFixture extends StoreFixture {
   }
 
   static Facts moving(long startedAt) {
+    return moving("w", startedAt);
+  }
+
+  static Facts moving(String prefix, long startedAt) {
     return IntStream.iterate(0, i -> i + 1)
-        .mapToObj(i -> Facts.of("w" + i, startedAt))
+        .mapToObj(i -> Facts.of(prefix + i, startedAt))
         .filter(it -> it.key().shard(2) == 1)
         .findFirst()
         .orElseThrow();

@@ -258,11 +258,6 @@ final class OpenCalls {
   }
 
   private static byte[] encode(@Nullable Link link, FromWorker report) {
-    if (report instanceof FromWorker.WriteOpen open && open.reason() != null) {
-      // A pool's link does not follow its cluster's format, but a gateway reads its own.
-      int format = Math.min(requireNonNull(link).peer().format(), Formats.FIFTH);
-      return Codec.encode(new Uplink.Report(open.inFormat(format)), format);
-    }
     return requireNonNull(link).encode(new Uplink.Report(report).inFormat(link.format()));
   }
 

@@ -1,12 +1,7 @@
 package dev.forkline.worker;
 
-<<<<<<< HEAD
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-import static java.util.concurrent.TimeUnit.SECONDS;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
@@ -166,7 +161,6 @@ class CallerTest {
     assertThat(ended.get()).isInstanceOf(Outcome.Succeeded.class);
     assertThat(server.seen.getFirst().headers()).containsEntry("Cache-Control", sent);
   }
-<<<<<<< HEAD
 
   @ParameterizedTest
   @ValueSource(strings = {"DELETE", "PUT", "GET"})
@@ -552,76 +546,4 @@ class CallerTest {
             ended::complete);
     return ended;
   }
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-
-  @Test
-  void aJobTimesOutAlthoughItsWorkerIsAlwaysLate() throws Exception {
-    server.script =
-        request -> {
-          clock.addAndGet(100_000);
-          request.reply(200, "{\"id\": 1, \"done\": false}");
-        };
-
-    assertThat(readJobWhileStalled().get(20, SECONDS).toString()).contains("did not finish");
-    assertThat(server.seen).anyMatch(seen -> seen.line().startsWith("DELETE"));
-  }
-
-  @Test
-  void aPauseOfItsWorkerDoesNotTimeAJobOut() throws Exception {
-    server.script =
-        request -> {
-          clock.addAndGet(server.seen.size() == 2 ? 3_600_000 : 0);
-          request.reply(200, "{\"id\": 1, \"done\": %s}".formatted(server.seen.size() > 2));
-        };
-
-    assertThat(readJobWhileStalled().get(20, SECONDS)).isInstanceOf(Outcome.Succeeded.class);
-  }
-
-  private CompletableFuture<Outcome> readJobWhileStalled() {
-    String job =
-        """
-        job: {id: body.id, done: body.done, every: 10ms, poll: {path: "/${{ job_id }}"}, \
-        cancel: {method: DELETE, path: "/${{ job_id }}"}}""";
-    var portion = ByteBudget.unlimited().portion(new ByteBudget.Line("", ""));
-    var ended = new CompletableFuture<Outcome>();
-    caller(Map.of())
-        .read(
-            call(StandInLeader.tool("read", server.url(), job, "timeout: 10m"), null),
-            SEND_BY,
-            new ReplyRoom(portion, clock::get, clock::get, _ -> {}),
-            new CompletableFuture<>(),
-            _ -> {},
-            ended::complete);
-    return ended;
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, Succeeded, 1", "true, NotApplied, 0"})
-  void aReadAheadOfItsBarrierIsNotRedirectedToAGet(boolean ahead, String outcome, int gets)
-      throws Exception {
-    var got = new AtomicLong();
-    server.script =
-        request -> {
-          if (request.line().startsWith("POST")) {
-            request.reply(303, "", "Location: /result");
-          } else {
-            request.reply(200, Long.toString(got.incrementAndGet()));
-          }
-        };
-    var ended = new CompletableFuture<Outcome>();
-
-    caller(Map.of())
-        .read(
-            call(StandInLeader.tool("read", server.url()), null).pastCaches(ahead),
-            SEND_BY,
-            ReplyRoom.unlimited(),
-            new CompletableFuture<>(),
-            _ -> {},
-            ended::complete);
-
-    assertThat(ended.get().getClass().getSimpleName()).isEqualTo(outcome);
-    assertThat(got).hasValue(gets);
-  }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 }

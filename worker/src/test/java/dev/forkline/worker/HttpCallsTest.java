@@ -73,7 +73,7 @@ class HttpCallsTest extends Rig {
   }
 
   @ParameterizedTest
-  @CsvSource({"3,", "4, UNPROCESSABLE"})
+  @CsvSource({"5,", "6, UNPROCESSABLE"})
   void a422IsMarkedOnceItsLinkCanCarryThat(int format, Outcome.Rejected.Grounds marked)
       throws Exception {
     leader.format = format;

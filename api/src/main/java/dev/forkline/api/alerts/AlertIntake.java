@@ -1,5 +1,7 @@
 package dev.forkline.api.alerts;
 
+import dev.forkline.api.http.RequestFields;
+import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.alerts.AlertResults.Outcome;
 import dev.forkline.api.alerts.AlertResults.Result;
@@ -40,8 +42,7 @@ record AlertIntake(
   Outcome take(Alert alert, JsonNode text) {
     var memory = new AlertMemory(coordinator, catalogAlerts, namespace, alert);
     if (!alert.firing()) {
-      memory.resolved(); // Even with no route now, or its relapse could pass for a repeat.
-      return new Taken(alert.fingerprint(), Result.RESOLVED, null);
+      return new Taken(alert.fingerprint(), Result.RESOLVED, resolve(memory, alert, text));
     }
     AlertRoute route = route(alert);
     if (route == null) {
@@ -58,11 +59,42 @@ record AlertIntake(
         : respond(memory, firing, route, alert);
   }
 
+  /** Returns the workflow that took the resolved alert as a signal, if any did. */
+  private @Nullable String resolve(AlertMemory memory, Alert alert, JsonNode text) {
+    // Even with no route now, or its relapse could pass for a repeat.
+    Firing latest = memory.resolved();
+    AlertRoute route = route(alert);
+    if (route == null || route.onResolved() == null) {
+      return null;
+    }
+    if (latest != null && latest.hasEnded() && latest.holdsDelivery()) {
+      // If it started only after this notice, its workflow would wait for one that never comes.
+      takeDeferred(coordinator, catalogAlerts, tracing, routes, latest);
+      latest = memory.resolved();
+    }
+    return new ResolvedSignal(coordinator, namespace, alert, route.runbook(), route.onResolved())
+        .send(latest, text);
+  }
+
   /**
    * Starts a deferred firing's workflow. If it cannot, it names the earlier one, which ends the
    * tries.
    */
-  void takeDeferred(Firing firing, Firing.Deferral wait, Alert alert) {
+  static void takeDeferred(
+      Coordinator coordinator,
+      CatalogAlerts catalogAlerts,
+      Tracing tracing,
+      Supplier<List<AlertRoute>> routes,
+      Firing firing) {
+    Firing.Deferral wait = requireNonNull(firing.deferral());
+    Firing.Delivery delivery = requireNonNull(wait.delivery());
+    String namespace = firing.alert().namespace();
+    new AlertIntake(coordinator, catalogAlerts, tracing, namespace, routes, delivery.by(), null)
+        .takeDeferred(
+            firing, wait, Alert.read(RequestFields.of("alerts[]", delivery.alert().tree())));
+  }
+
+  private void takeDeferred(Firing firing, Firing.Deferral wait, Alert alert) {
     var memory = new AlertMemory(coordinator, catalogAlerts, namespace, alert);
     AlertRoute route = route(alert);
     try {
@@ -160,7 +192,8 @@ record AlertIntake(
                 false,
                 by,
                 tracing.begin(key, traceParent))
-            .withPriority(Priority.of(route.priority()));
+            .withPriority(Priority.of(route.priority()))
+            .with(RouteLabels.of(route, alert));
     if (possibleRepeat) {
       submit = submit.asPossibleRepeat();
     }

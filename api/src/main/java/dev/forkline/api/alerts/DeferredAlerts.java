@@ -53,18 +53,7 @@ public final class DeferredAlerts implements Observer, AutoCloseable {
   private void start(Coordinator node, Firing firing) {
     String namespace = firing.alert().namespace();
     try {
-      Firing.Deferral wait = requireNonNull(firing.deferral());
-      Firing.Delivery delivery = requireNonNull(wait.delivery());
-      new AlertIntake(
-              node,
-              catalogAlerts,
-              tracing,
-              namespace,
-              () -> routes(node, namespace),
-              delivery.by(),
-              null)
-          .takeDeferred(
-              firing, wait, Alert.read(RequestFields.of("alerts[]", delivery.alert().tree())));
+      AlertIntake.takeDeferred(node, catalogAlerts, tracing, () -> routes(node, namespace), firing);
     } catch (RuntimeException e) {
       LoggerFactory.getLogger(DeferredAlerts.class)
           .warn("Deferred alert {} must wait: {}", firing.alert(), e.toString());

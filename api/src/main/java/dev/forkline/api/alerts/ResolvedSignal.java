@@ -1,5 +1,6 @@
 package dev.forkline.api.alerts;
 
+import dev.forkline.coordinator.Coordinator;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hands a resolved alert to the workflow of its firing, as the signal that its route names. */
-record ResolvedSignal(ApiRequest apiRequest, Alert alert, String runbook, String step) {
+record ResolvedSignal(Coordinator coordinator, String namespace, Alert alert, String runbook, String step) {
   /** Returns the workflow that took it, if any did. It blocks. */
   @Nullable String send(@Nullable Firing latest, JsonNode delivered) {
     Json body;
@@ -25,8 +26,8 @@ record ResolvedSignal(ApiRequest apiRequest, Alert alert, String runbook, String
       return null;
     }
     for (String id : addressees(latest)) {
-      var key = new WorkflowKey(apiRequest.namespace(), id);
-      Reply reply = apiRequest.coordinator().ask(SignalRoutes.request(key, step, body)).join();
+      var key = new WorkflowKey(namespace, id);
+      Reply reply = coordinator.ask(SignalRoutes.request(key, step, body)).join();
       if (!(reply instanceof Reply.Refused(var cause, var message))) {
         return id;
       }

@@ -26,7 +26,7 @@ public final class LockRoutes {
       throw query.wrong("key", "must have at most " + Limits.MAX_LOCK_KEY_CHARS + " characters");
     }
     if (apiRequest.coordinator().catalog().format() < Formats.SIXTH) {
-      throw new ProblemException(503, "Locks need every node to be upgraded.");
+      throw new ProblemException(503, Formats.needsUpgrade("A lock"));
     }
     return apiRequest
         .coordinator()

@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** The routes of one workflow. They are the hot path, so only a timeline takes a thread. */
 public final class WorkflowRoutes {
   /** That field in JSON, YAML or a form. */
-  private static final Pattern DRY_RUN =
-      Pattern.compile(
-          "(?im)(^|[{,&\\uFEFF])\\h*+[\"']?dry[_-]?run[\"']?\\s*+[:=]|name=\"dry[_-]?run\"");
 
   private static final Json NO_INPUT = Json.parse("{}");
 
@@ -168,16 +165,7 @@ public final class WorkflowRoutes {
   }
 
   public static CompletableFuture<ApiAnswer> cancel(ApiRequest apiRequest) {
-    // A mistyped "undo" must not pass for a plain cancel, after which nothing can be undone.
-    boolean undo =
-        !Arrays.equals(apiRequest.bodyBytes(), Json.NULL.bytes())
-            && apiRequest.body().only("undo").flag("undo", false);
-    if (undo && apiRequest.coordinator().catalog().format() < Formats.SIXTH) {
-      throw new ProblemException(503, "\"undo\" needs every node to be upgraded.");
-    }
-    return ask(
-        apiRequest,
-        new Request.Cancel(key(apiRequest), apiRequest.token().name(), undo ? true : null));
+    return ask(apiRequest, CancelBody.read(apiRequest));
   }
 
   public static CompletableFuture<ApiAnswer> resolve(ApiRequest apiRequest) {

@@ -61,7 +61,7 @@ public record Command(
   public Command in(int format) {
     return format < Formats.THIRD
         ? this
-        : new Command(id, by, at, change, byTenant, Math.min(format, Formats.FIFTH), expectedHold);
+        : new Command(id, by, at, change, byTenant, Math.min(format, Formats.SIXTH), expectedHold);
   }
 
   boolean follows(int format) {

@@ -191,11 +191,9 @@ final class Edit {
       return;
     }
     boolean retires = command.follows(Formats.FOURTH) || in.retired() != null;
-    var volume =
-        new Volume(
-            retires
-                ? after.withRetired(RetiredRunbooks.across(in, after)).notingDeletionsSince(in)
-                : after);
+    Namespace kept = retires ? after.withRetired(RetiredRunbooks.across(in, after)) : after;
+    boolean notesDeletions = command.follows(Formats.SIXTH) || in.deleted() != null;
+    var volume = new Volume(notesDeletions ? kept.notingDeletionsSince(in) : kept);
     namespaces = namespaces.with(name, volume);
     if (volume.size.bytes() > CatalogLimits.MAX_NAMESPACE_BYTES) {
       throw Refusal.conflict(

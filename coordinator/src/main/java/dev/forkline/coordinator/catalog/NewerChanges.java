@@ -25,11 +25,13 @@ public final class NewerChanges {
     if (Codec.formatOf(Codec.encode(command)) > format) {
       return Optional.of("This change");
     }
-    if (format >= Formats.FIFTH) {
-      return Optional.empty();
-    }
     return definitionsIn(command.change())
-        .map(format < Formats.FOURTH ? NewerSyntax::in : NewerSyntax::sinceFourthFormat)
+        .map(
+            format < Formats.FOURTH
+                ? NewerSyntax::in
+                : format < Formats.FIFTH
+                    ? NewerSyntax::sinceFourthFormat
+                    : NewerSyntax::sinceFifthFormat)
         .flatMap(Optional::stream)
         .findFirst()
         .map("This use of \"%s\""::formatted);

@@ -8,7 +8,7 @@ import java.util.Collection;
  */
 final class LeaseLapse {
   /** Leases end together, so until then a peer's word that it has one may just be old. */
-  private static final long NEWS_MILLIS = 1_000;
+  private static final long NEWS_MILLIS = 2_000;
 
   /** A peer that is short of room still does better than a node that releases no write at all. */
   private static final long STRAINED_PATIENCE_MILLIS = 5_000;

@@ -151,8 +151,6 @@ final class Gateway implements Link.Handler {
     PoolLink worker = requireNonNull(byLink.get(link));
     switch (read(worker, bytes, bytes.length)) {
       case Uplink.Heartbeat beat -> onHeartbeat(worker, beat);
-      case Uplink.Report(FromWorker.WriteOpen open) ->
-          report(worker.id, open.inFormat(trust.catalog().format()));
       case Uplink.Report(var report) -> report(worker.id, report);
       case Uplink.Fingerprint told when told.digest().length() <= 64 ->
           peers
@@ -222,7 +220,7 @@ final class Gateway implements Link.Handler {
         return null;
       }
       return message instanceof Uplink.Report(var report)
-          ? new Uplink.Report(ReportBounds.apply(report))
+          ? new Uplink.Report(ReportBounds.apply(report)).inFormat(trust.catalog().format())
           : message;
     } catch (RuntimeException e) {
       // The exception may quote the worker, which must not write this node's log.

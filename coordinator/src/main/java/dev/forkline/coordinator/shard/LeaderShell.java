@@ -51,12 +51,7 @@ final class LeaderShell {
   private static final long SLOW_CENSUS_MILLIS = 2_000;
 
   /** A batch on its way, which this node's replica need not decode again. */
-  record InFlight(byte[] entry, Batch batch) {
-    boolean is(Slice logged) {
-      return logged.length() == entry.length
-          && (logged.array() == entry || logged.equals(Slice.of(entry)));
-    }
-  }
+  record InFlight(byte[] entry, Batch batch) {}
 
   final ShardTerm seat;
   private final Log log;

@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.shard;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.clock.ClusterClock;
@@ -120,12 +121,11 @@ final class ShardReplica implements Machine {
   }
 
   @Override
-  public void apply(long index, ByteBuffer logged) {
-    Slice entry = Slice.remainingIn(logged);
-    if (entry.length() > 0) {
+  public void apply(long index, byte[] entry) {
+    if (entry.length > 0) {
       LeaderShell current = term;
       LeaderShell.InFlight own = current == null ? null : current.inFlight();
-      boolean known = own != null && own.is(entry);
+      boolean known = own != null && Arrays.equals(own.entry(), entry);
       Batch batch = known ? requireNonNull(own).batch() : Codec.decode(entry, Batch.class);
       shards.applying(Codec.formatOf(entry));
       synchronized (applying) {

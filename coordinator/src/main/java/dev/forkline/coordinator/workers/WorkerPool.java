@@ -299,8 +299,9 @@ public final class WorkerPool implements Workers, Link.Handler {
   }
 
   /** Tells every worker, now and when it connects, which coordinators to dial. */
-  public synchronized void advertise(long revision, List<String> addresses, Topology topology) {
-    List<Downlink.Berth> berths = usesKeys ? subset.follow(topology) : null; // The fourth format.
+  public synchronized void advertise(
+      long revision, List<String> addresses, Topology topology, int format) {
+    List<Downlink.Berth> berths = format >= Formats.SIXTH ? subset.follow(topology) : null;
     var next = new Downlink.Coordinators(revision, addresses, listener.clusterId(), berths);
     if (coordinators == null
         || !coordinators.addresses().equals(addresses)

@@ -146,19 +146,6 @@ class AdmissionControllerTest {
   }
 
   @Test
-<<<<<<< HEAD
-  void aCrowdThatHasKeptToRetryAfterIsNotLetInAllAtOnce() {
-    Flow storm = node.flow("storm", NORMAL, 3 * CAPACITY);
-    node.run(20);
-    storm.rate = 0;
-    node.run(5);
-
-    assertThat(admitted("storm", 20_000)).isLessThan((int) (10 * CAPACITY));
-  }
-
-  @Test
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   void withLeewayAShortDelayCostsOnlyGuessesAndALongOneStillRefuses() {
     callMillis = 1_500;
     admission.bear(Leeway.WITH_IDLE_CORES);
@@ -203,7 +190,6 @@ class AdmissionControllerTest {
   }
 
   @Test
-  @KnownBug("A crowd is let in at once")
   void aCrowdThatHasKeptToRetryAfterIsNotLetInAllAtOnce() {
     Flow storm = node.flow("storm", NORMAL, 3 * CAPACITY);
     node.run(20);
@@ -223,7 +209,6 @@ class AdmissionControllerTest {
   }
 
   @Test
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   void onePauseIsNoOverload() {
     Flow steady = node.flow("steady", NORMAL, 0.5 * CAPACITY);
     node.run(30);

@@ -1,31 +1,3 @@
-<<<<<<< HEAD
-package dev.forkline.coordinator.health;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import org.junit.jupiter.api.Test;
-
-class LeaseLapseTest {
-  private final LeaseLapse lapse = new LeaseLapse();
-
-  @Test
-  void shortLapsesDoNotAddUp() {
-    for (long at = 0; at < 20_000; at += 2_000) {
-      assertThat(lapse.lasts(true, at)).isFalse();
-      assertThat(lapse.lasts(true, at + 1_600)).isFalse();
-      assertThat(lapse.lasts(false, at + 1_800)).isFalse();
-    }
-  }
-
-  @Test
-  void oneThatLastsIsTheNodesOwn() {
-    assertThat(lapse.lasts(true, -1_000)).isFalse();
-    assertThat(lapse.lasts(true, 1_000)).isTrue();
-    assertThat(lapse.lasts(false, 1_200)).isFalse();
-  }
-}
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 package dev.forkline.coordinator.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,6 +12,21 @@ class LeaseLapseTest {
 
   private final LeaseLapse lapse = new LeaseLapse();
   private long now;
+
+  @Test
+  void shortLapsesDoNotAddUp() {
+    for (int i = 0; i < 10; i++) {
+      assertThat(fallsSickWithin(1_800, vitals(false, false), CALM, CALM)).isFalse();
+      assertThat(fallsSickWithin(200, CALM, CALM, CALM)).isFalse();
+    }
+  }
+
+  @Test
+  void oneThatLastsIsTheNodesOwn() {
+    assertThat(lapse.isOwnFault(vitals(false, false), List.of(CALM), -1_000)).isFalse();
+    assertThat(lapse.isOwnFault(vitals(false, false), List.of(CALM), 1_000)).isTrue();
+    assertThat(lapse.isOwnFault(CALM, List.of(CALM), 1_200)).isFalse();
+  }
 
   @Test
   void anOverloadedNodeKeepsItsShardsFromPeersThatAreAsFull() {
@@ -63,7 +50,7 @@ class LeaseLapseTest {
 
   @Test
   void peersWithRoomSoonTakeOver() {
-    assertThat(fallsSickWithin(1_200, LAPSED, CALM, FULL)).isTrue();
+    assertThat(fallsSickWithin(2_200, LAPSED, CALM, FULL)).isTrue();
   }
 
   @Test
@@ -84,4 +71,3 @@ class LeaseLapseTest {
     return new Vitals(1, 0, 0, false, 0.5, 0.5, false, false, strained, false, leased);
   }
 }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)

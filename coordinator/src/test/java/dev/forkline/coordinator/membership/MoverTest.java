@@ -21,13 +21,6 @@ import dev.forkline.replication.GroupStatus;
 import dev.forkline.store.Archive;
 import dev.forkline.store.Retention;
 import dev.forkline.store.Stores;
-<<<<<<< HEAD
-||||||| 60528240 (Set the unreleased features and speed work aside)
-import java.lang.reflect.Proxy;
-=======
-import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -116,40 +109,6 @@ class MoverTest {
     }
   }
 
-<<<<<<< HEAD
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  /** Gives the group a log that commits each entry at once. */
-  private static void leadAlone(MetadataReplica group) {
-    var machine = new AtomicReference<Machine>();
-    Object log =
-        Proxy.newProxyInstance(
-            Log.class.getClassLoader(),
-            new Class<?>[] {Log.class},
-            (_, _, append) -> {
-              machine.get().apply(0, (byte[]) append[1]);
-              return completedFuture(0L);
-            });
-    machine.set(group.machine((Log) log));
-    machine.get().leading(1);
-  }
-
-=======
-  /** Gives the group a log that commits each entry at once. */
-  private static void leadAlone(MetadataReplica group) {
-    var machine = new AtomicReference<Machine>();
-    Object log =
-        Proxy.newProxyInstance(
-            Log.class.getClassLoader(),
-            new Class<?>[] {Log.class},
-            (_, _, append) -> {
-              machine.get().apply(0, ByteBuffer.wrap((byte[]) append[1]));
-              return completedFuture(0L);
-            });
-    machine.set(group.machine((Log) log));
-    machine.get().leading(1);
-  }
-
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   private static Contact contact(String id) {
     return new Contact(id, "z", id + ":1", id + ":2");
   }

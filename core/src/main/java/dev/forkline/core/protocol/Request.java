@@ -200,9 +200,19 @@ public sealed interface Request {
    * Stops a workflow.
    *
    * @param undo true if its writes are to be undone, else null
+   * @param flaw what else its body holds. That may be a mistyped wish to undo, so it is refused
+   *     where there could be anything to undo.
    */
-  record Cancel(WorkflowKey key, String by, @Since(Formats.SIXTH) @Nullable Boolean undo)
+  record Cancel(
+      WorkflowKey key,
+      String by,
+      @Since(Formats.SIXTH) @Nullable Boolean undo,
+      @Since(Formats.SIXTH) @Nullable String flaw)
       implements Request {
+    public Cancel(WorkflowKey key, String by, @Nullable Boolean undo) {
+      this(key, by, undo, null);
+    }
+
     public Cancel(WorkflowKey key, String by) {
       this(key, by, null);
     }

@@ -24,9 +24,11 @@ public sealed interface Uplink {
 
   /** Without what a link of this format cannot carry. */
   default Uplink inFormat(int format) {
-    return format < Formats.SIXTH && this instanceof Report(var message)
-        ? new Report(message.inThirdFormat())
-        : this;
+    return switch (this) {
+      case Report(FromWorker.WriteOpen open) -> new Report(open.inFormat(format));
+      case Report(var message) when format < Formats.SIXTH -> new Report(message.inThirdFormat());
+      default -> this;
+    };
   }
 
   /**

@@ -31,14 +31,7 @@ class SeveralDoubtsTest extends Stage {
         "\"bee\"",
         "\"cat\"");
 
-<<<<<<< HEAD
     sees("at index 3 take effect");
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    sees("at index 3");
-=======
-    sees("at index 3");
-    browser.shootWhole("doubts");
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     workflows.resolveApplied("w", workflows.get("w").at("/doubts/3"), json("4"));
     assertThat(cluster.forkline("get", "w", "-n", namespace).printed())
         .contains("3 writes are in doubt", "--step s --index 2 --attempt 1", "\"cat\"");

@@ -84,12 +84,7 @@ class FixtureWriter {
     startEnded();
     startOpen();
     startHalfDone();
-<<<<<<< HEAD
     growAndThenAbandonAGrowth();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-    new FourthFormatWorkflows(api, tools).start();
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     ObjectNode seen = (ObjectNode) json("{tokens: %s}", makeTokens());
     seen.set("workflows", states());
     for (String tool : List.of("resent", "unsure")) {
@@ -101,7 +96,6 @@ class FixtureWriter {
     pack("log");
     Files.deleteIfExists(fixture.backup());
     cluster.forkline("backup", fixture.backup()).exits(0);
-    cluster.forkline("grow", "--shards", 2).exits(0);
     fillUntilSnapshots();
     pack("snapshot");
     assertThat(states()).as("nothing has moved on meanwhile").isEqualTo(seen.get("workflows"));
@@ -262,13 +256,7 @@ class FixtureWriter {
   /** A group takes a snapshot after so many bytes, and these compress to nearly nothing. */
   private void fillUntilSnapshots() throws IOException {
     String filler = "x".repeat(FILLER_BYTES);
-<<<<<<< HEAD
     for (int round = 0; snapshots() < 1 + SHARDS; round++) {
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    for (int round = 0; snapshots() < 2; round++) {
-=======
-    for (int round = 0; snapshots() < 3; round++) {
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       api.put(
               "/runbooks/filler",
               json("{description: '%s', steps: [{id: 'a', wait: '1ms'}]}", filler + round))

@@ -90,30 +90,20 @@ class MixedReleasesTest {
       api.put(workflow.path(), json("{runbook: 'r', priority: 'high'}")).isCreated();
       workflow.ends("completed");
       assertAComputedKeyIsSent(api);
-<<<<<<< HEAD
       putToolOnce(api, "share_for: 'fresh'").is(older < Formats.FOURTH ? 503 : 201);
       putToolOnce(api, "uncached: true").is(older < Formats.FIFTH ? 503 : 200);
-      assertThat(format(api)).isEqualTo(older);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-      assertThat(format(api)).isEqualTo(Formats.THIRD);
-=======
       JsonNode ended = api.get(workflow.path()).is(200).json();
       assertLabelsAndVersionsWait(api);
       assertNewerSyntaxWaits(api);
-      assertThat(format(api)).isEqualTo(Formats.THIRD);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+      assertThat(format(api)).isEqualTo(older);
 
       worker.kill();
       worker.launch(Map.of());
       await("the format rises").until(() -> format(api) == Formats.NEWEST);
-<<<<<<< HEAD
       api.put("/tools/get", json("{effect: 'read', url: 'http://tool', uncached: true}"))
           .isCreated();
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
       assertThat(api.get(workflow.path()).is(200).json()).isEqualTo(ended);
       api.put("/workflows/two", json("{runbook: 'r', labels: {a: 'b'}, version: 1}")).isCreated();
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       Path backup = directory.resolve("backup.zip");
       cluster.forkline("backup", backup).exits(0);
       assertStaysOut(release, coordinator, worker);
@@ -124,17 +114,14 @@ class MixedReleasesTest {
     }
   }
 
-<<<<<<< HEAD
   private static Answer putToolOnce(Api api, String field) {
     String tool = json("{effect: 'read', url: 'http://tool', " + field + "}").toString();
     return api.once(
         "/v1/namespaces/default/tools/t",
         request ->
-            request.header("Content-Type", "application/json").PUT(BodyPublishers.ofString(tool)));
+            request.header("Content-Type", "application/json").PUT(ofString(tool)));
   }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   private static void assertLabelsAndVersionsWait(Api api) {
     api.once(
             Api.DEFAULT + "/workflows/two",
@@ -153,6 +140,7 @@ class MixedReleasesTest {
 
   private static void assertNewerSyntaxWaits(Api api) {
     api.put("/tools/find", json("{effect: 'read', url: 'http://127.0.0.1:1'}")).isCreated();
+    api.put("/tools/t2", json("{effect: 'read', url: 'http://127.0.0.1:1/2'}")).isCreated();
     api.put("/runbooks/part", json("{steps: [{id: 'a', wait: '1s'}]}")).isCreated();
     Map.of(
             "/tools/checked",
@@ -164,13 +152,26 @@ class MixedReleasesTest {
             "steps: [{id: b, repeat: 2, steps: [{id: a, wait: 1s}]}]",
             "/runbooks/includes",
             "steps: [{id: b, include: part}]",
+            "/runbooks/undoes",
+            "steps: [{id: a, tool: page, undo: {tool: page}}]",
+            "/runbooks/locks",
+            "lock: {key: a}\nsteps: [{id: a, wait: 1s}]",
+            "/runbooks/hints",
+            "steps: [{id: a, tool: find, hint: {tool: t2}}]",
             "/runbooks/tells",
             "on_end: {tool: page}\nsteps: [{id: a, wait: 1s}]")
         .forEach(
             (path, body) -> api.once(Api.DEFAULT + path, it -> it.PUT(ofString(body))).is(503));
+    Map.of(
+            Api.DEFAULT + "/workflows/one/cancel", "{\"undo\": true}",
+            Api.DEFAULT + "/workflows/one/signals/a", "{}",
+            "/v1/tokens", "{\"name\": \"ci\", \"role\": \"signal\", \"namespace\": \"default\"}")
+        .forEach((path, body) -> api.once(path, it -> it.POST(ofString(body))).is(503));
+    api.once(Api.DEFAULT + "/workflows/one/cancel", it -> it.POST(ofString("why: because")))
+        .is(200);
+    api.once(Api.DEFAULT + "/locks?key=a", _ -> {}).is(503);
   }
 
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   /** The coordinator has every shard, so it can prove that release 0.1 has left no key. */
   private static void assertAComputedKeyIsSent(Api api) throws IOException {
     var pager = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);

@@ -103,7 +103,6 @@ class StoredFormatTest {
           .until(() -> workflow.state().at("/in_doubt/args/item").asInt() == 4);
       workflow.resolve("outcome: 'not_applied'").is(200);
     }
-<<<<<<< HEAD
     carryOn(fixture, true);
   }
 
@@ -136,11 +135,6 @@ class StoredFormatTest {
     return Fixture.all().stream()
         .filter(fixture -> fixture.format() >= Formats.FOURTH)
         .flatMap(it -> Stream.of(Arguments.of(it, "log"), Arguments.of(it, "snapshot")));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    carryOn(fixture.seen(), true);
-=======
-    carryOn(fixture, true);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   @Test

@@ -1,11 +1,10 @@
 package dev.forkline.worker.call;
 
-import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The headers by which a read passes a cache, and by which a reply gives one away. */
+/** The headers by which a reply gives a cache away. */
 final class CacheHeaders {
   private static final String CONTROL = "Cache-Control";
   private static final Pattern LIFETIME = Pattern.compile("(?i)(max-age|s-maxage)=\"?0*[1-9]");
@@ -17,12 +16,5 @@ final class CacheHeaders {
     String control = headers.apply(CONTROL);
     return headers.apply("Age") != null
         || (control == null ? headers.apply("Expires") != null : LIFETIME.matcher(control).find());
-  }
-
-  /** Keeps any directives that the tool's definition sends. */
-  static void addNoCache(Map<String, String> headers) {
-    String name =
-        headers.keySet().stream().filter(CONTROL::equalsIgnoreCase).findFirst().orElse(CONTROL);
-    headers.merge(name, "no-cache", (own, ours) -> own.contains(ours) ? own : own + ", " + ours);
   }
 }

@@ -1,5 +1,6 @@
 package dev.forkline.worker.pool;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
@@ -15,9 +16,10 @@ record GatewayLink(Link link) implements Link {
     return link.peer();
   }
 
+  /** A gateway reads its own format, and passes on as much as its cluster can read. */
   @Override
   public int format() {
-    return link.format();
+    return Math.min(link.peer().format(), Formats.NEWEST);
   }
 
   /** Only a list of reads can be too large. Its leader then makes those again. */

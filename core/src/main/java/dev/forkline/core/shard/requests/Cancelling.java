@@ -1,5 +1,7 @@
 package dev.forkline.core.shard.requests;
 
+import dev.forkline.runbook.Runbook;
+import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.term.Context;
@@ -14,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 record Cancelling(Context context, Runs runs, Writes writes) {
   /** Null unless it is refused. */
   @Nullable Reply judge(Request.Cancel cancel, Progress progress) {
-    if (cancel.undo() == null) {
+    boolean bodyCounts =
+        (cancel.undo() != null || cancel.flaw() != null) && mayUndo(cancel.key(), progress);
+    if (bodyCounts && cancel.flaw() != null) {
+      return new Reply.Refused(Reply.Cause.INVALID, cancel.flaw());
+    }
+    if (!bodyCounts) {
       stop(cancel, false);
       // Even an ended workflow can have these, and the person wants nothing more sent.
       writes.unclearedNotices(cancel.key()).forEach(notice -> notice.halt(true));
@@ -30,11 +37,16 @@ record Cancelling(Context context, Runs runs, Writes writes) {
       stop(cancel, true);
       return null;
     }
-    boolean expired =
-        runs.progressLog(cancel.key()) == null && context.store.submission(cancel.key()) == null;
-    return expired || !progress.undone().isEmpty()
+    return !progress.undone().isEmpty()
         ? null
         : ClientRequests.conflict("It has ended, and has undone nothing.");
+  }
+
+  private boolean mayUndo(WorkflowKey key, Progress progress) {
+    Runbook runbook = Runbooks.of(key, context.store.submission(key), context, runs);
+    return runbook == null
+        ? !progress.status().isEnded()
+        : runbook.steps().stream().anyMatch(step -> step.undo() != null);
   }
 
   private void stop(Request.Cancel cancel, boolean undo) {

@@ -66,7 +66,7 @@ record Signalling(Context context, Runs runs) {
           : conflict("This step has had a different signal.");
     }
     boolean ended = progress.status().isEnded();
-    Runbook runbook = runbookOf(signal.key(), submission);
+    Runbook runbook = Runbooks.of(signal.key(), submission, context, runs);
     // A deposed leader's store may have its successor's workflows. No answer of its will leave.
     ProgressLog log = runs.progressLog(signal.key());
     if (runbook == null || (log == null && !ended)) {
@@ -91,23 +91,6 @@ record Signalling(Context context, Runs runs) {
     requireNonNull(log)
         .addSignal(new KeptSignal(step.id(), step.index(), signal.digest(), signal.body()));
     return new Reply.Signalled();
-  }
-
-  /** Null if its history has gone, or if it is set aside since that cannot be compiled. */
-  private @Nullable Runbook runbookOf(WorkflowKey key, @Nullable Submission submission) {
-    Run run = runs.get(key);
-    if (run != null) {
-      return run.prefix().runbook();
-    }
-    Program program = submission == null ? null : context.store.program(submission.program());
-    return context
-        .node
-        .quarantine()
-        .surviving(
-            key,
-            () -> Optional.ofNullable(program).map(it -> Runbook.of(it.runbook())),
-            _ -> Optional.<Runbook>empty())
-        .orElse(null);
   }
 
   private static Reply tooLate() {
