@@ -61,6 +61,7 @@ public final class Notice {
 
   private Evaluated args(Scope scope, JsonNode failure) {
     var bindings = new ScopeBindings(scope, outline, outline.ids().size()).forNotice(failure);
-    return Rendering.attempt(() -> Rendering.args(Rendering.argsTree(args, bindings), bindings.dialect()));
+    return Rendering.attempt(
+        () -> Rendering.args(Rendering.argsTree(args, bindings), bindings.dialect()));
   }
 }

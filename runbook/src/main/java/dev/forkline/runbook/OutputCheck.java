@@ -121,7 +121,11 @@ public final class OutputCheck {
     }
     var rehearsal =
         new DryEvaluation(
-            step, place == null ? other -> other > 0 : place.isOpen(), scope.with(step.index(), step.view(whole)), place != null, callee);
+            step,
+            place == null ? other -> other > 0 : place.isOpen(),
+            scope.with(step.index(), step.view(whole)),
+            place != null,
+            callee);
     String failure = rest == Rest.EVERYTHING ? rehearsal.firstFailure() : rehearsal.failureAtEnd();
     return failure == null ? null : "would fail " + failure;
   }

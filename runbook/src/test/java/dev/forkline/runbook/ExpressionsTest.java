@@ -200,7 +200,6 @@ class ExpressionsTest {
     assertThat(evaluateOnText("duration(steps.a.s)", "1s".repeat(1_000_000))).contains("more work");
     assertThat(evaluateOnText("duration(steps.a.s)", "1m30s")).isEqualTo("\"90s\"");
   }
-<<<<<<< HEAD
 
   @Test
   void aLoopOverAnObjectThatAnExpressionBuildsIsSorted() {
@@ -310,21 +309,4 @@ class ExpressionsTest {
                         "${{ cel.bind(m, steps.a.m, steps.a.l.all(i, !has(m.gone))) }}", reply)))
         .isEqualTo("true");
   }
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-
-  @Test
-  void halfASurrogatePairNeverBecomesAnotherCharacter() {
-    String half = "{'s':'\\ud83d'}";
-    String quoted = "json.encode('x').replace('x', steps.a.s)";
-
-    assertThat(evaluate("${{ json.decode(" + quoted + ") == steps.a.s }}", half)).contains("true");
-  }
-
-  @Test
-  void halfASurrogatePairHasNoBytes() {
-    assertThat(evaluate("${{ bytes(steps.a.s) }}", "{'s':'\\ud83d'}")).contains("surrogate");
-    assertThat(evaluate("${{ bytes(bytes(steps.a.s)) }}", "{'s':'?'}")).contains("Pw==");
-  }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 }

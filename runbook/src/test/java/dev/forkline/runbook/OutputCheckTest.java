@@ -159,7 +159,6 @@ class OutputCheckTest {
   }
 
   @ParameterizedTest
-<<<<<<< HEAD
   @CsvSource(
       delimiter = ';',
       quoteCharacter = '`',
@@ -193,36 +192,6 @@ class OutputCheckTest {
   }
 
   @ParameterizedTest
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-  @CsvSource(
-      delimiter = ';',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          {'a': steps.l.n, 'b': steps.w}.a * 2 == 4                         ; "x"
-          {'a': steps.l.n, 'b': steps.w}[steps.l.key] * 2 == 4              ; "x"
-          {'a': 2, 'b': steps.w}[steps.l.key] * 2 == 4                      ; "x"
-          {steps.l.key: steps.w}.?b.orValue(2) * 2 == 4                     ; "x"
-          (steps.l.all + [steps.w])[0] * 2 == 4                             ; "x"
-          [?steps.l.?n, steps.w][0] * 2 == 4                                ; "x"
-          (steps.l.ok ? [steps.w] : [2])[0] * 2 == 4                        ; "x"
-          int([steps.w, steps.l.name].sort()[0]) == 4                       ; "x"
-          [steps.w, steps.w, steps.l.n].distinct()[1] * 2 == 4              ; "x"
-          steps.w.filter(i, type(i) == type(steps.l.n)).map(i, i * 2) == [] ; ["x"]
-          steps.w.filter(i, i != steps.l.n)[0] * 2 == 4                     ; ["x", 2]
-          ([steps.w] + steps.l.all).exists(i, i == 'x' || i * 2 == 4)       ; "x"
-          int((steps.l.name + '/' + steps.w).split('/')[1]) > 1             ; "x"
-          int((steps.w + steps.l.name).substring(1, 3)) > 1                 ; "x"
-          """)
-  void aMemberThatALaterReplyMayKeepOutOfUseIsTaken(String test, String output) {
-    String runbook = "steps: [%s, %s, {id: z, tool: t, if: \"%s\"}]".formatted(WRITE, LATER, test);
-
-    assertThat(flaw(runbook, output)).isNull();
-  }
-
-  @ParameterizedTest
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   @ValueSource(
       strings = {
         "steps: [%s, {id: z, wait: '${{ steps.w.n }}s'}]",
@@ -438,7 +407,6 @@ class OutputCheckTest {
     assertThat(reading.problems()).isEmpty();
     return Runbook.of(reading.documents().getLast().source());
   }
-<<<<<<< HEAD
 
   @ParameterizedTest
   @CsvSource(
@@ -459,16 +427,4 @@ class OutputCheckTest {
     assertThat(flaw(runbook, wrong)).startsWith("would fail");
     assertThat(flaw(runbook, right)).isNull();
   }
-||||||| 60528240 (Set the unreleased features and speed work aside)
-
-  @KnownBug("resolve-nested-misfit")
-  @Test
-  void aMisfitInsideAnObjectThatALaterOutputHelpsToBuildIsRefused() {
-    String test = "{'a': steps.l.n, 'b': steps.w}.b * 2 == 4";
-    String runbook = "steps: [%s, %s, {id: z, tool: t, if: \"%s\"}]".formatted(WRITE, LATER, test);
-
-    assertThat(flaw(runbook, "{}")).startsWith("would fail step \"z\"");
-  }
-=======
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 }

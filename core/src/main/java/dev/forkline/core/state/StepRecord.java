@@ -136,7 +136,18 @@ public record StepRecord(
   /** A settled member, as the step that is confirmed once its whole group is settled. */
   public StepRecord asStep(Timing confirmed) {
     return new StepRecord(
-        id, result, args, output, error, sharedFrom, resolved, carriedOn, confirmed, null, null, settledBy);
+        id,
+        result,
+        args,
+        output,
+        error,
+        sharedFrom,
+        resolved,
+        carriedOn,
+        confirmed,
+        null,
+        null,
+        settledBy);
   }
 
   /** The size of its JSON values. */

@@ -269,7 +269,6 @@ class HeldPauseTest {
     assertThat(story.readsOf("look")).hasSize(2);
   }
 
-<<<<<<< HEAD
   @ParameterizedTest
   @CsvSource({"url, http://127.0.0.1/mended, 2", "pool, other, 2", "timeout, 9s, 1"})
   void aWorkflowThatNothingElseWakesSeesAChangeOfItsRequest(String field, String value, int reads) {
@@ -308,46 +307,6 @@ class HeldPauseTest {
     assertRetriedAt(endsAt);
   }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-  @ParameterizedTest
-  @CsvSource({"url, http://127.0.0.1/mended, 2", "pool, other, 2", "timeout, 9s, 1"})
-  void aWorkflowThatNothingElseWakesSeesAChangeOfItsRequest(String field, String value, int reads) {
-    story.stage.planning = false;
-    story.end(story.readsOf("look").getLast(), refusal(50_000));
-    story.pass(5_000);
-    story.stage.redefine("logs", field, value);
-    story.pass(2_000);
-    assertThat(story.readsOf("look")).hasSize(reads);
-  }
-
-  @Test
-  void onlyAHedgeThatWasOrderedBeforeTheRefusalWasHeardLeaves() {
-    ToWorker.Read first = story.readsOf("look").getLast();
-    story.guess("a", "look", "{}");
-    ToWorker.Read hedge = story.readsOf("look").getLast();
-    story.end(first, refusal(30_000));
-    story.guess("a", "look", "{}");
-    story.end(hedge, new Outcome.NotSent());
-    story.guess("a", "look", "{}");
-    story.pass(29_000);
-    assertThat(story.readsOf("look")).containsExactly(first, hedge);
-  }
-
-  @Test
-  void inTheThirdFormatAnEarlyReadsOutlastsItsLeaderAtItsWorker() {
-    story = started("{id: slow, tool: owners}, {id: look, tool: logs, retry_for: 10m}");
-    story.stage.format = Formats.THIRD;
-    story.guess("a", "look", "{}");
-    heard(new WorkerEvent.CallEnded(order("look"), refusal(30_000)));
-    long endsAt = story.now() + 30_000;
-    story.pass(2_000);
-    failOver();
-    story.reply("slow", "1");
-    assertRetriedAt(endsAt);
-  }
-
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   @Test
   void aGuessesOutlastsANewLimit() {
     refuseAnEarlyRead(false, 30_000);

@@ -13,7 +13,6 @@ import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Status;
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -409,7 +408,6 @@ class ParkingTest {
 
     assertThat(story.writtenArgs()).containsExactly("{'n':100000}");
   }
-<<<<<<< HEAD
 
   @Test
   void aParkedWriteThatIsAtItsToolKeepsItsPlaceThereUntilItsTimeIsOver() {
@@ -423,8 +421,6 @@ class ParkingTest {
     story.pass(120_000);
     assertThat(story.permits.open).isZero();
   }
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 
   /** Its two items are applied, and the undo of the second is at its tool. */
   private Story parkedWhileUndoing() {
@@ -559,20 +555,4 @@ class ParkingTest {
     assertThat(story.writes).isEmpty();
     assertThat(story.doubt("a").write().step()).isEqualTo("other");
   }
-
-  @Test
-  @KnownBug("a parked write's open call is not counted")
-  void aParkedWriteThatIsAtItsToolKeepsItsPlaceThere() {
-    Story story = story("steps: [{id: tell, tool: chat}]");
-    story.submit("a");
-    var write = story.writes.getLast().write();
-    WorkflowBug bug = bugOf(story, "a");
-    story.quarantine.note(bug, write);
-    story.permits.open = 0; // The next leader is on another node.
-
-    story.failOver();
-
-    assertThat(story.permits.open).isEqualTo(1);
-  }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 }

@@ -300,7 +300,6 @@ class SharedKeyTest {
     assertThat(story.status("b")).isEqualTo(Status.IN_DOUBT);
     assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'b'}");
   }
-<<<<<<< HEAD
 
   @Test
   void deposedLeaderGivesNoAnswerToAWordOnItsSuccessorsSharer() {
@@ -317,8 +316,6 @@ class SharedKeyTest {
 
     assertThat(deposed.answers).doesNotContainKey(word);
   }
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 
   @Test
   void keysThatDifferInHalfASurrogatePairStayApart() {
@@ -339,5 +336,4 @@ class SharedKeyTest {
     assertThat(halves.writtenArgs()).hasSize(5).doesNotHaveDuplicates();
     assertThat(halves.get("w5").steps().getFirst().output()).isEqualTo(Story.json("'\\ud800'"));
   }
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 }

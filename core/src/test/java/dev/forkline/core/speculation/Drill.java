@@ -37,12 +37,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-<<<<<<< HEAD
-import java.util.function.Consumer;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 import java.util.SplittableRandom;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -132,21 +128,17 @@ final class Drill implements Catalog {
     return answers(step, _ -> output);
   }
 
-<<<<<<< HEAD
   /** The step's calls get a 503 for so long after the workflow's start. */
   Drill failsFor(String step, long millis) {
     downUntil.put(step, millis);
     return this;
   }
 
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
   /** A reply that stays the same for one run, and that nothing else gives away. */
   String newName(String of) {
     return "{'name':'%x'}".formatted(new SplittableRandom(start + of.hashCode()).nextLong());
   }
 
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   void redefine(String tool) {
     Tool latest = Tool.of(json(tool));
     tools.put(latest.name(), json(tool));
@@ -230,19 +222,11 @@ final class Drill implements Catalog {
   private Outcome answer(ToolCall call) {
     String args = call.args().toString().replace('"', '\'');
     sent.add(new Sent(call.step(), args, now - start, call.speculative()));
-<<<<<<< HEAD
     if (now - start < downUntil.getOrDefault(call.step(), 0L)) {
       return new Outcome.Unknown("HTTP 503", 0);
     }
-    return new Outcome.Succeeded(
-        json(answers.getOrDefault(call.step(), _ -> "{}").apply(args)), null);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    return new Outcome.Succeeded(
-        json(answers.getOrDefault(call.step(), _ -> "{}").apply(args)), null);
-=======
     return Outcome.Succeeded.with(
         json(answers.getOrDefault(call.step(), _ -> "{}").apply(args)), cacheable);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   }
 
   private void reply(long took, FromWorker message) {

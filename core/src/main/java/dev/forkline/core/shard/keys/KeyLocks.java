@@ -43,6 +43,7 @@ public final class KeyLocks {
 
   /** {@code echo} is the number of the first that can follow its claim. */
   private record Waiter(KeyMessage.Claim claim, long since, long echo) {}
+
   private static final long RECLAIM_MILLIS = 5 * ShardMail.REPEAT_MILLIS;
 
   private final Context context;

@@ -17,8 +17,8 @@ import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.TreeSize;
 import dev.forkline.runbook.json.Usage;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +43,7 @@ public final class ConfirmedValues {
   private final int[] outputBytes;
 
   private final AtomicLong keptSize = new AtomicLong();
+
   /** The steps that have no entry. */
   private final BitSet passed = new BitSet(0);
 

@@ -1,6 +1,5 @@
 package dev.forkline.core.shard.reads;
 
-import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.shard.term.Alarms;
 import java.util.ArrayList;
 import java.util.List;

@@ -177,7 +177,10 @@ public final class WorkflowReads {
 
   @Nullable Sharer sharer(ReadCall call, Tool tool) {
     SharedReads sharedReads = context.node.sharedReads();
-    return sharedReads != null && prefix.shares(tool) && call.version().glimpse() == null && (scouts == null || !scouts.includes(tool.name()))
+    return sharedReads != null
+            && prefix.shares(tool)
+            && call.version().glimpse() == null
+            && (scouts == null || !scouts.includes(tool.name()))
         ? new Sharer(call, this, context, parts.sharers(), sharedReads, tool)
         : null;
   }
@@ -234,7 +237,9 @@ public final class WorkflowReads {
         effect == ToolEffect.READ || (effect == ToolEffect.LIVE_READ && !early),
         "only a plain read starts early",
         want.version());
-    if (!isCurrent(want.version()) || (early && !mayStartEarly(step)) || (want.version().glimpse() == Glimpse.SCOUT && !mayScout())) {
+    if (!isCurrent(want.version())
+        || (early && !mayStartEarly(step))
+        || (want.version().glimpse() == Glimpse.SCOUT && !mayScout())) {
       return;
     }
     ReadCall call = call(step, want.version());
@@ -542,7 +547,10 @@ public final class WorkflowReads {
       int barrier = prefix.version(step, Json.NULL, 0).after();
       var wanted = real.stream().map(Invocation::args).collect(Collectors.toSet());
       dropOpenJobs(
-          step, it -> it.glimpse() != Glimpse.HINT && (!wanted.contains(it.args()) || it.after() != barrier || !isCurrent(it)));
+          step,
+          it ->
+              it.glimpse() != Glimpse.HINT
+                  && (!wanted.contains(it.args()) || it.after() != barrier || !isCurrent(it)));
     }
   }
 

@@ -209,7 +209,8 @@ public final class ClientRequests {
             prepared == null ? null : prepared.submission().startedAt(),
             inherit == null ? null : Resumption.origin(context, inherit.from()),
             inherit == null ? SubmissionCheck.rulesFor(context, key, program) : commission.rules(),
- commission.labels(), commission.version());
+            commission.labels(),
+            commission.version());
     boolean cleared = submit.possibleRepeat() == null;
     String lock = submit.dryRun() ? null : SubmissionCheck.lockOf(program, submit.input());
     if (inherit == null) {

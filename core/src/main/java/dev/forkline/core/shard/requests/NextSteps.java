@@ -12,7 +12,6 @@ import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
-import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +21,7 @@ final class NextSteps {
   private NextSteps() {}
 
   /** Null if the leader is ahead of its log, or it would tell of steps not yet committed. */
-  static @Nullable NextStep of(
-      Context context, @Nullable Run run, Progress committed) {
+  static @Nullable NextStep of(Context context, @Nullable Run run, Progress committed) {
     if (run != null && !run.isOver() && committed.undoing() != null) {
       return ofUndo(context, run, committed);
     }

@@ -292,7 +292,9 @@ public final class ParkedRun {
 
   private Status endStatus() {
     Progress progress = progressLog.progress();
-    return (progress.undoing() == null ? progress.wasCancelled() : progress.wasCancelledPlainly()) ? Status.CANCELLED : Status.FAILED;
+    return (progress.undoing() == null ? progress.wasCancelled() : progress.wasCancelledPlainly())
+        ? Status.CANCELLED
+        : Status.FAILED;
   }
 
   private String withCaveat(String error) {

@@ -317,7 +317,10 @@ public final class Run implements ReadsOwner, TurnHost {
       prefix.rest();
       return;
     }
-    if (!takesSteps() || readsBug != null || progress().stop() != null || progress().owedNotice() != null) {
+    if (!takesSteps()
+        || readsBug != null
+        || progress().stop() != null
+        || progress().owedNotice() != null) {
       return;
     }
     if (turn != null ? turn.nature().rests() && !scoutsMeanwhile() : messageRoom.isAwaited()) {

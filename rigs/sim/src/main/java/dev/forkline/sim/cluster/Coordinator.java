@@ -69,9 +69,6 @@ final class Coordinator extends Host {
     if (cluster.setting.guarded()) {
       cluster.oracle.guardAdmittedSpeculation();
     }
-    if (bid.hedge()) {
-      planner.wantedBy(bid).forEach(cluster.oracle::hedgeAdmitted);
-    }
   }
 
   long clock() {

@@ -2,22 +2,18 @@ package dev.forkline.sim.cluster;
 
 import static dev.forkline.sim.world.Violation.require;
 
-import dev.forkline.core.guard.CallGate;
-import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Step;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Checks that leaders close each lookahead once, and use none afterwards. */
 final class CountedPlanner implements Planner {
   private final Planner planner;
   private final Runnable onLesson;
   private int open;
-  private List<Want> latest = List.of();
 
   CountedPlanner(Planner planner, Runnable onLesson) {
     this.planner = planner;
@@ -26,11 +22,6 @@ final class CountedPlanner implements Planner {
 
   int open() {
     return open;
-  }
-
-  /** What the plan that is being carried out has made this bid for. */
-  Stream<Version> wantedBy(CallGate.Bid bid) {
-    return latest.stream().filter(want -> bid.equals(want.bid())).map(Want::version);
   }
 
   @Override
@@ -48,9 +39,7 @@ final class CountedPlanner implements Planner {
       @Override
       public Plan plan(long now) {
         requireOpen();
-        Plan plan = lookahead.plan(now);
-        latest = plan.wants();
-        return plan;
+        return lookahead.plan(now);
       }
 
       @Override

@@ -45,9 +45,6 @@ final class Course {
   /** By the tools' own times, the next step's turn cannot have come sooner than this. */
   long earliestTurn;
 
-  /** The soonest that each call which found its pool empty can have failed. */
-  final List<PoolRules.Ending> givenUp = new ArrayList<>();
-
   long endedAt = Long.MAX_VALUE;
 
   // When a leader heard that it had won its lock, and when that was committed; else 0.

@@ -21,8 +21,8 @@ record GlimpseRules(World world, History history) {
         "a scout or a hint goes only to a tool that may be called early",
         read);
     require(
-        read.glimpse != Glimpse.SCOUT || read.call.noCache() != null,
-        "a scout passes caches",
+        read.call.isEarly() && !read.tool.mayBeCached(),
+        "no scout or hint leaves a reply that a cache may keep",
         read);
     Course course = history.dossier(read.call.workflow()).course;
     // A restore takes back commits that the sender had seen.
@@ -40,15 +40,14 @@ record GlimpseRules(World world, History history) {
   void checkCommitted(Course course, Exchange source) {
     require(source.glimpse == null, "no scout's or hint's reply is committed or shared", source);
     for (Exchange other : course.dossier.reads) {
-      boolean own = source.call.workflow().equals(course.submission.key());
       boolean scouted =
           other.glimpse == Glimpse.SCOUT
               && other.sentAt < ReadRules.barrierEnd(course, source.tool.name())
               && other.isRequestOf(source.tool)
               && other.call.args().equals(source.call.args());
       require(
-          !scouted || !own || source.call.noCache() != null || world.mix().has(Fault.RESTORE),
-          "a read that was scouted passes caches",
+          !scouted || !source.tool.mayBeCached(),
+          "no cache can answer a read that was scouted",
           source);
       world.reachedIf(scouted, Race.SCOUTED);
       world.reachedIf(

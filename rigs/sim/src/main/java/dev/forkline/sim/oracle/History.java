@@ -3,7 +3,6 @@ package dev.forkline.sim.oracle;
 import static dev.forkline.sim.world.Violation.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.PoolId;
@@ -29,9 +28,6 @@ final class History {
   /** Each tool's later definitions, in order. */
   final List<Redefinition> redefinitions = new ArrayList<>();
 
-  /** When each read's order left its leader. */
-  final Map<CallId, Long> orders = new HashMap<>();
-
   /** When each read's order reached a worker, where it may then wait for room. */
   final Map<CallId, Long> arrivals = new HashMap<>();
 
@@ -46,11 +42,6 @@ final class History {
 
   /** The reads that were ordered as scouts or hints. */
   final Map<CallId, Glimpse> glimpses = new HashMap<>();
-
-  final Set<Version> hedgesToOrder = new HashSet<>();
-
-  /** The reads that were ordered as hedges. */
-  final Set<CallId> hedges = new HashSet<>();
 
   /** When a leader last found no worker in each pool. */
   final Map<PoolId, Long> emptyAt = new HashMap<>();

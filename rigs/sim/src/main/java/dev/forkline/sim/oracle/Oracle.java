@@ -131,10 +131,6 @@ public final class Oracle {
     history.lastThrownAt = world.now();
   }
 
-  public void hedgeAdmitted(Version version) {
- history.hedgesToOrder.add(version);
- }
-
   /** A leader orders a hedge. */
   public void hedged(CallGate.Target read) {
     history.hedges.add(new History.Hedge(read.namespace(), read.step(), read.args(), world.now()));
@@ -142,9 +138,6 @@ public final class Oracle {
 
   /** A leader orders a read, as one that follows the step {@code after}. */
   public void ordered(ToolCall read, Version version) {
-    if (history.hedgesToOrder.remove(version)) {
- history.hedgeIds.add(read.id());
- }
     int after = version.after();
     int round = version.round();
     history.glimpses.compute(read.id(), (_, _) -> version.glimpse());

@@ -2,7 +2,6 @@ package dev.forkline.sim.oracle;
 
 import static dev.forkline.sim.world.Violation.require;
 
-import dev.forkline.core.state.Mode;
 import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.World;
@@ -87,8 +86,7 @@ record PaceRules(World world, History history) {
     boolean pressed = use.pollMillis() > 0 || course.script.deadlineMillis() > 0;
     for (Exchange refused : dossier.reads) {
       if (isSameRequest(refused, sent)
-          && !(pressed
-              && (refused.call.speculative() || isHedge(refused, dossier) || hedgesAJoin(refused)))
+          && !(pressed && (refused.call.speculative() || isHedge(refused, dossier)))
           && refused.sentAt >= course.startedAt
           && refused.endedAt < sent.arrivedAt - JITTER_MILLIS
           && isKnown(refused, sent, course)) {
@@ -126,22 +124,5 @@ record PaceRules(World world, History history) {
                     && other.call.tool().equals(read.call.tool())
                     && other.call.id().number() < read.call.id().number()
                     && other.endedAt > read.arrivedAt - unheard);
-  }
-
-  /** The same, where that attempt was another workflow's, which this one had joined. */
-  private boolean hedgesAJoin(Exchange read) {
-    long orderedAt = history.orders.getOrDefault(read.call.id(), read.sentAt);
-    return history.hedges.contains(read.call.id())
-        && read.tool.isShared()
-        && history.course(read.call.workflow()).submission.mode() != Mode.SERIAL
-        && history.exchanges.stream()
-            .filter(other -> !other.call.workflow().equals(read.call.workflow()))
-            .filter(
-                other -> other.call.workflow().namespace().equals(read.call.workflow().namespace()))
-            .filter(
-                other -> other.isRequestOf(read.tool) && other.call.args().equals(read.call.args()))
-            .filter(
-                other -> history.orders.getOrDefault(other.call.id(), other.sentAt) <= orderedAt)
-            .anyMatch(other -> other.endedAt > read.arrivedAt - ROUND_TRIP_MILLIS);
   }
 }
