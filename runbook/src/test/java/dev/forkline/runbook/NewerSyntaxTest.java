@@ -26,4 +26,31 @@ class NewerSyntaxTest {
     assertThat(NewerSyntax.in(Json.parse(definition.replace('\'', '"'))).orElse(""))
         .isEqualTo(newer);
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+      {'effect': 'write', 'settle': {}} -> settle
+      {'steps': [], 'lock': {}} -> lock
+      {'steps': [], 'labels': {}} -> labels
+      {'steps': [], 'on_end': {}} -> on_end
+      {'steps': [{'id': 'a', 'undo': {}}]} -> undo
+      {'steps': [{'together': [{'id': 'a'}, {'id': 'b', 'undo': {}}]}]} -> undo
+      {'steps': [{'id': 'a', 'signal': {}}]} -> signal
+      {'steps': [{'id': 'a', 'hint': {}}]} -> hint
+      {'steps': [{'id': 'a', 'include': 'other'}]} -> include
+      {'steps': [{'id': 'a', 'repeat': 2, 'steps': []}]} -> repeat
+      {'pool': 'p', 'command': 'c', 'share_for': 'fresh', 'ignore_spare_args': true} -> ``
+      {'steps': [{'together': [{'id': 'a'}]}, {'at_once': 2}], 'prepare': 'all'} -> ``
+      """)
+  void whatTheFifthFormatLacksIsNewerThanTheFourthToo(String definition, String newer) {
+    Json source = Json.parse(definition.replace('\'', '"'));
+
+    assertThat(NewerSyntax.sinceFifthFormat(source).orElse("")).isEqualTo(newer);
+    assertThat(NewerSyntax.sinceFourthFormat(source).orElse("")).isEqualTo(newer);
+    assertThat(NewerSyntax.in(source)).isPresent();
+  }
 }

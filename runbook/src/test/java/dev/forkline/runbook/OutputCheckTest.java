@@ -7,6 +7,7 @@ import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Reading;
 import dev.forkline.runbook.file.SourceFile;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;

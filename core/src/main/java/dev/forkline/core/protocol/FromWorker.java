@@ -26,18 +26,18 @@ public sealed interface FromWorker {
     };
   }
 
-  /** As a coordinator of the third format can read it. */
-  default FromWorker inThirdFormat() {
+  /** As a coordinator of release 0.3 or before can read it. */
+  default FromWorker inFifthFormat() {
     return switch (this) {
       case ReadEnded(var call, var outcome, long took) ->
-          new ReadEnded(call, outcome.inThirdFormat(), took);
+          new ReadEnded(call, outcome.inFifthFormat(), took);
       case ReadDropped(var call, var outcome, long took) ->
-          new ReadDropped(call, outcome.inThirdFormat(), took);
+          new ReadDropped(call, outcome.inFifthFormat(), took);
       case WriteEnded(var call, var write, var outcome, long took, var age) ->
-          new WriteEnded(call, write, outcome.inThirdFormat(), took, age);
+          new WriteEnded(call, write, outcome.inFifthFormat(), took, age);
       case Holding(int shard, long term, var reads, var open, var terms) ->
           new Holding(
-              shard, term, reads.stream().map(HeldRead::inThirdFormat).toList(), open, terms);
+              shard, term, reads.stream().map(HeldRead::inFifthFormat).toList(), open, terms);
       case ReadOverdue _, ReadsDelayed _, WriteOpen _ -> this;
     };
   }
@@ -184,8 +184,8 @@ public sealed interface FromWorker {
       long ageMillis,
       @Nullable Outcome outcome,
       long tookMillis) {
-    private HeldRead inThirdFormat() {
-      Outcome older = outcome == null ? null : outcome.inThirdFormat();
+    private HeldRead inFifthFormat() {
+      Outcome older = outcome == null ? null : outcome.inFifthFormat();
       return new HeldRead(call, version, speculative, ageMillis, older, tookMillis);
     }
   }

@@ -31,7 +31,8 @@ public sealed interface Outcome {
     return 0;
   }
 
-  default Outcome inThirdFormat() {
+  /** As a node of release 0.3 or before can read it. */
+  default Outcome inFifthFormat() {
     return switch (this) {
       case Rejected(var reason, boolean conflict, _) -> new Rejected(reason, conflict, null);
       case Succeeded(var output, var error, _) -> new Succeeded(output, error);
@@ -43,7 +44,7 @@ public sealed interface Outcome {
    * A 2xx reply.
    *
    * @param error set for a write whose reply could not be used
-   * @param cacheable set for a read whose reply a cache may have kept
+   * @param cacheable whether a cache may have kept a read's reply; null if its worker cannot tell
    */
   record Succeeded(
       Json output, @Nullable String error, @Since(Formats.SIXTH) @Nullable Boolean cacheable)
@@ -53,7 +54,7 @@ public sealed interface Outcome {
     }
 
     public static Succeeded with(Json output, boolean cacheable) {
-      return new Succeeded(output, null, cacheable ? true : null);
+      return new Succeeded(output, null, cacheable);
     }
   }
 
@@ -68,7 +69,7 @@ public sealed interface Outcome {
    * Nothing happened, and a retry would not help.
    *
    * @param conflict marks a 409
-   * @param grounds null only from a link of the third format
+   * @param grounds null only from a link of a format before the sixth
    */
   record Rejected(String reason, boolean conflict, @Since(Formats.SIXTH) @Nullable Grounds grounds)
       implements Outcome {

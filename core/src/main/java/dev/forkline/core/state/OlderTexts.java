@@ -3,7 +3,7 @@ package dev.forkline.core.state;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What formats 1 to 3 store or send only in the words of an error. These are those words, whatever
+ * What older formats store or send only in the words of an error. These are those words, whatever
  * today's messages say, and they count only where a record has no component for the fact.
  */
 public final class OlderTexts {

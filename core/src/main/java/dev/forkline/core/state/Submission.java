@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param rules numbers the meaning that its expressions have; null for that of the first two
  *     formats
  * @param labels its runbook's and its own; null if it has none
- * @param version of its runbook; null if it began before the fourth format
+ * @param version of its runbook; null if it began before the sixth format
  */
 public record Submission(
     WorkflowKey key,

@@ -26,7 +26,7 @@ public sealed interface Uplink {
   default Uplink inFormat(int format) {
     return switch (this) {
       case Report(FromWorker.WriteOpen open) -> new Report(open.inFormat(format));
-      case Report(var message) when format < Formats.SIXTH -> new Report(message.inThirdFormat());
+      case Report(var message) when format < Formats.SIXTH -> new Report(message.inFifthFormat());
       default -> this;
     };
   }

@@ -175,6 +175,11 @@ class ShipperTest {
     }
 
     @Override
+    public boolean isPressed() {
+      return false;
+    }
+
+    @Override
     public void send(Consignment part, Consumer<Boolean> onAnswer) {
       later(storingMillis.applyAsLong(part), () -> onAnswer.accept(true));
     }

@@ -72,7 +72,7 @@ class GlimpseRuleTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void theScoutAndItsReadPassCachesUnderAnyLeader(boolean newLeader) {
+  void onlyTheScoutIsAnEarlyCallUnderAnyLeader(boolean newLeader) {
     Story story = behindAWrite();
     story.end(glimpse(story, Glimpse.SCOUT), new Outcome.Rejected("HTTP 404", false));
     if (newLeader) {
@@ -82,28 +82,9 @@ class GlimpseRuleTest {
     story.endWrite(Story.success("1"));
 
     assertThat(story.readsOf("look"))
-        .extracting(it -> it.call().noCache())
-        .containsExactly(true, true);
+        .extracting(it -> it.call().isEarly())
+        .containsExactly(true, false);
     assertThat(story.status("a")).isEqualTo(Status.RUNNING);
-  }
-
-  @Test
-  void soDoesAReadThatHadLeftOnTheGuessThatTheWriteIsSkipped() {
-    Story story = behindAWrite();
-    story.guess("a", "look", "{}");
-
-    story.endWrite(Story.success("1"));
-
-    assertThat(story.reads).extracting(it -> it.call().noCache()).containsExactly(true, true);
-  }
-
-  @Test
-  void aWorkflowWithoutScoutsLeavesCachesAlone() {
-    Story story = behindAWrite();
-
-    story.endWrite(Story.success("1"));
-
-    assertThat(story.reads.getLast().call().noCache()).isNull();
   }
 
   @Test
@@ -132,22 +113,6 @@ class GlimpseRuleTest {
 
     story.end(story.reads.getLast(), new Outcome.Rejected("HTTP 409", true));
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
-  }
-
-  @Test
-  void onlyACallThatLeavesAheadOfItsBarrierSaysSo() {
-    var story =
-        new Story(
-            "steps: [{id: fix, tool: page}, {id: slow, tool: owners}, {id: look, tool: logs}]");
-    story.submit("a");
-    glimpse(story, Glimpse.SCOUT);
-    story.guess("a", "look", "{}");
-    story.endWrite(Story.success("1"));
-    story.guess("a", "look", "{}");
-
-    assertThat(story.readsOf("look"))
-        .map(it -> it.call().aheadOfBarrier() != null)
-        .containsExactly(true, true, false);
   }
 
   @Test

@@ -49,7 +49,7 @@ class RestoredSecretTest {
     story.stage.holding = false;
     story.resolve("a", "act", story.doubt("a").attempt(), null, false);
 
-    story.endWrite(Outcome.Rejected.byStatus(422, "HTTP 422").inThirdFormat());
+    story.endWrite(Outcome.Rejected.byStatus(422, "HTTP 422").inFifthFormat());
 
     assertThat(story.doubt("a").reason()).contains("another secret");
   }

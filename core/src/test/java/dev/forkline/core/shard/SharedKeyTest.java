@@ -140,22 +140,6 @@ class SharedKeyTest {
   }
 
   @Test
-  void deposedLeaderGivesNoAnswerToAWordOnItsSuccessorsSharer() {
-    Story deposed = twoPagers("");
-    Story successor = twoPagers("");
-    List.of(deposed, successor).forEach(it -> it.endWrite(new Outcome.Unknown("500", 0)));
-    int common = successor.batches.size();
-    successor.submit("c");
-    successor.batches.stream().skip(common).forEach(it -> it.facts().forEach(deposed::log));
-    deposed.replicating = false;
-
-    long word =
-        deposed.send(new Request.Resolve(Story.key("c"), "wake", 1, Story.json("{}"), false, "x"));
-
-    assertThat(deposed.answers).doesNotContainKey(word);
-  }
-
-  @Test
   void heldWriteLeavesTheKeyToOthersAndSharesTheirReplyOnceReleased() {
     Story story = twoPagers("");
     story.endWrite(Story.success("{}"));

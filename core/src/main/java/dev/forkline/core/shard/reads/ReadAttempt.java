@@ -57,7 +57,8 @@ final class ReadAttempt {
   /** Whether it left while a scout had the same request open. */
   boolean followsScout;
 
-  boolean cacheable;
+  /** Null unless its worker has said whether a cache may have kept its reply. */
+  @Nullable Boolean cacheable;
 
   /** Null unless it is a hedge, or has one. */
   @Nullable HedgedPair pair;

@@ -1,5 +1,6 @@
 package dev.forkline.core.shard.reads;
 
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.shard.term.Alarms;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,8 +130,10 @@ final class ReadAttempts {
   }
 
   /** Whether it may have met an attempt that this leader cannot follow, or with a 409 its hedge. */
-  boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
-    return rejected.followsScout || rejected.sentAt < unseenUntil || (conflict && rejected.doubled);
+  boolean mayBeForACopy(ReadAttempt rejected, Outcome.Rejected how) {
+    return (rejected.followsScout && how.grounds() != Outcome.Rejected.Grounds.MISSING)
+        || rejected.sentAt < unseenUntil
+        || (how.conflict() && rejected.doubled);
   }
 
   /** By when that copy is gone, as far as is known. */

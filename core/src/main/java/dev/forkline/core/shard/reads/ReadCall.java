@@ -446,17 +446,17 @@ public final class ReadCall implements Outlook.Call {
     return Math.min(metAt + millis, reads.patientUntil(metAt));
   }
 
-  private boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
+  private boolean mayBeForACopy(ReadAttempt rejected, Outcome.Rejected how) {
     long now = context.now();
     long lostAt = reads.lostTrackAt(tool);
     if (lostAt > 0) {
       attempts.mayHaveUnseenCopyUntil(awaitsCopyUntil(lostAt));
     }
     long lastNewsAt = rejected.sentAt - NEWS_OF_GUESSES_MILLIS;
-    if (conflict && context.node.gate().hadGuessesSince(target(), lastNewsAt)) {
+    if (how.conflict() && context.node.gate().hadGuessesSince(target(), lastNewsAt)) {
       attempts.mayHaveGuessedCopyUntil(awaitsGuessUntil(now));
     }
-    return attempts.mayBeForACopy(rejected, conflict);
+    return attempts.mayBeForACopy(rejected, how);
   }
 
   /** A lost copy runs on past the step's own time-out, just as an abandoned attempt does. */
@@ -531,7 +531,7 @@ public final class ReadCall implements Outlook.Call {
     long now = context.now();
     switch (outcome) {
       case Outcome.Succeeded(Json real, _, var cache) -> {
-        attempt.cacheable = cache != null;
+        attempt.cacheable = cache;
         if (room.keeps(real, inTurn, !step.isForEach())) {
           end(ReadResult.of(attempt, real, null));
         }
@@ -541,7 +541,7 @@ public final class ReadCall implements Outlook.Call {
       case Outcome.Rejected _ when attempt.guessed && hasTimeToAskAgain() -> awaitsTurn = true;
       case Outcome.Rejected(String reason, _, _) when retries.hasAbandonedOneAtTool() ->
           onFailed(attempt, reason, null);
-      case Outcome.Rejected(_, boolean conflict, _) when mayBeForACopy(attempt, conflict) ->
+      case Outcome.Rejected how when mayBeForACopy(attempt, how) ->
           retries.awaitCopy(attempt.id, attempts.copyGoneBy(attempt, now), now);
       case Outcome.Rejected(String reason, _, _) when mayBeForAnOverdueCopy(attempt) ->
           onFailed(attempt, reason, null);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a new workflow runs, and by what it is found.
  *
- * @param version null below the fourth format
+ * @param version null below the sixth format
  * @param labels null if there are none
  */
 record Commission(

@@ -65,12 +65,6 @@ final class Coordinator extends Host {
     planner = new CountedPlanner(chosen, this::gossipSoon);
   }
 
-  private void onAdmitted(CallGate.Bid bid) {
-    if (cluster.setting.guarded()) {
-      cluster.oracle.guardAdmittedSpeculation();
-    }
-  }
-
   long clock() {
     return world.now() + skew;
   }
