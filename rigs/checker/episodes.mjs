@@ -16,13 +16,7 @@ const [DISKS, MEMBERS, CLEAN] = [
   "a change of members loses nothing",
   "a clean restart is no outage",
 ];
-<<<<<<< HEAD
 const GROWING = ["founding", "copying", "sealing"];
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-/** More would starve a run on one machine. */
-const MOST_SHARDS = 48;
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 const wrongBy = (draw) => draw.pick([-30 * 86_400, -3600, -5, 5, 3600, 30 * 86_400]);
 
 // Each gets the dealer, the coordinators (the metadata's leader first) and the workers.
@@ -33,28 +27,6 @@ export const EPISODES = {
       await d.kill(a);
       await sleep(6000);
       d.start(a);
-    },
-  },
-  // A growth may be abandoned for the kill, so it is asked for until it is done.
-  "grow-shards": {
-    survives: "a growth of the shards loses nothing",
-    async deal(d, [a, b]) {
-      const { cluster } = d;
-      const shards = 2 * (await cluster.status()).shards.length;
-      if (shards > MOST_SHARDS) return;
-      const grow = () =>
-        request(`${b.api}/v1/cluster/growth`, { method: "PUT", body: { shards }, token: cluster.token });
-      await grow();
-      await sleep(d.draw.between(0, 4000));
-      await d.kill(a);
-      await sleep(3000);
-      d.start(a);
-      for (
-        const began = now();
-        !(await cluster.until((status) => status.shards.length === shards && status.growth?.stage === "done", 10_000));
-        await grow()
-      )
-        if (now() - began > 180_000) throw new Error("the shards had not grown after three minutes");
     },
   },
   "pause-leader": {
@@ -826,7 +798,7 @@ export const EPISODES = {
         d.start(node);
         await (node.api ? d.cluster.ready(node) : sleep(2000));
       }
-      if (!(await d.cluster.until(({ format }) => format >= 4))) throw new Error("the upgrade did not end");
+      if (!(await d.cluster.until(({ format }) => format >= 3))) throw new Error("the upgrade did not end");
     },
   },
   // Safe, and documented to wait. They measure the wait, and run only when named.

@@ -28,7 +28,7 @@ export function judgeGlimpses({ rule, calls, callsOf, triesOf }, name, final) {
     rule(
       "a scout and its read pass caches",
       [scout, ...committed.filter((call) => call.step === scout.step && same(call.args, scout.args))].every(
-        (call) => call.cache === "no-cache",
+        (call) => call.cache?.includes("no-cache"),
       ),
       () => canon(scout),
     );

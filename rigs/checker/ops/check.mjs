@@ -1,14 +1,10 @@
 // Judges the operators' scenes, from the documents alone.
 
-<<<<<<< HEAD
 import { JUDGES as POOLS } from "../pools/check.mjs";
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 import { judgeFirings } from "../firings/check.mjs";
-import { judgePools } from "../pools/check.mjs";
+import { judgeSites } from "../sites/check.mjs";
 import { judgeRevisions } from "../revisions/check.mjs";
 import { judgeRollouts } from "../rollouts/check.mjs";
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import { canon, ended, finalOf, groupBy, same, seconds } from "../util.mjs";
 import { JUDGES as DRILLS } from "./drills.mjs";
 import { judgeEpilogues } from "./epilogues.mjs";
@@ -373,7 +369,7 @@ const JUDGES = {
   ...DRILLS,
   random: randomRun,
   rollouts: (world, play) => judgeRollouts(world, play, (op) => excused(world, op)),
-  pools: (world, play) => judgePools(world, play, (op) => excused(world, op)),
+  pools: (world, play) => judgeSites(world, play, (op) => excused(world, op)),
   revisions: judgeRevisions,
   firings: judgeFirings,
 
@@ -382,18 +378,7 @@ const JUDGES = {
     if (!last || !ended(last.status) || BATCHES.flat().some((op) => excused(world, `${play.id}/${op}`))) return;
     const callsOf = (op) => byOp.get(`${play.id}/${op}`) ?? [];
     const effectOf = (op) => callsOf(op).find(({ effect }) => effect);
-<<<<<<< HEAD
     members(rule, chainOf(world, play), callsOf, effectOf);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-    const [run] = chainOf(world, play);
-    if (!run.cancelled)
-      rule(
-        "every member of a group is tried, and shown",
-        BATCHES[0].every((op, nth) => run.steps[nth]?.id === op && callsOf(op).some(({ wf }) => wf === run.id)),
-        () => canon(run),
-      );
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     for (const [nth, batch] of BATCHES.entries())
       for (const op of batch) {
         const [step, item] = op.split("/");

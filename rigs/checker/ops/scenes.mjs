@@ -4,15 +4,11 @@ import { createWriteStream, mkdirSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import { join } from "node:path";
 import { pipeline } from "node:stream/promises";
-<<<<<<< HEAD
 import { SCENES as POOLS } from "../pools/scenes.mjs";
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
 import { FIRINGS } from "../firings/scene.mjs";
-import { POOLS } from "../pools/scene.mjs";
+import { SITES } from "../sites/scene.mjs";
 import { REVISIONS } from "../revisions/scene.mjs";
 import { ROLLOUTS } from "../rollouts/scene.mjs";
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 import { now, random, sleep } from "../util.mjs";
 import { SCENES as DRILLS } from "./drills.mjs";
 import { Play } from "./play.mjs";
@@ -136,7 +132,7 @@ export const SCENES = {
   },
 
   rollouts: ROLLOUTS,
-  pools: POOLS,
+  pools: SITES,
   revisions: REVISIONS,
   firings: FIRINGS,
 

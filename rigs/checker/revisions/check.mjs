@@ -3,7 +3,7 @@ import { canon, ended, same } from "../util.mjs";
 import { VERSIONS } from "./scene.mjs";
 
 const [APPLY, VERSION, SIGNAL] = [
-  "an apply defines all or none",
+  "a tool and its callers change together",
   "a workflow runs its own version, with that version's requests",
   "a signal needs only its role, and follows a resume",
 ];

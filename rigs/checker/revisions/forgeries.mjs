@@ -12,7 +12,7 @@ const changed = (more) => (record) =>
   );
 
 export const FORGERIES = {
-  "an apply defines all or none": accepted("half wrong"),
+  "a tool and its callers change together": accepted("half wrong"),
   "a workflow runs its own version, with that version's requests": changed({ version: "2" }),
   "a signal needs only its role, and follows a resume": accepted("only signals"),
   "a resolved output has all that is read of it": accepted("unfit"),

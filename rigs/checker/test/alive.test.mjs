@@ -9,34 +9,22 @@ import { fileURLToPath } from "node:url";
 import { gunzipSync } from "node:zlib";
 import { check } from "../check.mjs";
 import { doctor } from "../doctor.mjs";
-<<<<<<< HEAD
-import { historyOf, shardOf } from "../history.mjs";
-import { sparedBefore, stallsBefore } from "../newer/check.mjs";
-||||||| 60528240 (Set the unreleased features and speed work aside)
-import { historyOf } from "../history.mjs";
-import { stallsBefore } from "../newer/check.mjs";
-=======
 import { FORGERIES as FIRINGS } from "../firings/forgeries.mjs";
 import { documents as firings } from "../firings/scene.mjs";
-import { historyOf } from "../history.mjs";
-import { stallsBefore } from "../newer/check.mjs";
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
-import * as newer from "../newer/workload.mjs";
-import * as drills from "../ops/drills.mjs";
-import { documentsOf } from "../ops/play.mjs";
-import { definitions } from "../ops/workload.mjs";
-<<<<<<< HEAD
-import * as pools from "../pools/workload.mjs";
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-import { FORGERIES as POOLS } from "../pools/forgeries.mjs";
-import { documents as pools } from "../pools/scene.mjs";
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
-import * as records from "../records.mjs";
 import { FORGERIES as REVISIONS } from "../revisions/forgeries.mjs";
 import { documents as revisions } from "../revisions/scene.mjs";
 import { FORGERIES as ROLLOUTS } from "../rollouts/forgeries.mjs";
 import { documents as rollouts } from "../rollouts/scene.mjs";
+import { FORGERIES as SITES } from "../sites/forgeries.mjs";
+import { documents as sites } from "../sites/scene.mjs";
+import { historyOf, shardOf } from "../history.mjs";
+import { sparedBefore, stallsBefore } from "../newer/check.mjs";
+import * as newer from "../newer/workload.mjs";
+import * as drills from "../ops/drills.mjs";
+import { documentsOf } from "../ops/play.mjs";
+import { definitions } from "../ops/workload.mjs";
+import * as pools from "../pools/workload.mjs";
+import * as records from "../records.mjs";
 import { RULES } from "../rules.mjs";
 import * as first from "../workload.mjs";
 
@@ -44,24 +32,11 @@ const PORT = 14_000;
 const pathOf = (name) => fileURLToPath(new URL(name, import.meta.url));
 const directory = mkdtempSync(join(tmpdir(), "forkline-checker-"));
 after(() => rmSync(directory, { recursive: true }));
-<<<<<<< HEAD
-const [load, loadPools] = ["record.json", "pools.json"].map((name) => {
+const [load, loadPools, loadScenes] = ["record.json", "pools.json", "scenes.json"].map((name) => {
   const saved = join(directory, name);
   writeFileSync(saved, gunzipSync(readFileSync(pathOf(`${name}.gz`))));
   return () => records.load(saved);
 });
-||||||| 60528240 (Set the unreleased features and speed work aside)
-const saved = join(directory, "record.json");
-writeFileSync(saved, gunzipSync(readFileSync(pathOf("record.json.gz"))));
-const load = () => records.load(saved);
-=======
-const loaderOf = (name) => {
-  const saved = join(directory, name);
-  writeFileSync(saved, gunzipSync(readFileSync(pathOf(`${name}.gz`))));
-  return () => records.load(saved);
-};
-const load = loaderOf("record.json");
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 const promises = readFileSync(pathOf("../PROMISES.md"), "utf8")
   .split("\n")
   .filter((line) => /^\| R\d/.test(line))
@@ -69,9 +44,8 @@ const promises = readFileSync(pathOf("../PROMISES.md"), "utf8")
 
 test("a sound record passes, on cases of most rules", () => {
   const rules = [...check(load()).rules.values()];
-  const ofScenes = [...check(loaderOf("scenes.json")()).rules.values()];
   assert.deepEqual(
-    [...rules, ...ofScenes].flatMap(({ broken }) => broken),
+    rules.flatMap(({ broken }) => broken),
     [],
   );
   assert.ok(rules.filter(({ cases }) => cases).length > RULES.size / 2);
@@ -87,14 +61,22 @@ test("a forgery is caught in each workload", () => {
   assert.ok(doctor([load], ["V2", "V15", "V19", "V39", "V41", "V57", "V82", "V90", "V109"]));
 });
 
-<<<<<<< HEAD
 test("each rule of groups, drills, pools and growth passes a sound record, and catches its forgery", () => {
   const ids = [...RULES.values()].map(({ id }) => id);
   assert.deepEqual(
     [...check(loadPools()).rules.values()].flatMap(({ broken }) => broken),
     [],
   );
-  assert.ok(doctor([loadPools], ids.slice(ids.indexOf("V140"))));
+  assert.ok(doctor([loadPools], ids.slice(ids.indexOf("V140"), ids.indexOf("V163") + 1)));
+});
+
+test("each rule of rollouts, sites, revisions and firings passes a sound record, and catches its forgery", () => {
+  assert.deepEqual(
+    [...check(loadScenes()).rules.values()].flatMap(({ broken }) => broken),
+    [],
+  );
+  const names = Object.keys({ ...ROLLOUTS, ...SITES, ...REVISIONS, ...FIRINGS });
+  assert.ok(doctor([loadScenes], names.map((name) => RULES.get(name).id)));
 });
 
 test("a notice may be delivered after a cancel has shown the end, but nothing else may change", () => {
@@ -111,24 +93,6 @@ test("a notice may be delivered after a cancel has shown the end, but nothing el
 test("a backoff is not charged to retry_for from where a stopped leader cut it short", () => {
   const stallWith = (span, arrived, terms) => {
     const history = historyOf({ spans: [span], lags: [], toolLags: [], episodes: [], canaries: [], terms });
-||||||| 60528240 (Set the unreleased features and speed work aside)
-test("a backoff is not charged to retry_for from where a stopped coordinator cut it short", () => {
-  const stallWith = (span, arrived) => {
-    const history = historyOf({ spans: [span], lags: [], toolLags: [], episodes: [], canaries: [] });
-=======
-test("each rule of the rollouts, pools, revisions and firings can fail", () => {
-  assert.ok(
-    doctor(
-      [loaderOf("scenes.json")],
-      Object.keys({ ...ROLLOUTS, ...POOLS, ...REVISIONS, ...FIRINGS }).map((name) => RULES.get(name).id),
-    ),
-  );
-});
-
-test("a backoff is not charged to retry_for from where a stopped coordinator cut it short", () => {
-  const stallWith = (span, arrived) => {
-    const history = historyOf({ spans: [span], lags: [], toolLags: [], episodes: [], canaries: [] });
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
     const attempts = [0, 200, 600, 1400, 3000, 6200, arrived].map((at) => ({ arrived: at, replied: at }));
     return stallsBefore("default/a", attempts, history).at(-1);
   };
@@ -173,9 +137,9 @@ test("each promise names the rules that name it", () => {
 
 test("each promise names pages that exist", () => {
   const pages = promises.flatMap(([, , where]) => where.split("; ")).map((name) => name.split(" ")[0]);
-  const folders = [".", "guides", "reference", "internals"];
-  const exists = (page) => folders.some((folder) => existsSync(pathOf(`../../../docs/${folder}/${page}.md`)));
-  const missing = pages.filter((page) => !["README", "changelog", "openapi"].includes(page) && !exists(page));
+  const missing = pages.filter(
+    (page) => !["README", "changelog", "openapi"].includes(page) && !existsSync(pathOf(`../../../docs/${page}.md`)),
+  );
   assert.deepEqual(missing, []);
 });
 
@@ -194,9 +158,8 @@ test("the product still takes each workload's definitions", () => {
       ...each("tool", newer.TOOLS, (name) => newer.toolDocument(name, PORT)),
       ...each("runbook", newer.RUNBOOKS, newer.runbookDocument),
     ],
-    operators
-      .map(([, path, body]) => ({ kind: path.split("/")[1].slice(0, -1), name: path.split("/")[2], ...body }))
-      .concat(rollouts(PORT), pools(PORT, "pools"), revisions(PORT, "revisions", 1)),
+    operators.map(([, path, body]) => ({ kind: path.split("/")[1].slice(0, -1), name: path.split("/")[2], ...body }))
+      .concat(rollouts(PORT), sites(PORT, "pools"), revisions(PORT, "revisions", 1)),
     firings(PORT),
   ];
   for (const documents of namespaces) {

@@ -1,13 +1,7 @@
 openapi: 3.1.0
 info:
   title: Forkline
-<<<<<<< HEAD
   version: 0.4.0
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  version: 0.2.0
-=======
-  version: 0.3.0
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   summary: Runs incident runbooks faster by guessing slow steps' outputs.
   description: |
     Every coordinator serves every route, for any workflow. Errors are RFC 9457 problem documents.

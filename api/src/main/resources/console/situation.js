@@ -21,17 +21,13 @@ import {
 
 /** @param {Visit} visit @param {Workflow} workflow @returns {Child} */
 export function situation(visit, workflow) {
-<<<<<<< HEAD
   return [
+    undoing(workflow),
     workflow.ended_at ? lastWrites(workflow) : openGroup(workflow),
     standing(visit, workflow),
     (workflow.carried_doubts ?? []).map((each) => doubt(visit, workflow, each)),
     (workflow.undelivered_notices ?? []).map(undelivered),
   ];
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  return [standing(visit, workflow), (workflow.undelivered_notices ?? []).map(undelivered)];
-=======
-  return [undoing(workflow), standing(visit, workflow), (workflow.undelivered_notices ?? []).map(undelivered)];
 }
 
 /** @param {Workflow} workflow */
@@ -44,7 +40,6 @@ function undoing({ undoing }) {
       undoing.error && h("blockquote", { tabIndex: 0 }, undoing.error),
     )
   );
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 }
 
 /** @param {UndeliveredNotice} notice */
@@ -326,31 +321,12 @@ function failure(visit, workflow) {
     "bad",
     failed ? `${all.length > 1 ? "Steps" : "Step"} ${names} failed` : "The workflow failed",
     h("blockquote", { tabIndex: 0 }, workflow.error),
-<<<<<<< HEAD
-    workflow.resume
-      ? p("It has been resumed as ", link(workflowLink(visit.namespace, workflow.resume), workflow.resume), ".")
-      : [
-          p(
-            failed?.args
-              ? `${workflow.resume === null ? "Once the cause is fixed, resume it." : "It can be resumed once."} The steps before the failure are not run again, and it keeps this version of the runbook.`
-              : "A resume keeps this version of the runbook and the committed outputs. It helps if time ran out or an approval was refused. If the runbook ended it, or an expression failed, it would fail again: start a new workflow.",
-          ),
-          actions(visit, "run", [resumeButton(visit, workflow)]),
-        ],
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    p(
-      failed?.args
-        ? "Once the cause is fixed, resume it. The steps before the failure are not run again, and it keeps this version of the runbook."
-        : "A resume keeps this version of the runbook and the committed outputs. It helps if time ran out or an approval was refused. If the runbook ended it, or an expression failed, it would fail again: start a new workflow.",
-    ),
-    actions(visit, "run", [resumeButton(visit, workflow)]),
-=======
     workflow.undone?.length
       ? p("It had writes to undo, so it cannot be resumed. Start a new workflow.")
       : [
           p(
             failed?.args
-              ? "Once the cause is fixed, resume it. The steps before the failure are not run again, and it keeps this version of the runbook."
+              ? `${workflow.successor === null ? "Once the cause is fixed, resume it." : "It can be resumed once."} The steps before the failure are not run again, and it keeps this version of the runbook.`
               : "A resume keeps this version of the runbook and the committed outputs. It helps if time ran out or an approval was refused. If the runbook ended it, or an expression failed, it would fail again: start a new workflow.",
           ),
           actions(visit, "run", [resumeButton(visit, workflow)]),
@@ -373,7 +349,6 @@ function resumed({ error }, successor) {
       " ",
       statusBadge(successor),
     ),
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   );
 }
 

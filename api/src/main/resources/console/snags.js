@@ -57,18 +57,11 @@ export function snagFinder({ namespace, signal }) {
 /** @param {Workflow} workflow @returns {Snag | undefined} */
 function snagOf({ next_step, retrying }) {
   if (next_step?.blocked_by === "no_worker") return { tone: "bad", title: "No worker" };
-<<<<<<< HEAD
   return (
     retrying && {
       tone: "warn",
-      title: retrying.attempts ? "Being tried again" : "Cannot go on",
+      title: retrying.checking_with ? "Looking for a write" : retrying.attempts ? "Being tried again" : "Cannot go on",
       reason: clip(retrying.reason, 80),
     }
   );
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  return retrying && { tone: "warn", title: "Being tried again", reason: clip(retrying.reason, 80) };
-=======
-  const title = retrying?.checking_with ? "Looking for a write" : "Being tried again";
-  return retrying && { tone: "warn", title, reason: clip(retrying.reason, 80) };
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 }

@@ -105,19 +105,11 @@ interface Workflow extends Summary {
   namespace: string;
   next_step?: NextStep;
   doubts?: Doubt[];
-<<<<<<< HEAD
   carried_doubts?: Doubt[];
   members?: Member[];
-  /** Added by the page: the id of its resume, or null if it is known to have none. */
-  resume?: string | null;
   /** That of the next step's tool. Added by the console. */
   pool?: string;
-  retrying?: { step: string; attempts: number; reason: string };
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  retrying?: { step: string; attempts: number; reason: string };
-=======
   retrying?: { step: string; attempts: number; reason: string; checking_with?: string };
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
   mode: string;
   started_by: string;
   input: Payload;
@@ -125,8 +117,8 @@ interface Workflow extends Summary {
   priority?: string;
   resumed_from?: string;
   resume_id?: string;
-  /** Its resume. Added by the console. */
-  successor?: Workflow;
+  /** Its resume, or null if it is known to have none. Added by the console. */
+  successor?: Workflow | null;
   trace_id?: string;
   resolved_later?: LateResolution[];
   undelivered_notices?: UndeliveredNotice[];

@@ -74,21 +74,11 @@ export function resolveButtons(visit, workflow, doubt) {
         h(
           "p",
           {},
-<<<<<<< HEAD
           workflow.ended_at || carried
             ? `It is not sent again. This workflow has ${carried ? "carried on" : "ended"}, so only others that share its key read this output.`
-            : `It is not sent again. Later steps read this as ${whose}${write.shared_key || shared_from ? ", in every workflow that shares its key." : "."}`,
-||||||| 60528240 (Set the unreleased features and speed work aside)
-          workflow.ended_at
-            ? "It is not sent again. This workflow has ended, so only others that share its key read this output."
-            : `It is not sent again. Later steps read this as ${whose}${write.shared_key || shared_from ? ", in every workflow that shares its key." : "."}`,
-=======
-          workflow.ended_at
-            ? "It is not sent again. This workflow has ended, so only others that share its key read this output."
             : workflow.undoing
               ? "It is not sent again, and nothing reads its output."
               : `It is not sent again. Later steps read this as ${whose}${write.shared_key || shared_from ? ", in every workflow that shares its key." : "."}`,
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
         ),
         output.body,
       ],
@@ -103,13 +93,8 @@ export function resolveButtons(visit, workflow, doubt) {
   function notApplied() {
     const force = h("input", { type: "checkbox" });
     const rest = h("input", { type: "checkbox" });
-<<<<<<< HEAD
-    const hasRest = restored && !carried && !shared_from && !workflow.ended_at && !workflow.cancelled;
-||||||| 60528240 (Set the unreleased features and speed work aside)
-    const hasRest = restored && !shared_from && !workflow.ended_at && !workflow.cancelled;
-=======
-    const hasRest = restored && !shared_from && !workflow.ended_at && (!workflow.cancelled || workflow.cancelled.undo);
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+    const hasRest =
+      restored && !carried && !shared_from && !workflow.ended_at && (!workflow.cancelled || workflow.cancelled.undo);
     const verb = halted ? "Record as not applied" : "Send again";
     ask({
       title: halted ? `Record the write of ${name} as not applied?` : `Send the write of ${name} again?`,
@@ -136,23 +121,10 @@ export function resolveButtons(visit, workflow, doubt) {
           force: force.checked,
           send_rest: rest.checked || undefined,
         });
-<<<<<<< HEAD
-        const stop = !halted && !shared_from && !workflow.ended_at && (whyStopped(after) || whyStopped(before));
+        const undoing = Boolean(workflow.undoing);
+        const stop =
+          !halted && !shared_from && !workflow.ended_at && (whyStopped(after, undoing) || whyStopped(before, undoing));
         if (stop) throw new Error(`It is recorded as not applied, but not sent again: ${stop}.`);
-||||||| 60528240 (Set the unreleased features and speed work aside)
-        if (!halted && !shared_from && !workflow.ended_at && (after.cancelled || after.status === "failed"))
-          throw new Error(
-            `It is recorded as not applied, but not sent again: ${after.cancelled ? `${after.cancelled.by} has cancelled the workflow` : after.error}.`,
-          );
-=======
-        const stopped = workflow.undoing
-          ? after.cancelled && !after.cancelled.undo
-          : after.cancelled || after.status === "failed";
-        if (!halted && !shared_from && !workflow.ended_at && stopped)
-          throw new Error(
-            `It is recorded as not applied, but not sent again: ${after.cancelled ? `${after.cancelled.by} has cancelled the workflow` : after.error}.`,
-          );
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
       },
     });
   }
@@ -160,9 +132,9 @@ export function resolveButtons(visit, workflow, doubt) {
   return [button("It took effect…", applied), button("It did not…", notApplied)];
 }
 
-<<<<<<< HEAD
-/** Why it sends nothing more, if that is so. @param {Workflow} workflow */
-function whyStopped({ cancelled, status, error, in_doubt }) {
+/** Why it sends nothing more, if that is so. @param {Workflow} workflow @param {boolean} undoing whether the write is an undo */
+function whyStopped({ cancelled, status, error, in_doubt }, undoing) {
+  if (undoing && (!cancelled || cancelled.undo)) return false;
   if (cancelled) return `${cancelled.by} has cancelled the workflow`;
   return status === "failed" ? error : in_doubt?.halted && "the workflow's deadline has passed";
 }
@@ -174,24 +146,7 @@ function whyUnsent({ ended_at, cancelled }, carried) {
       ? `This workflow has ${carried ? "carried on" : "ended"}. To make the write, start a new one.`
       : cancelled
         ? "The workflow then ends as cancelled."
-        : "The workflow's deadline has passed, so it then fails. A resume makes the write.";
-||||||| 60528240 (Set the unreleased features and speed work aside)
-/** @param {Workflow} workflow one whose write in doubt is halted */
-function whyUnsent({ ended_at, cancelled }) {
-  const own = ended_at
-    ? "This workflow has ended. To make the write, start a new one."
-    : cancelled
-      ? "The workflow then ends as cancelled."
-      : "The workflow's deadline has passed, so it then fails. A resume makes the write.";
-=======
-/** @param {Workflow} workflow one whose write in doubt is halted */
-function whyUnsent({ ended_at, cancelled }) {
-  const own = ended_at
-    ? "This workflow has ended. To make the write, start a new one."
-    : cancelled
-      ? "The workflow then ends as cancelled."
-      : "The workflow's deadline has passed, so it then fails. A resume makes the write, unless others were undone.";
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+        : "The workflow's deadline has passed, so it then fails. A resume makes the write, unless others were undone.";
   return `That is only recorded, and this workflow sends nothing. ${own} If it has a shared key, the next workflow that wants that sends its own write.`;
 }
 

@@ -16,8 +16,6 @@ import { cancelButton } from "./workflow-actions.js";
 
 /** About two minutes, in which the first attempt at its notice ends. */
 const LOOKS_AFTER_A_FAILURE = 60;
-const LONGEST_UNHASHED_ID = 160;
-const MOST_STEPS = 2000;
 
 /** @param {Visit} visit @param {string} id */
 export function workflowPage(visit, id) {
@@ -44,22 +42,13 @@ export function workflowPage(visit, id) {
   /** The committed steps, each with the number of late resolutions that its entry shows. @type {{step: Step, late: number}[]} */
   const drawn = [];
 
-<<<<<<< HEAD
   /** The pool of each tool that has had no worker. @type {Map<string | undefined, string | undefined>} */
   const pools = new Map();
 
-  /** @type {Workflow["resume"]} */
-  let resume;
-  const advise = () =>
-    update(advice, state && situation(visit, { ...state, resume, pool: pools.get(state.next_step?.tool) }));
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  const advise = () => update(advice, state && situation(visit, state));
-=======
-  /** @type {Workflow | undefined} */
+  /** @type {Workflow["successor"]} */
   let successor;
-
-  const advise = () => update(advice, state && situation(visit, { ...state, successor }));
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
+  const advise = () =>
+    update(advice, state && situation(visit, { ...state, successor, pool: pools.get(state.next_step?.tool) }));
 
   /** @param {Workflow} workflow */
   function show(workflow) {
@@ -112,7 +101,7 @@ export function workflowPage(visit, id) {
 
   /** The stream is over, but a doubt or a notice can outlast its workflow. @param {AbortSignal} signal */
   async function followTheRest(signal) {
-    if (state?.status === "failed") resume ??= await findResume(state, signal);
+    if (state?.status === "failed") successor ??= await findResume(state, signal);
     show(await get(`${url}?from=${drawn.length}`, signal).then((rest) => ({ ...rest, steps: state?.steps })));
     advise();
     quietLooks = isSettled(state) ? quietLooks + 1 : 0;
@@ -143,7 +132,6 @@ export function workflowPage(visit, id) {
     return times.discarded ? "ended" : undefined;
   });
 
-<<<<<<< HEAD
   keepCurrent(visit.signal, async (signal) => {
     if (state?.next_step?.blocked_by !== "no_worker") return state?.ended_at ? "ended" : undefined;
     const { tool } = state.next_step;
@@ -152,47 +140,22 @@ export function workflowPage(visit, id) {
     return undefined;
   });
 
-  return [
-    h("nav", "crumbs", link(sectionLink(visit.namespace, "workflows"), "← Workflows")),
-    top,
-    notice,
-    advice,
-    timeline,
-    body,
-  ];
-||||||| 60528240 (Set the unreleased features and speed work aside)
-  return [
-    h("nav", "crumbs", link(sectionLink(visit.namespace, "workflows"), "← Workflows")),
-    top,
-    notice,
-    advice,
-    timeline,
-    body,
-  ];
-=======
   keepCurrent(visit.signal, async (signal) => {
-    if (!state?.resume_id) return state?.ended_at ? "ended" : undefined;
-    const next = await findWorkflow(visit.namespace, state.resume_id, signal);
-    successor = next?.resumed_from === id ? next : undefined;
+    if (state?.status !== "failed") return state?.ended_at ? "ended" : undefined;
+    successor = await findResume(state, signal);
     advise();
-    return next?.ended_at ? "ended" : undefined;
+    return successor?.ended_at ? "ended" : undefined;
   });
 
   return [h("nav", "crumbs", link(lastList(visit.namespace), "← Workflows")), top, notice, advice, timeline, body];
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 }
 
-/**
- * A resume's id follows from that of the workflow that failed, unless that is so long that it is hashed.
- * @param {Workflow} failed @param {AbortSignal} signal @returns {Promise<Workflow["resume"]>}
- */
-async function findResume({ namespace, id, resumed_from }, signal) {
-  if (!resumed_from && id.length > LONGEST_UNHASHED_ID) return undefined;
-  const next = resumed_from ? id.replace(/\d+$/, (count) => String(Number(count) + 1)) : `${id}:r1`;
-  return get(`${path(namespace, "workflows", next)}?from=${MOST_STEPS}`, signal).then(
-    (found) => (found.resumed_from === id ? next : undefined),
-    (problem) => (problem.status === 404 ? null : undefined),
-  );
+/** @param {Workflow} failed @param {AbortSignal} signal @returns {Promise<Workflow["successor"]>} */
+async function findResume({ namespace, id, resume_id }, signal) {
+  if (!resume_id) return undefined;
+  const found = await findWorkflow(namespace, resume_id, signal);
+  if (!found) return null;
+  return found.resumed_from === id ? found : undefined;
 }
 
 /** @param {Workflow} [workflow] */

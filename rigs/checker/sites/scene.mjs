@@ -102,7 +102,7 @@ async function underFaults(p, site) {
   await Promise.all(visits);
 }
 
-export const POOLS = {
+export const SITES = {
   every: 1000,
   async play(p) {
     const [east, west] = ["east", "west"].map((name) => new Site(p.stage, `${p.id}-${name}`));
