@@ -225,7 +225,6 @@ The simulator's `Exchange.isRequestOf` compares `pool` as it does `url`, since [
 
 `MembershipTest.aLeaderElectedInMidChangeCannotSplitTheGroup` failed once in CI with c leading, before its story had begun. No vote for c passes once its rules are set, so c was elected while d started.
 It now gives the lead back to a before it drops any entry. Its checks are the same.
-<<<<<<< HEAD
 
 ## The copies of older receipts
 
@@ -234,12 +233,6 @@ It now gives the lead back to a before it drops any entry. Its checks are the sa
 ## A long poll among a group's doubts
 
 `GroupDoubtsTest.aLongPollOutlastsAChangeOfDoubtsThatLeavesTheStatus` [could wait for itself](bugs/test-calls-its-own-event-loop.md). It now resolves at the coordinator, and not over HTTP. The poll and its check are the same.
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-
-## A cancel's body
-
-`InterveningStories` held that a cancel takes any body. It now has one field, `undo`, and a misspelt one must not pass for a plain cancel. The story expects 400 for another field.
 
 ## A deadline's error
 
@@ -309,4 +302,3 @@ So the next real attempt passed for one that had been called not applied, and it
 | `ItineraryTest` | A stranded worker dials all 24 within 8 s. | It has 14 then, and all within 33 s. |
 | `WorkerSubsetTest` | All 32 workers are down to three links. | Exactly so for 30. The first two had dialled every coordinator, and [keep their links longer](link-storms.md); `ItineraryTest` shows such links end. |
 | `DiagnosisTest` | A wait of 70 ms for a core is starvation with no delay of real work. | It needs that delay, or a longer wait. Both are asserted. |
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)

@@ -52,11 +52,5 @@ A part that a later reply may skip, as in `steps.l.ok && steps.w.n > 1`, is stil
 ## What it cannot see
 
 - A failure that some later reply would avoid. `"2"` passes `steps.open.count > steps.later.limit`, since the limit may be text. `ResolvedOutputTest` shows that the step then fails aloud, and sends nothing.
-<<<<<<< HEAD
-||||||| 60528240 (Set the unreleased features and speed work aside)
-- A misfit inside a text, list or object that is built with a later value, and then taken apart.
-=======
-- That no later reply can complete a text's grammar. Only a character that a conversion never takes is [seen](bugs/resolve-nested-misfit.md), and only in a text built with `+`.
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)
 - A failure that needs the values, or the tools, of a sharer that has yet to come.
 - A runbook that is applied after the resolve, and shares the key within its window.

@@ -1,4 +1,3 @@
-<<<<<<< HEAD
 # The arguments of a `together`'s members were sorted
 
 Found by reading, and by a tester of the clients as CL4. A tool may read meaning into the order of keys, and every other step keeps it.
@@ -7,13 +6,3 @@ Found by reading, and by a tester of the clients as CL4. A tool may read meaning
 - **Fix.** It has the members' path too.
 - **Test.** `KeyOrderTest.inTheArgumentsOfAGroupsMember`, which failed before.
 - **Cost.** A stored runbook stays sorted until it is applied again, which then makes a new version.
-||||||| 60528240 (Set the unreleased features and speed work aside)
-=======
-# The arguments of a `together`'s members were sorted
-
-A tool may read meaning into the order of keys, and every other step keeps it.
-
-- **Cause.** `KeyOrder` knew only the path of a lone step's `args`. It was found by reading, when undos needed a path too.
-- **Fix.** It has the members' path, and their undos'.
-- **Test.** `UndoTest.theArgumentsOfMembersAndUndosKeepTheirOrder`.
->>>>>>> parent of 60528240 (Set the unreleased features and speed work aside)

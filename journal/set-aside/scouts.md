@@ -1,45 +1,0 @@
-# Scouts
-
-## The problem
-
-Reads behind a write or a wait cannot start early. Where their values are new, nothing can guess them either, so they ran one after another: `aftermath` gained 1.00, and `remedy` 1.03.
-
-## The design
-
-A scout is an ordinary `ReadCall` under a version whose round is -1. No turn asks for that name, so the commit rule needs no new case, and the guard, pauses, seals and adoption all work as they did.
-The other option was a second kind of call, with its own attempts. It would have repeated all of those, and was not built.
-
-The planner already grew forks for steps behind a barrier, and only did not start them. A scout is such a fork, sent anyway. Its reply raises the odds of one value, as the latest reply does, and the next tree grows on from there.
-So what the predictor knows is not scouted, and a chain's last read is not either.
-
-| Question | Answer |
-| --- | --- |
-| What is one worth? | Its fork's odds, times the odds that it adds, times the least of: its own time, the chain behind it, and the time until the barrier ends. |
-| When does it leave? | Two lengths of its chain before the barrier should end. A workflow that sleeps gets its planner back for the last 30 s. |
-| How far is it believed? | `GlimpseRecord` counts how often such replies held beyond the predictor's odds, for each facet. It begins at 0.8. |
-| What may it pass? | Only the kinds of step that `Ordering.letsScoutsPass` names. Any other must have had its turn, even if it is sure to be skipped. |
-
-| It meets | Then |
-| --- | --- |
-| A cancel, a deadline, an undoing | No plan is made, so none leaves. |
-| A hold, a doubt, a shared key | It may have left. Its reply stays a guess, however old. |
-| A dry run | None is sent. |
-| A new leader, a resume, a restore, growth | No log says what was scouted, so each read behind a barrier carries `no-cache`. |
-| A submission that is lost | None leaves until the submission is committed. |
-| An upgrade | None until it has ended. |
-| A tool that rejects a copy of a running query | A read that is rejected while its scout is open is tried again. |
-| A cache | [No GET is scouted](bugs/scout-through-nginx.md), nor a shared tool, nor a step until a reply has shown no cache. |
-
-## Figures
-
-`forkline lab NAME --coordinators 3`, seed 1, one run each: times shorter than `parallel` at p50 / p99, with the calls.
-
-| | `aftermath` | `remedy` | `remedy-advised` | `remedy-prepared` |
-| --- | --- | --- | --- | --- |
-| Before | 1.00 / 1.00, 1.01 | 1.03 / 1.03, 1.03 | 1.34 / 1.06, 1.04 | 2.39 / 1.21, 1.05 |
-| Scouts, at the price of a guess | 1.00 / 1.00, 1.01 | 1.10 / 1.03, 1.12 | 1.34 / 1.07, 1.09 | 2.48 / 1.27, 1.18 |
-| Without the surcharge for a poor predictor | 1.39 / 1.22, 1.70 | 1.10 / 1.04, 1.12 | 1.34 / 1.07, 1.09 | |
-
-The second row surprised us. No guess in `aftermath` was right, so the price had risen beyond any scout, and nothing could bring it down.
-
-A first version also scouted on the predictor's poor guess while the scout before it was still open. A fork now waits for that reply.
