@@ -1,8 +1,8 @@
 # The journal
 
 Each file records one design decision: the problem, the options tried with their numbers, and what failed. A file tells
-of the code as it then was, so [the manual](../docs/README.md) wins where they differ, and [names](names.md) gives
-today's names for old classes. [bugs/](bugs) has a short file for each bug.
+of the code as it then was, so [the manual](../README.md#documentation) wins where they differ, and [names](names.md) gives
+today's names for old classes. [bugs/](bugs) has a short file for each bug, and [set-aside/](set-aside/README.md) lists work that is not in the product.
 
 To see why Forkline has its shape, read [facts-in-the-log](facts-in-the-log.md), [cancelling](cancelling.md),
 [write-fencing](write-fencing.md), [one-price](one-price.md) and [safe-recovery](safe-recovery.md) first.
@@ -18,9 +18,9 @@ To see why Forkline has its shape, read [facts-in-the-log](facts-in-the-log.md),
 | Replication | [facts-in-the-log](facts-in-the-log.md), [items-in-the-log](items-in-the-log.md), [replication-transport](replication-transport.md), [safe-recovery](safe-recovery.md), [farewells](farewells.md), [marks](marks.md), [catching-up](catching-up.md), [replacing-a-replica](replacing-a-replica.md), [failover](failover.md), [quick-return](quick-return.md), [clocks](clocks.md), [metadata](metadata.md), [restore](restore.md) |
 | Storage and formats | [storage](storage.md), [history-files](history-files.md), [large-values](large-values.md), [positional-codec](positional-codec.md), [cluster-format](cluster-format.md), [third-format](third-format.md), [fourth-format](fourth-format.md) |
 | Overload and tenants | [admission](admission.md), [one-controller](one-controller.md), [timeshare](timeshare.md), [rooms](rooms.md), [bulk-pace](bulk-pace.md), [health](health.md), [leaders-by-load](leaders-by-load.md), [idle-tenants](idle-tenants.md), [leeway](leeway.md), [link-storms](link-storms.md), [passing-shards-on](passing-shards-on.md) |
-| The cost of a step | [overhead](overhead.md), [cost-so-far](cost-so-far.md), [batching](batching.md), [rounds](rounds.md), [ticks](ticks.md), [applying](applying.md), [compiled-planner](compiled-planner.md), [lean-worker](lean-worker.md), [garbage](garbage.md), [one-shard](one-shard.md), [light-load](light-load.md), [side-effects-of-speed](side-effects-of-speed.md) |
+| The cost of a step | [overhead](overhead.md), [cost-so-far](cost-so-far.md), [batching](batching.md), [rounds](rounds.md), [ticks](ticks.md), [applying](set-aside/applying.md), [compiled-planner](compiled-planner.md), [lean-worker](lean-worker.md), [garbage](garbage.md), [one-shard](one-shard.md), [light-load](light-load.md), [side-effects-of-speed](side-effects-of-speed.md) |
 | Scale | [scale](scale.md), [cold-peak](cold-peak.md), [growth](growth.md), [separate-machines](separate-machines.md) |
-| Interfaces | [api](api.md), [stalled-answers](stalled-answers.md), [console](console.md), [command-start](command-start.md), [manual](manual.md) |
+| Interfaces | [api](api.md), [stalled-answers](stalled-answers.md), [console](console.md), [command-start](command-start.md), [manual](set-aside/manual.md) |
 | Measuring | [baseline](baseline.md), [benchmark-rig](benchmark-rig.md), [realistic-workloads](realistic-workloads.md), [shareable-workloads](shareable-workloads.md), [earlier-figures](earlier-figures.md) |
 | Testing | [simulator](simulator.md), [fault-runs](fault-runs.md), [promises-checker](promises-checker.md), [bugs-found](bugs-found.md), [testing-the-third-release](testing-the-third-release.md), [changed-tests](changed-tests.md), [ci](ci.md) |
 | The code | [names](names.md), [shard-layers](shard-layers.md), [libraries](libraries.md), [tuning](tuning.md) |

@@ -37,7 +37,7 @@ A histogram bore the guess out: of 176 MB live, 111 were byte arrays. Each row b
 | No concurrent refinement, `-Xmn1g` | | 45 | 70 to 196 | |
 | The same without compact headers | | 62 | 68 to 225 | Compact headers stay. |
 | The parallel collector, `-Xmn1g` | | 43, and the other threads were no quicker | 53 to 236 | No |
-| Applied entries leave Ratis's cache (`EntryCache`), with [fewer copies](applying.md). Old flags. | 113 | 55 | 25 to 47 | Taken |
+| Applied entries leave Ratis's cache (`EntryCache`), with [fewer copies](set-aside/applying.md). Old flags. | 113 | 55 | 25 to 47 | Taken |
 | That with Shenandoah | | 59, and the leaders took 27 more | Under 1 | No. It is the choice for whoever needs short pauses more than CPU. |
 | That with no concurrent refinement, and `GCTimeRatio=49` | | 33 | 25 to 49 | Taken, but with 19: at 49 a process grew from 1.2 GB to 3.3. |
 | Spent calls and long polls let go of their values | | No change. A collection promotes 42 MB in place of 75. | 28 to 61 | Taken, since marking cycles are that much rarer. |

@@ -1,6 +1,6 @@
 # The controllers' rules and constants
 
-The manual once had these, but no user can act on them. They were [moved here](manual.md) as they stood at `7ab759a3`, or from "Limits through failures" on at `330c81e9`. The code has the present values.
+The manual once had these, but no user can act on them. They were [moved here](set-aside/manual.md) as they stood at `7ab759a3`, or from "Limits through failures" on at `330c81e9`. The code has the present values.
 
 ## [Servers' windows](server-windows.md)
 

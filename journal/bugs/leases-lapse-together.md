@@ -1,6 +1,6 @@
 # Starved coordinators passed their shards on
 
-A known issue of the [work that is set aside](../set-aside/passing-shards-on.md).
+A known issue of the [work that is set aside](../passing-shards-on.md).
 
 - **How it showed.** While a cluster started on one core, its nodes called themselves sick for want of a lease ten times in a minute. Nineteen hand-overs failed.
 - **Cause.** Leases lapse together, and one reading was enough against a peer's older word that it had one.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With [history files](history-files.md), the three appliers still took 110 µs of a step of `incident` at 400 a second, and made 18 KB of garbage. The aim was 25.
+With [history files](../history-files.md), the three appliers still took 110 µs of a step of `incident` at 400 a second, and made 18 KB of garbage. The aim was 25.
 The floor is about 10: three copies of 2 KB into the page cache, and 1.2 rows of RocksDB. An entry holds only 14 steps, and each woke three threads with cold caches.
 
 ## What changed

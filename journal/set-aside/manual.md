@@ -9,7 +9,7 @@ Each change had added its rules to a page, and the pages had been kept short by 
 | Question | Chosen | Why |
 | --- | --- | --- |
 | How to divide the pages | Guides by task, reference by thing, and internals | The four longest pages each served several readers. |
-| Constants of the controllers | [tuning.md](tuning.md) | No user can act on them. Those that explain a refusal, a delay or a status stay in the manual. |
+| Constants of the controllers | [tuning.md](../tuning.md) | No user can act on them. Those that explain a refusal, a delay or a status stay in the manual. |
 | Fields that the OpenAPI file or `--help` also has | They stay | Leaving them out would save only about 1,300 words, by our estimate, and a reader would need a cluster to look one up. |
 | Keys from 0.1 | The changelog | They matter only for an upgrade. |
 | Links to the journal and the source | Names in backticks | The release archive has neither. `ManualTest` holds every link to that. |
@@ -30,9 +30,9 @@ The first rewrite kept every sentence's fact on some page, so it could not get s
 | A field's rare cases | Its description in the schema, which an editor shows |
 | A route's rare cases, and the admin's routes | The OpenAPI file, which the release archive now has too |
 | Options, and the list of metrics | They were already in `--help` and in the metrics' help lines |
-| How a mechanism works, and bounds inside a node | [tuning.md](tuning.md) |
+| How a mechanism works, and bounds inside a node | [tuning.md](../tuning.md) |
 | The format of workloads, and the tests of tenants | `rigs/bench/README.md`, beside the rig |
-| Figures of earlier builds | [earlier-figures.md](earlier-figures.md) |
+| Figures of earlier builds | [earlier-figures.md](../earlier-figures.md) |
 
 So much of the cut is a move, and the repository as a whole is not that much shorter. The promises, and the reference for runbooks, tools and expressions, were left nearly whole, since there the rare case is the point. The changelog keeps every upgrade step, and drops its lists of fixes, which `bugs/` has.
 

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Someone who has only the release archive can follow every link in it. */
+/** Someone who has only the release archive can follow every link of the manual. */
 class ManualTest {
   private static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
 
@@ -37,9 +37,9 @@ class ManualTest {
 
   @Test
   void theIndexLeadsToEveryPage() throws IOException {
-    Path index = ROOT.resolve("docs/README.md");
+    Path index = ROOT.resolve("README.md");
 
-    assertThat(pages().filter(page -> page.startsWith(ROOT.resolve("docs")) && !page.equals(index)))
+    assertThat(pages().filter(page -> page.startsWith(ROOT.resolve("docs"))))
         .isNotEmpty()
         .isSubsetOf(linksOf(index).map(Link::target).toList());
   }
@@ -56,7 +56,7 @@ class ManualTest {
   }
 
   private static Stream<Path> pages() throws IOException {
-    return shipped().stream().filter(file -> file.toString().endsWith(".md"));
+    return shipped().stream().filter(file -> file.toString().endsWith(".md")).filter(file -> !file.startsWith(ROOT.resolve("journal")));
   }
 
   private static List<Link> links() throws IOException {

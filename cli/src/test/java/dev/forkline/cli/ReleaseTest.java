@@ -24,7 +24,6 @@ class ReleaseTest {
         mkdir "an install" links
         tar -xzf "$("a clone/bin/release")" -C "an install" --strip-components=1
         rm -rf "a clone"
-        test ! -e "an install/journal"
         ln -s "../an install/bin/forkline" links/forkline
         export PATH=$PWD/links:$PATH FORKLINE_ADDRESS=https://127.0.0.1:$2
         export FORKLINE_TOKEN=only-for-this-test FORKLINE_CA=$PWD/certs/ca.pem

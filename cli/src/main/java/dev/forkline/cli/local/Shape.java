@@ -31,7 +31,7 @@ final class Shape {
       description = "The first API port. Each coordinator takes three ports. Default: 7400.")
   @Nullable Integer port;
 
-  @Option(names = "--shards", paramLabel = "N", description = "For a new cluster. Default: 6.")
+  @Option(names = "--shards", paramLabel = "N", description = "For a new cluster. Default: 24.")
   int shards = Founding.DEFAULT_SHARDS;
 
   @Option(
