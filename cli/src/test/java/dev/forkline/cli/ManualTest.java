@@ -56,7 +56,9 @@ class ManualTest {
   }
 
   private static Stream<Path> pages() throws IOException {
-    return shipped().stream().filter(file -> file.toString().endsWith(".md")).filter(file -> !file.startsWith(ROOT.resolve("journal")));
+    return shipped().stream()
+        .filter(file -> file.toString().endsWith(".md"))
+        .filter(file -> !file.startsWith(ROOT.resolve("journal")));
   }
 
   private static List<Link> links() throws IOException {

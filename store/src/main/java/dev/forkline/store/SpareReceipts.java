@@ -1,7 +1,7 @@
 package dev.forkline.store;
 
-import dev.forkline.core.codec.Slice;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.Descent;
 import dev.forkline.core.state.Remit;
 import dev.forkline.core.state.SharedKey;

@@ -1,12 +1,13 @@
 package dev.forkline.api.alerts;
 
-import dev.forkline.api.http.RequestFields;
 import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.alerts.AlertResults.Outcome;
 import dev.forkline.api.alerts.AlertResults.Result;
 import dev.forkline.api.alerts.AlertResults.Taken;
 import dev.forkline.api.http.ProblemException;
+import dev.forkline.api.http.RequestFields;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.AlertRoute;

@@ -1,9 +1,6 @@
 package dev.forkline.api.alerts;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.forkline.api.http.CatalogAccess;
-import dev.forkline.api.http.RequestFields;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.AlertRoute;

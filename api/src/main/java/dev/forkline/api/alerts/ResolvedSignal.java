@@ -1,10 +1,9 @@
 package dev.forkline.api.alerts;
 
-import dev.forkline.coordinator.Coordinator;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.workflows.SignalRoutes;
+import dev.forkline.coordinator.Coordinator;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.WorkflowKey;
@@ -16,7 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hands a resolved alert to the workflow of its firing, as the signal that its route names. */
-record ResolvedSignal(Coordinator coordinator, String namespace, Alert alert, String runbook, String step) {
+record ResolvedSignal(
+    Coordinator coordinator, String namespace, Alert alert, String runbook, String step) {
   /** Returns the workflow that took it, if any did. It blocks. */
   @Nullable String send(@Nullable Firing latest, JsonNode delivered) {
     Json body;

@@ -7,9 +7,8 @@ import dev.forkline.api.http.PieceSource;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.api.observe.Tracing;
-import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.catalog.Role;
-import dev.forkline.core.codec.Formats;
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.core.protocol.Particulars;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -21,16 +20,13 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The routes of one workflow. They are the hot path, so only a timeline takes a thread. */
 public final class WorkflowRoutes {
   /** That field in JSON, YAML or a form. */
-
   private static final Json NO_INPUT = Json.parse("{}");
 
   private final Tracing tracing;

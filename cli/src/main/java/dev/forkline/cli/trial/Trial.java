@@ -86,7 +86,8 @@ final class Trial implements LoneLeader.Outside {
   private boolean signal(String step) {
     Cue.Answer answer = cast.decision(step);
     return answer instanceof Cue.Output(var body)
-        ? leader.ask(new Request.Signal(key, step, body, body.digest(), null)) instanceof Reply.Signalled
+        ? leader.ask(new Request.Signal(key, step, body, body.digest(), null))
+            instanceof Reply.Signalled
         : (answer != null && leader.skipAhead(Long.MAX_VALUE));
   }
 

@@ -3,8 +3,8 @@ package dev.forkline.coordinator.catalog;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.port.Catalog;
-import dev.forkline.core.state.PoolId;
 import dev.forkline.core.port.RunbookVersion;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Json;

@@ -9,7 +9,6 @@ import dev.forkline.coordinator.process.Halt;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
-import dev.forkline.core.codec.Slice;
 import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Reply;

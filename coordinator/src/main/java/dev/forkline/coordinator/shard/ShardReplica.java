@@ -1,12 +1,10 @@
 package dev.forkline.coordinator.shard;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.codec.Slice;
 import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Descent;
@@ -17,8 +15,8 @@ import dev.forkline.store.CorruptStoreException;
 import dev.forkline.store.ShardStore;
 import dev.forkline.store.StoreFailedException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

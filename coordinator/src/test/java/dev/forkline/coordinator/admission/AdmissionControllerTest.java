@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.forkline.coordinator.admission.ModelNode.Flow;
 import dev.forkline.core.port.Admission.Luxury;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;

@@ -6,6 +6,7 @@ import dev.forkline.coordinator.peers.Trio;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
@@ -70,7 +71,7 @@ class WorkerRelayTest {
             .toList();
     assertThat(b.isCutOff()).isFalse();
     b.useKeys();
-    b.advertise(1, List.of(), Topology.found("test", 1, 3, seven));
+    b.advertise(1, List.of(), Topology.found("test", 1, 3, seven), Formats.NEWEST);
     b.subset().check();
     assertThat(b.isCutOff()).isTrue();
   }

@@ -20,7 +20,6 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.NewerSyntax;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -118,8 +117,7 @@ class MixedReleasesTest {
     String tool = json("{effect: 'read', url: 'http://tool', " + field + "}").toString();
     return api.once(
         "/v1/namespaces/default/tools/t",
-        request ->
-            request.header("Content-Type", "application/json").PUT(ofString(tool)));
+        request -> request.header("Content-Type", "application/json").PUT(ofString(tool)));
   }
 
   private static void assertLabelsAndVersionsWait(Api api) {
@@ -163,9 +161,12 @@ class MixedReleasesTest {
         .forEach(
             (path, body) -> api.once(Api.DEFAULT + path, it -> it.PUT(ofString(body))).is(503));
     Map.of(
-            Api.DEFAULT + "/workflows/one/cancel", "{\"undo\": true}",
-            Api.DEFAULT + "/workflows/one/signals/a", "{}",
-            "/v1/tokens", "{\"name\": \"ci\", \"role\": \"signal\", \"namespace\": \"default\"}")
+            Api.DEFAULT + "/workflows/one/cancel",
+            "{\"undo\": true}",
+            Api.DEFAULT + "/workflows/one/signals/a",
+            "{}",
+            "/v1/tokens",
+            "{\"name\": \"ci\", \"role\": \"signal\", \"namespace\": \"default\"}")
         .forEach((path, body) -> api.once(path, it -> it.POST(ofString(body))).is(503));
     api.once(Api.DEFAULT + "/workflows/one/cancel", it -> it.POST(ofString("why: because")))
         .is(200);

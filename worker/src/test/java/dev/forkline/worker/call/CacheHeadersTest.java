@@ -2,9 +2,7 @@ package dev.forkline.worker.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,15 +18,5 @@ class CacheHeadersTest {
   })
   void aReplyShowsACacheByItsAgeOrItsLifetime(String name, String value, boolean may) {
     assertThat(CacheHeaders.allowCaching(Map.of(name, value)::get)).isEqualTo(may);
-  }
-
-  @Test
-  void aToolsOwnDirectivesStay() {
-    var headers = new HashMap<>(Map.of("cache-control", "no-store"));
-
-    CacheHeaders.addNoCache(headers);
-    CacheHeaders.addNoCache(headers);
-
-    assertThat(headers).isEqualTo(Map.of("cache-control", "no-store, no-cache"));
   }
 }

@@ -47,7 +47,6 @@ final class Node {
     return description.has("api");
   }
 
-
   /** Whether this pool's worker runs, and has got so far since its start as to ask for a link. */
   boolean isDialling() {
     if (!isRunning()) {
