@@ -45,6 +45,10 @@ final class Rendering {
     return tree("args", args, bindings, Limits.MAX_ARGS_BYTES);
   }
 
+  static JsonNode outputTree(Template output, Bindings bindings) {
+    return tree("output", output, bindings, Limits.MAX_OUTPUT_BYTES);
+  }
+
   static Json args(JsonNode value, Dialect dialect) {
     if (!value.isObject()) {
       throw wrongKind("args", "an object", value);
@@ -55,7 +59,7 @@ final class Rendering {
   }
 
   static Json output(Template output, Bindings bindings) {
-    JsonNode value = tree("output", output, bindings, Limits.MAX_OUTPUT_BYTES);
+    JsonNode value = outputTree(output, bindings);
     Json json = withinLimits("output", () -> Json.of(value, Limits.MAX_OUTPUT_BYTES));
     Expression.refuseMasks("output", value);
     return json;

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.collect.Maps;
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.ExpressionException;
@@ -14,7 +16,9 @@ import dev.forkline.runbook.expression.WorkRation;
 import dev.forkline.runbook.json.Usage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +37,12 @@ public final class Settle {
       List.of(Variable.FOUND, Variable.ARGS, Variable.IDEMPOTENCY_KEY);
 
   /** What every attempt of the write has carried. */
-  public record Sought(Json args, String idempotencyKey) {}
+  public record Sought(Json args, String idempotencyKey, Dialect dialect) {
+    /** With its key as the {@code Idempotency-Key} header spells it. */
+    public Sought quoted() {
+      return new Sought(args, '"' + idempotencyKey + '"', dialect);
+    }
+  }
 
   private final JsonNode source;
   private final String tool;
@@ -111,15 +120,64 @@ public final class Settle {
     return forMillis;
   }
 
+  /**
+   * Whether to ask for the {@linkplain Sought#quoted quoted} key too, since the write's tool may
+   * have stored its header as that came. The key must reach the read's tool as a value of its own:
+   * inside a query's text, its quotes could make that match other writes.
+   */
+  public boolean asksQuotedToo(Tool write, Tool read) {
+    Predicate<AccessPath> isKey = it -> it.variable() == Variable.IDEMPOTENCY_KEY;
+    if (write.command() != null
+        || write.endpoint().request().accesses().anyMatch(isKey)
+        || read.endpoint().job() != null
+        || !(args instanceof Template.Members(var members))) {
+      return false;
+    }
+    Set<String> carriers = Maps.filterValues(members, it -> it.accesses().anyMatch(isKey)).keySet();
+    Predicate<AccessPath> isCarrier =
+        it ->
+            it.variable() == Variable.ARGS
+                && (it.member() == null || carriers.contains(it.member()));
+    return !carriers.isEmpty()
+        && keepsWhole(args, isKey)
+        && read.endpoint().request() instanceof Template.Members(var request)
+        // A value in a path is escaped.
+        && Maps.filterKeys(request, field -> !field.equals("path")).values().stream()
+            .allMatch(part -> keepsWhole(part, isCarrier));
+  }
+
+  private static boolean keepsWhole(Template template, Predicate<AccessPath> value) {
+    return switch (template) {
+      case Template.Members(var members) ->
+          members.values().stream().allMatch(it -> keepsWhole(it, value));
+      case Template.Items(var items) -> items.stream().allMatch(it -> keepsWhole(it, value));
+      default -> template.path() != null || template.accesses().noneMatch(value);
+    };
+  }
+
   /** The read's arguments. */
   public Evaluated question(Sought write) {
     return Rendering.attempt(
         () ->
-            Rendering.args(args.render(bindings(write, NullNode.getInstance())), Dialect.REVISED));
+            Rendering.args(
+                Rendering.argsTree(args, bindings(write, NullNode.getInstance())),
+                write.dialect()));
   }
 
-  /** The write's output if the read has found it, or else why that is no find. */
+  /**
+   * The write's output if the read has found it, or else why that is no find. A reply that holds
+   * the key in quotes is judged with that form too.
+   */
   public Evaluated verdict(Sought write, Json reply) {
+    Evaluated bare = verdictAsSpelt(write, reply);
+    if (bare.value() != null
+        || !reply.toString().contains("\\\"" + write.idempotencyKey() + "\\\"")) {
+      return bare;
+    }
+    return verdictAsSpelt(write.quoted(), reply);
+  }
+
+  private Evaluated verdictAsSpelt(Sought write, Json reply) {
     return Rendering.attempt(
         () -> {
           WorkRation.spendHere(reply.size());
@@ -128,7 +186,7 @@ public final class Settle {
           if (!Rendering.truth(applied.expressions().getFirst(), bindings)) {
             throw new ExpressionException("it is not there");
           }
-          return Rendering.reply(output == null ? found : output.render(bindings));
+          return Rendering.reply(output == null ? found : Rendering.outputTree(output, bindings));
         });
   }
 
@@ -136,7 +194,7 @@ public final class Settle {
     WorkRation.spendHere(write.args().size());
     JsonNode sent = write.args().tree();
     return Bindings.of(
-        Dialect.REVISED,
+        write.dialect(),
         variable ->
             switch (variable) {
               case ARGS -> sent;

@@ -1,6 +1,7 @@
 package dev.forkline.core.shard.settling;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.base.Ascii;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * Asks a read tool for one write, again and again, until it is found or the time is over. It runs
  * as the only step of a serial runbook, so its calls keep to every limit and are never guessed or
  * shared. Its time is not logged: a new leader gives it the whole again.
+ *
+ * <p>Each round asks for the bare key and then, if {@link Settle#asksQuotedToo}, for the quoted
+ * one.
  */
 final class WriteSearch extends EarlyReader {
   /** From one call's start to the next. Its way to the tool must fit in the second too. */
@@ -46,12 +50,20 @@ final class WriteSearch extends EarlyReader {
   private static final int MAX_SETBACK_CHARS = 500;
   private static final Json NO_INPUT = Json.parse("{}");
 
+  private record Questions(Evaluated bare, @Nullable Json quoted) {}
+
   private final Runs runs;
   private final SharerTrials trials;
   private final WriteDriver write;
   private final WriteId id;
   private final Settle settle;
   private @Nullable Json question;
+
+  /** The same for the quoted key, if that is asked too. */
+  private @Nullable Json quotedQuestion;
+
+  private boolean isQuotedNext;
+  private long roundAt;
   private @Nullable Json reply;
   private long sentAt;
   private long nextAt;
@@ -124,21 +136,16 @@ final class WriteSearch extends EarlyReader {
 
   @Override
   protected void advance() {
-    if (question == null) {
-      Evaluated asked = evaluate(settle, sought -> () -> settle.question(sought));
-      if (asked == null) {
-        return;
-      }
-      question = asked.value();
-      if (question == null) {
-        setback = requireNonNull(asked.error());
-      }
+    if (question == null && !workOutQuestions()) {
+      return;
     }
     if (isClusterToBlame()) {
       endsAt = context.now() + EVERY_MILLIS + settle.forMillis();
     }
     if (question != null && reply == null && context.now() >= nextAt) {
-      ask(prefix.version(prefix.next(), question, 0));
+      ask(
+          prefix.version(
+              prefix.next(), isQuotedNext ? requireNonNull(quotedQuestion) : question, 0));
     }
     if (reply != null) {
       judgeSoon();
@@ -147,6 +154,27 @@ final class WriteSearch extends EarlyReader {
     } else {
       giveUp();
     }
+  }
+
+  /** Returns false while another thread does that. */
+  private boolean workOutQuestions() {
+    boolean both = settle.asksQuotedToo(Tool.of(write.order().tool()), prefix.tool(prefix.next()));
+    Questions asked =
+        evaluate(
+            settle,
+            Questions.class,
+            sought ->
+                () ->
+                    new Questions(
+                        settle.question(sought),
+                        both ? settle.question(sought.quoted()).value() : null));
+    if (asked == null) {
+      return false;
+    }
+    question = asked.bare().value();
+    quotedQuestion = asked.quoted();
+    setback = requireNonNullElse(asked.bare().error(), setback);
+    return true;
   }
 
   private void ask(Version current) {
@@ -171,9 +199,12 @@ final class WriteSearch extends EarlyReader {
     if (error != null || call.output() != null) {
       // The next call is a new one, so that no backoff grows. A Retry-After still holds it.
       reply = call.output();
-      setback = error != null ? error : setback;
-      nextAt =
-          Math.max(context.now() + 1, (call.tries() > 0 ? sentAt : context.now()) + EVERY_MILLIS);
+      boolean wasQuoted = call.version().args().equals(quotedQuestion);
+      // What the tool makes of a key that it may never have seen explains nothing.
+      setback = error != null && !wasQuoted ? error : setback;
+      roundAt = wasQuoted ? roundAt : call.tries() > 0 ? sentAt : context.now();
+      isQuotedNext = quotedQuestion != null && !wasQuoted && failed == null;
+      nextAt = Math.max(context.now() + 1, isQuotedNext ? 0 : roundAt + EVERY_MILLIS);
       reads.retire(_ -> true, List.of(call));
     }
   }
@@ -208,7 +239,9 @@ final class WriteSearch extends EarlyReader {
             .quarantine()
             .surviving(
                 id.workflow(),
-                () -> Optional.ofNullable(evaluate(found, sought -> trial(sought, found))),
+                () ->
+                    Optional.ofNullable(
+                        evaluate(found, Evaluated.class, sought -> trial(sought, found))),
                 bug -> Optional.of(Evaluated.failed(bug)))
             .orElse(null);
     if (verdict == null) {
@@ -254,10 +287,10 @@ final class WriteSearch extends EarlyReader {
   }
 
   /** Null until another thread has done it, if it is dear. */
-  private @Nullable Evaluated evaluate(
-      Object what, Function<Settle.Sought, Supplier<Evaluated>> work) {
-    var sought = new Settle.Sought(write.args(), write.order().idempotencyKey());
-    Evaluated result = reads.offThreadEvals().get(0, what, Evaluated.class, work.apply(sought));
+  private <T> @Nullable T evaluate(
+      Object what, Class<T> type, Function<Settle.Sought, Supplier<T>> work) {
+    var sought = new Settle.Sought(write.args(), write.order().idempotencyKey(), prefix.dialect());
+    T result = reads.offThreadEvals().get(0, what, type, work.apply(sought));
     if (result != null) {
       reads.offThreadEvals().drop(0, what);
     }
