@@ -11,8 +11,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * Finds a shared key or a listed item that is written like the expression of an {@code if}, or with
- * another tool's placeholder. It would be plain text, so every workflow would have the same one.
+ * Finds a key, a label or a listed item that is written like the expression of an {@code if}, or
+ * with another tool's placeholder. It would be plain text, so every workflow would have the same
+ * one.
  */
 public final class BareExpressions {
   private static final String PATH =
@@ -37,8 +38,19 @@ public final class BareExpressions {
   public static List<Mistake> in(Json source) {
     List<Field> steps = WrittenSteps.of(source);
     var search = new BareExpressions(steps, source.tree().path("inputs"));
+    Field root = Field.root(source.tree(), "a runbook", new ArrayList<>());
+    search.checkText(root.get("lock").get("key"), "a lock's key", "workflow", false);
+    for (Field label : root.get("labels").members().values()) {
+      if (!label.node().asText().equals("input")) {
+        search.checkText(label, "a label", "workflow", false);
+      }
+    }
     for (Field step : steps) {
-      search.checkKey(step.get("idempotency_key"), step.get("for_each").present());
+      search.checkText(
+          step.get("idempotency_key"),
+          "an idempotency_key",
+          "write",
+          step.get("for_each").present());
       if (step.node().path("for_each").isArray()) {
         search.checkItems(step.get("for_each"));
       }
@@ -46,11 +58,12 @@ public final class BareExpressions {
     return search.mistakes;
   }
 
-  private void checkKey(Field key, boolean inLoop) {
-    if (key.present()
-        && Placeholders.in(key.node().asText()).pieces().stream()
+  private void checkText(Field field, String what, String owner, boolean inLoop) {
+    if (field.present()
+        && Placeholders.in(field.node().asText()).pieces().stream()
             .anyMatch(text -> looksComputed(text.strip(), inLoop))) {
-      reject(key, "outside ${{ }}, an idempotency_key is plain text, the same for every write.");
+      reject(
+          field, "outside ${{ }}, %s is plain text, the same for every %s.".formatted(what, owner));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.forkline.runbook;
 
+import dev.forkline.runbook.expression.AccessPath;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Usage;
 import java.util.Arrays;
@@ -7,7 +8,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Follows the outputs that tools mark {@code never_guess} through one runbook. The rows of a {@link
@@ -20,17 +20,15 @@ public final class MarkedValues {
   private final Function<Step, Tool> tools;
   private final List<Step> steps;
   private final BitSet fed = new BitSet();
+  private final BitSet fedHints = new BitSet();
 
   public MarkedValues(Function<Step, Tool> tools, List<Step> steps) {
     this.tools = tools;
     this.steps = steps;
     for (Step step : steps) {
-      Action.Call call = step.call();
-      fed.set(
-          step.index(),
-          call != null
-              && Arrays.stream(step.dependencies())
-                  .anyMatch(source -> feed(call, steps.get(source))));
+      fed.set(step.index(), reach(step));
+      Step hint = step.hint();
+      fedHints.set(step.index(), hint != null && reach(hint));
     }
   }
 
@@ -72,7 +70,7 @@ public final class MarkedValues {
 
   /** Whether a marked value may reach a step's list or its arguments. */
   public boolean feed(Step step) {
-    return fed.get(step.index());
+    return (step.isHint() ? fedHints : fed).get(step.index());
   }
 
   /** Whether a step would send on a marked value that it gets by this use. */
@@ -80,12 +78,34 @@ public final class MarkedValues {
     return !use.inCondition() && areIn(steps.get(use.step()), use.usage());
   }
 
-  private boolean feed(Action.Call call, Step source) {
-    return areIn(source, Usage.whole())
+  private boolean reach(Step step) {
+    Action.Call call = step.call();
+    List<Step> sources =
+        Arrays.stream(step.dependencies())
+            .mapToObj(steps::get)
+            .filter(source -> areIn(source, Usage.whole()))
+            .toList();
+    return call != null
+        && !sources.isEmpty()
         && call.expressions()
             .flatMap(each -> each.accesses().stream())
-            .filter(access -> access.variable() == Variable.STEPS)
-            .flatMap(access -> Stream.ofNullable(access.usage().part(source.id())))
-            .anyMatch(parts -> areIn(source, parts));
+            .anyMatch(access -> areReadBy(access, step.standpoint(), sources));
+  }
+
+  /** In a runbook with blocks, a path stands for a formula, and its names are not the steps'. */
+  private boolean areReadBy(AccessPath access, Standpoint place, List<Step> sources) {
+    Formula formula = place.formulaOf(access);
+    if (formula != null) {
+      return formula
+          .madeOf(Formula.StepOutput.class)
+          .anyMatch(output -> areIn(steps.get(output.step), output.read.usage()));
+    }
+    return access.variable() == Variable.STEPS
+        && sources.stream()
+            .anyMatch(
+                source -> {
+                  Usage parts = access.usage().part(source.id());
+                  return parts != null && areIn(source, parts);
+                });
   }
 }

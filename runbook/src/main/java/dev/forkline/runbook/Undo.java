@@ -181,7 +181,7 @@ public final class Undo {
     ScopeBindings values = bindings(scope).with(items.path(index), index);
     if (!items.has(index)
         || !sent.has(index)
-        || !Rendering.args(undone.args().render(values), values.dialect())
+        || !Rendering.args(Rendering.argsTree(undone.args(), values), values.dialect())
             .sameValue(Json.inOrder(sent.get(index)))) {
       throw new ExpressionException("its list no longer has the item that was sent");
     }
@@ -196,7 +196,7 @@ public final class Undo {
     return Rendering.attempt(
         () -> {
           Bindings values = given.get();
-          return Rendering.args(args.render(values), values.dialect());
+          return Rendering.args(Rendering.argsTree(args, values), values.dialect());
         });
   }
 

@@ -99,4 +99,26 @@ class BareExpressionsTest {
     return "{id: w, tool: page, idempotency_window: 1h, idempotency_key: %s}"
         .formatted(TextNode.valueOf(key));
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lock: {key: input.host}",
+        "lock: {key: 'site/{{ input.host }}', if_busy: skip}",
+        "labels: {service: input.service}",
+        "labels: {service: '${service}'}"
+      })
+  void aLocksKeyOrALabelThatOnlyLooksComputedIsRefused(String field) {
+    assertThat(Fixtures.problems(HEAD + "{id: w, tool: page}\n" + field))
+        .singleElement()
+        .asString()
+        .contains("is plain text", "${{");
+  }
+
+  @Test
+  void anyOtherLockOrLabelIsTaken() {
+    String fields = "lock: {key: deploys}\nlabels: {side: input, service: '${{ input.service }}'}";
+
+    assertThat(Fixtures.problems(HEAD + "{id: w, tool: page}\n" + fields)).isEmpty();
+  }
 }

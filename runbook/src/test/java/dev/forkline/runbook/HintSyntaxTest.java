@@ -1,6 +1,7 @@
 package dev.forkline.runbook;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.file.Documents;
@@ -56,5 +57,22 @@ class HintSyntaxTest {
           """)
   void oneWithNoSafeMeaningIsRefused(String step, String reason) {
     assertThat(read(step).problems()).singleElement().asString().contains(reason);
+  }
+
+  @Test
+  void aHintThatIsSentAMarkedValueMayRepeatItThoughItsStepIsNot() {
+    Runbook runbook =
+        Fixtures.runbook(
+            """
+            steps:
+              - {id: a, tool: logs}
+              - {id: b, tool: logs, hint: {tool: logs, args: {as: "${{ steps.a.token }}"}}}
+            """);
+    Tool tool = Fixtures.tool("effect: read\nurl: http://h\nnever_guess: {output: [token]}");
+    var marked = new MarkedValues(_ -> tool, runbook.steps());
+    Step step = runbook.steps().getLast();
+
+    assertThat(marked.feed(step)).isFalse();
+    assertThat(marked.feed(requireNonNull(step.hint()))).isTrue();
   }
 }

@@ -46,6 +46,10 @@ class SchemaTest {
     }
   }
 
+  private static boolean isPartOfARunbook(String yaml) {
+    return yaml.startsWith("kind: runbook") && !yaml.contains("steps:");
+  }
+
   @Test
   void theManualsExamplesPassBothTheReaderAndTheSchema() throws IOException {
     var assumed = new HashMap<>(Map.of("logs", ToolEffect.READ));
@@ -57,6 +61,7 @@ class SchemaTest {
           Pattern.compile("(?s)```yaml\n(kind: .*?)```")
               .matcher(Files.readString(page))
               .results()
+              .filter(block -> !isPartOfARunbook(block.group(1)))
               .map(block -> new SourceFile(page.toString(), block.group(1).getBytes(UTF_8)))
               .toList();
       Reading reading = Documents.read(examples, assumed);
@@ -100,7 +105,7 @@ class SchemaTest {
   @Test
   void everyFieldIsInTheSchemaAndThePages() {
     JsonNode definitions = Json.parse(SCHEMA_TEXT).tree().path("$defs");
-    String pages = read("docs/reference/runbooks.md") + read("docs/reference/tools.md");
+    String pages = read("docs/runbooks.md") + read("docs/tools.md");
     Map.of(
             "tool",
             Tool.FIELDS,

@@ -75,4 +75,23 @@ class UndoTest {
             new Undo.Due(1, Evaluated.of(Json.parse("{\"back\": 2}"))),
             new Undo.Due(0, Evaluated.failed("its list no longer has the item that was sent")));
   }
+
+  @Test
+  void itsArgumentsAreGivenUpAsSoonAsTheyAreTooLarge() {
+    Runbook runbook =
+        Fixtures.runbook(
+            """
+            steps:
+              - id: w
+                tool: page
+                undo: {tool: page, args: {a: "${{ output }}", b: "${{ output }}", c: "${{ 1 / 0 }}"}}
+            """);
+    Json output = Fixtures.json("'" + "x".repeat(Limits.MAX_ARGS_BYTES / 2 + 1) + "'");
+
+    Undo.Due due =
+        requireNonNull(runbook.steps().getFirst().undo())
+            .ofWrite(Fixtures.scope(runbook, "{}"), output);
+
+    assertThat(due.args().error()).startsWith("\"args\" is");
+  }
 }

@@ -73,14 +73,15 @@ class HttpCallsTest extends Rig {
   }
 
   @ParameterizedTest
-  @CsvSource({"5,", "6, UNPROCESSABLE"})
-  void a422IsMarkedOnceItsLinkCanCarryThat(int format, Outcome.Rejected.Grounds marked)
+  @CsvSource({"5,", "6, false"})
+  void aReplySaysThatNoCacheKeepsItOnceItsLinkCanCarryThat(int format, Boolean cacheable)
       throws Exception {
     leader.format = format;
-    server.script = request -> request.reply(422, "");
+    server.script = request -> request.reply(200, "1");
 
-    assertThat(leader.write(tool("write"), "{}"))
-        .isEqualTo(new Outcome.Rejected("HTTP 422", false, marked));
+    assertThat(leader.read(tool("read"), "{}"))
+        .isInstanceOfSatisfying(
+            Outcome.Succeeded.class, it -> assertThat(it.cacheable()).isEqualTo(cacheable));
   }
 
   @Test

@@ -258,7 +258,7 @@ class McpCallsTest extends Rig {
 
     sessionHeader = "X-No-Session: true";
     assertThat(leader.write(tool("write", MCP), "{}"))
-        .isEqualTo(Outcome.Rejected.byStatus(404, "HTTP 404"));
+        .isEqualTo(new Outcome.Rejected("HTTP 404", false));
     assertThat(leader.write(tool("write", MCP, "not_applied: [404]"), "{}"))
         .isInstanceOf(Outcome.NotApplied.class);
   }

@@ -2,7 +2,6 @@ package dev.forkline.core.protocol;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
-import dev.forkline.core.state.OlderTexts;
 import dev.forkline.runbook.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +32,9 @@ public sealed interface Outcome {
 
   /** As a node of release 0.3 or before can read it. */
   default Outcome inFifthFormat() {
-    return switch (this) {
-      case Rejected(var reason, boolean conflict, _) -> new Rejected(reason, conflict, null);
-      case Succeeded(var output, var error, _) -> new Succeeded(output, error);
-      default -> this;
-    };
+    return this instanceof Succeeded(var output, var error, _)
+        ? new Succeeded(output, error)
+        : this;
   }
 
   /**
@@ -65,43 +62,8 @@ public sealed interface Outcome {
    */
   record NotApplied(String reason, long retryAfterMillis, boolean throttled) implements Outcome {}
 
-  /**
-   * Nothing happened, and a retry would not help.
-   *
-   * @param conflict marks a 409
-   * @param grounds null only from a link of a format before the sixth
-   */
-  record Rejected(String reason, boolean conflict, @Since(Formats.SIXTH) @Nullable Grounds grounds)
-      implements Outcome {
-    @Since(Formats.SIXTH)
-    public enum Grounds {
-      MISSING,
-      UNPROCESSABLE,
-      OTHER
-    }
-
-    public Rejected(String reason, boolean conflict) {
-      this(reason, conflict, Grounds.OTHER);
-    }
-
-    public static Rejected byStatus(int status, String reason) {
-      Grounds grounds =
-          switch (status) {
-            case 404, 410 -> Grounds.MISSING;
-            case 422 -> Grounds.UNPROCESSABLE;
-            default -> Grounds.OTHER;
-          };
-      return new Rejected(reason, status == 409, grounds);
-    }
-
-    /** These are the statuses by which a tool says that it knows a key for another request. */
-    public boolean maySayKeyReused() {
-      return conflict
-          || (grounds != null
-              ? grounds == Grounds.UNPROCESSABLE
-              : OlderTexts.sayUnprocessable(reason));
-    }
-  }
+  /** Nothing happened, and a retry would not help. {@code conflict} marks a 409. */
+  record Rejected(String reason, boolean conflict) implements Outcome {}
 
   /** A time-out, a broken connection, a 408 or a 5xx. */
   record Unknown(String reason, long retryAfterMillis) implements Outcome {}

@@ -280,7 +280,7 @@ final class ForkTree {
     for (int barrier : links.barriers) {
       if (barrier >= turn && path != END && !real.isSkipped(barrier)) {
         int skipped = level(barrier - turn).skipped;
-        boolean mayPass = guesser.rules().allowGuessedSkip(wiring.of(barrier).step, links.index);
+        boolean mayPass = guesser.rules().allowGuessedSkip(wiring.of(barrier).step, links);
         path = skipped == END || !mayPass ? END : paths.both(path, skipped);
       }
     }

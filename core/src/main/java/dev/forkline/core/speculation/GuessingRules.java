@@ -29,7 +29,7 @@ final class GuessingRules {
   private final int[][] neverGuessedSources;
   private final List<Set<String>> pools;
   private final boolean[] mayFetchFromACache;
-  private final BitSet cached = new BitSet();
+  private final BitSet uncached = new BitSet();
   private final BitSet hinted = new BitSet();
   private final BitSet hintedOnGuesses = new BitSet();
 
@@ -79,11 +79,10 @@ final class GuessingRules {
             .toArray(int[][]::new);
     scoutedTools = new @Nullable String[steps.size()];
     for (Step step : steps) {
-      cached.set(step.index(), wiring.of(step.index()).early && mayMeetACache(outlook.tool(step)));
-      // A shared call may be another workflow's, which asks no cache to let it by.
+      uncached.set(step.index(), wiring.of(step.index()).early && outlook.tool(step).isUncached());
       if (wiring.mayBeScouted(wiring.of(step.index()))
           && Ordering.mayStartEarly(outlook::tool, step)
-          && !cached.get(step.index())
+          && !mayFetchFromACache[step.index()]
           && !outlook.tool(step).isShared()) {
         scoutedTools[step.index()] = outlook.tool(step).digest();
       }
@@ -93,17 +92,8 @@ final class GuessingRules {
     }
   }
 
-  /**
-   * A plain nginx keeps replies to a GET, ignores no-cache, and shows no sign of itself. A job
-   * makes such requests too.
-   */
-  private static boolean mayMeetACache(Tool tool) {
-    return List.of("GET", "HEAD").contains(tool.endpoint().method())
-        || tool.endpoint().job() != null;
-  }
-
   /** Its reply stands for its step's, so it must come from no pool that the step's does not. */
-  private void judgeHint(Outlook outlook, Step hint, dev.forkline.runbook.MarkedValues marked) {
+  private void judgeHint(Outlook outlook, Step hint, MarkedValues marked) {
     Tool tool = outlook.tool(hint);
     Set<String> allowed = pools.get(hint.index());
     hinted.set(
@@ -114,11 +104,6 @@ final class GuessingRules {
                 .mapToObj(pools::get)
                 .allMatch(allowed::containsAll));
     hintedOnGuesses.set(hint.index(), neverGuessedSources(hint, tool, marked).length == 0);
-  }
-
-  /** If the barrier did run, a cache could answer the real read with this call's reply. */
-  boolean allowGuessedSkip(Step barrier, GuessableFacets.Links read) {
-    return barrier.isEnd() || !(cached.get(read.index) || read.caching.showsOne());
   }
 
   boolean allowHint(int step) {
@@ -132,7 +117,7 @@ final class GuessingRules {
 
   boolean allowScout(GuessableFacets.Links read) {
     String tool = scoutedTools[read.index];
-    return tool != null && read.caching.showsNone(tool);
+    return tool != null && (uncached.get(read.index) || read.caching.showsNone(tool));
   }
 
   boolean allowGlimpse(Facet facet, Glimpse kind) {
@@ -199,9 +184,14 @@ final class GuessingRules {
     return true;
   }
 
-  /** If the barrier did run, the real read could get the guess's job, whose result is a GET. */
-  boolean allowGuessedSkip(Step barrier, int read) {
-    return barrier.isEnd() || !mayFetchFromACache[read];
+  /**
+   * If the barrier did run, the real read could get the guess's job, whose result is a GET, or its
+   * reply from a cache that an earlier one has shown.
+   */
+  boolean allowGuessedSkip(Step barrier, GuessableFacets.Links read) {
+    return barrier.isEnd()
+        || uncached.get(read.index)
+        || !(mayFetchFromACache[read.index] || read.caching.showsOne());
   }
 
   /** Whether a step may be called on a guess at this source. */

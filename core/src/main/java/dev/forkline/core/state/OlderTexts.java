@@ -3,8 +3,8 @@ package dev.forkline.core.state;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What older formats store or send only in the words of an error. These are those words, whatever
- * today's messages say, and they count only where a record has no component for the fact.
+ * What formats 1 to 3 store only in the words of an error. These are those words, whatever today's
+ * messages say, and they count only where a record has no component for the fact.
  */
 public final class OlderTexts {
   public static final String UNRECORDED = "; its next step may have made writes that are not shown";
@@ -18,10 +18,6 @@ public final class OlderTexts {
 
   static boolean sayNotSent(String reason) {
     return reason.equals(NOT_SENT);
-  }
-
-  public static boolean sayUnprocessable(String reason) {
-    return reason.startsWith("HTTP 422");
   }
 
   /** Release 0.1 carried on from a stopped {@code for_each}, and dropped its list of items. */

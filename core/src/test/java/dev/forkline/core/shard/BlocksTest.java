@@ -278,4 +278,22 @@ class BlocksTest {
 
     assertThat(end("w").discarded()).map(Phase.Discarded::step).containsExactly(2, 1);
   }
+
+  @Test
+  void aHeldMemberSaysWhatItWaitsForAfterRoundsThatDidNotRun() {
+    var story =
+        new Story(
+            """
+            steps:
+              - {id: dig, repeat: 3, while: "false", steps: [{id: look, tool: logs}]}
+              - together: [{id: one, tool: page}, {id: other, tool: chat}]
+            """);
+    story.stage.heldTool = "chat";
+
+    story.submit("a");
+
+    assertThat(story.get("a").remarks().waits())
+        .extracting(Reply.MemberWait::awaited)
+        .containsExactly(Reply.Awaited.HOLD);
+  }
 }

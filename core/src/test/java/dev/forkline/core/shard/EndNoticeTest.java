@@ -6,6 +6,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -163,5 +164,17 @@ class EndNoticeTest {
     locked.submit("c");
 
     assertThat(locked.reads).hasSize(2);
+  }
+
+  @Test
+  void aParkedWorkflowTellsOfItsEndToo() {
+    story.submit("a");
+    story.endWrite(Story.success("{'id':7}"));
+    story.park("a");
+
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+
+    assertThat(story.status("a")).isEqualTo(Status.CANCELLED);
+    assertThat(story.writtenArgs().getLast()).contains("cancelled");
   }
 }

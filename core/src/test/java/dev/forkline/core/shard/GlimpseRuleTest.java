@@ -18,7 +18,6 @@ class GlimpseRuleTest {
   private static ToWorker.Read glimpse(Story story, Glimpse kind) {
     story.stage.glimpse = kind;
     story.guess("a", "look", "{}");
-    story.guess("a", "look", "{}"); // The first of a workflow's scouts only asks for a commit.
     story.stage.glimpse = null;
     ToWorker.Read read = story.reads.getLast();
     assertThat(read.version().glimpse()).isEqualTo(kind);
@@ -88,19 +87,6 @@ class GlimpseRuleTest {
   }
 
   @Test
-  void noScoutLeavesForASubmissionThatMayYetBeLost() {
-    var story = new Story("steps: [{id: fix, tool: page}, {id: look, tool: logs}]");
-    story.replicating = false;
-    story.send(Story.submission("a", "{}"));
-    story.stage.glimpse = Glimpse.SCOUT;
-
-    story.guess("a", "look", "{}");
-    story.guess("a", "look", "{}");
-
-    assertThat(story.reads).isEmpty();
-  }
-
-  @Test
   void aReadThatIsRejectedBesideItsScoutIsTriedAgainAlone() {
     Story story = behindAWrite();
     ToWorker.Read scout = glimpse(story, Glimpse.SCOUT);
@@ -116,12 +102,13 @@ class GlimpseRuleTest {
   }
 
   @Test
-  void aReadThatFindsNothingDoesNotWaitForItsScout() {
+  void aScoutsRejectionDoesNotExcuseOrFailTheRealRead() {
     Story story = behindAWrite();
-    glimpse(story, Glimpse.SCOUT);
+    story.end(glimpse(story, Glimpse.SCOUT), new Outcome.Rejected("HTTP 404", false));
     story.endWrite(Story.success("1"));
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
 
-    story.end(story.reads.getLast(), Outcome.Rejected.byStatus(404, "HTTP 404"));
+    story.end(story.reads.getLast(), new Outcome.Rejected("HTTP 404", false));
 
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
   }

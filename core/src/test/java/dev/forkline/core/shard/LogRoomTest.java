@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.Status;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,13 +20,21 @@ class LogRoomTest {
   /** 100,000 bytes, of an input that is too small to count. */
   private static final String LARGE = "{all: \"${{ input.text.split('').map(c, input.text) }}\"}";
 
+  private static Request.Submit submission(int number) {
+    return Story.submission("w" + number, "{'text':'%s'}".formatted("x".repeat(316)));
+  }
+
   private static Story crowd(String runbook) {
+    return crowd(runbook, WORKFLOWS);
+  }
+
+  private static Story crowd(String runbook, int workflows) {
     var story = new Story(runbook.replace("LARGE", LARGE));
     story.stage.args = new ArgsRoom(ROOM_BYTES, ArgsRoom.SMALL_BYTES);
     story.stage.planning = false;
     story.failOver();
-    for (int i = 0; i < WORKFLOWS; i++) {
-      story.ask(Story.submission("w" + i, "{'text':'%s'}".formatted("x".repeat(316))));
+    for (int i = 0; i < workflows; i++) {
+      story.ask(submission(i));
     }
     return story;
   }
@@ -154,5 +163,86 @@ class LogRoomTest {
     assertThat(drain(story)).isEqualTo(WORKFLOWS);
     assertThat(story.writes).noneMatch(it -> it.call().args().tree().hasNonNull("rows"));
     assertThatAllAre(story, Status.COMPLETED);
+  }
+
+  /** Returns how many undos were sent. */
+  private static long drainUndos(Story story) {
+    int next = 0;
+    for (int round = 0; round < 10 * WORKFLOWS; round++) {
+      story.pass(1);
+      story.workAside();
+      assertThat(story.jsonBytesHeld()).isLessThan(3 * ROOM_BYTES);
+      if (next < story.writes.size()) {
+        story.end(story.writes.get(next++), Story.success("{}"));
+      }
+    }
+    assertThat(story.stage.args.heldBytes()).isZero();
+    return story.writes.stream().filter(it -> it.write().isUndo()).count();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\non_failure: {tool: chat, args: LARGE}"})
+  void undos(String notice) {
+    Story story =
+        crowd(
+            "steps: [{id: act, tool: page, undo: {tool: chat, args: LARGE}}, {id: look, tool: logs}]"
+                + notice);
+    List.copyOf(story.writes).forEach(page -> story.end(page, Story.success("{}")));
+
+    assertLightWhileTheLogStalls(
+        story, () -> story.reads.forEach(read -> story.end(read, GroupStory.REFUSED)));
+
+    assertThat(drainUndos(story)).isEqualTo(WORKFLOWS);
+    assertThatAllAre(story, Status.FAILED);
+  }
+
+  @Test
+  void noticesOfTheEndsOfParkedWorkflows() {
+    Story story =
+        crowd("deadline: 1s\nsteps: [{id: look, tool: logs}]\non_end: {tool: chat, args: LARGE}");
+    List.of("w0", "w1", "w2").forEach(story::park);
+
+    assertLightWhileTheLogStalls(story, () -> story.pass(1000));
+
+    assertThat(drain(story)).isEqualTo(WORKFLOWS);
+    assertThatAllAre(story, Status.FAILED);
+  }
+
+  @Test
+  void theNoticeOfASkippedWorkflowsEnd() {
+    Story story =
+        crowd(
+            "lock: {key: k, if_busy: skip}\nsteps: [{id: s, signal: {}}]\non_end: {tool: chat, args: LARGE}",
+            1);
+    var others = story.stage.args.attempts().portion(new ByteBudget.Line("default", "NORMAL"));
+    assertThat(others.growTo(ROOM_BYTES, () -> {})).isTrue();
+
+    story.send(submission(1));
+    story.pass(10);
+    assertThat(story.status("w1")).isEqualTo(Status.RUNNING);
+    others.close();
+
+    assertThat(drain(story)).isOne();
+    assertThat(story.status("w1")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void theRoomThatAFailureTookForItsNoticeIsLeftToItsUndo() {
+    Story story =
+        crowd(
+            """
+            steps: [{id: act, tool: page, undo: {tool: chat, args: LARGE}}, {id: look, tool: logs}]
+            on_failure: {tool: chat, args: LARGE}
+            """,
+            0);
+    story.stage.args = new ArgsRoom(ROOM_BYTES / 5, ArgsRoom.SMALL_BYTES);
+    story.failOver();
+    story.ask(submission(0));
+    story.endWrite(Story.success("{}"));
+
+    story.end(story.reads.getLast(), GroupStory.REFUSED);
+
+    assertThat(drainUndos(story)).isOne();
+    assertThat(story.status("w0")).isEqualTo(Status.FAILED);
   }
 }

@@ -35,13 +35,13 @@ class RestoredSecretTest {
       String place, int code, Status status) {
     sendAgainAfterARestore(place);
 
-    story.endWrite(Outcome.Rejected.byStatus(code, code == 422 ? "refused" : "HTTP 422"));
+    story.endWrite(new Outcome.Rejected("HTTP " + code, code == 409));
 
     assertThat(story.status("a")).isEqualTo(status);
   }
 
   @Test
-  void soItDoesWithNoRestoreAndAWorkerOfTheThirdFormat() {
+  void soItDoesWithNoRestore() {
     submitWithASecretIn("body");
     story.stage.holding = true;
     story.endWrite(new Outcome.Unknown("HTTP 502", 0));
@@ -49,7 +49,7 @@ class RestoredSecretTest {
     story.stage.holding = false;
     story.resolve("a", "act", story.doubt("a").attempt(), null, false);
 
-    story.endWrite(Outcome.Rejected.byStatus(422, "HTTP 422").inFifthFormat());
+    story.endWrite(new Outcome.Rejected("HTTP 422", false));
 
     assertThat(story.doubt("a").reason()).contains("another secret");
   }

@@ -2,23 +2,31 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SettleTest {
   private static final Outcome LOST = new Outcome.Unknown("timed out", 0);
   private static final String LONE = "steps: [{id: act, tool: mute, args: {team: a}}]";
 
+  /** Its write carries its own key, so only that form of it is asked for. */
   private static Story afterALostReply(String runbook) {
     var story = new Story(runbook);
+    story.stage.redefine("mute", "headers", Map.of("Request-Id", "${{ idempotency_key }}"));
     story.submit("a");
     story.endWrite(LOST);
     return story;
@@ -277,5 +285,150 @@ class SettleTest {
 
     assertThat(story.writes).hasSize(2);
     assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
+  void aCancelBeforeAResendDoesNotSkipIt() {
+    var story = new Story(LONE);
+    story.stage.redefine("mute", "deduplicates", "1m");
+    story.submit("a");
+    story.endWrite(new Outcome.Unknown("HTTP 503", 3000));
+
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+    story.reply("act", "[1]");
+
+    assertThat(story.get("a").steps().getFirst().settledBy()).isEqualTo("find");
+    assertThat(story.writes).hasSize(1);
+  }
+
+  @Test
+  void aStoppedMemberThatSharesItsTwinsWriteShowsWhoSettledIt() {
+    String key = "tool: mute, idempotency_key: k, idempotency_window: 1h";
+    Story story =
+        afterALostReply("steps: [{together: [{id: act, %s}, {id: twin, %s}]}]".formatted(key, key));
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+
+    story.reply("act", "[1]");
+    story.workAside();
+
+    assertThat(story.get("a").steps()).map(StepRecord::settledBy).containsExactly("find", "find");
+  }
+
+  @Test
+  void aCheckFollowsItsToolToAnotherPool() {
+    var story = new Story(LONE);
+    story.stage.redefine("find", "pool", "east");
+    story.stage.pool(new PoolId("default", "east")).linked = false;
+    story.submit("a");
+    story.endWrite(LOST);
+    story.pass(1000);
+    assertThat(story.reads).isEmpty();
+
+    story.stage.redefine("find", "pool", "west");
+    story.pass(1000);
+    ToWorker.Read check = story.reads.getLast();
+    story.report(
+        story.stage.pool(new PoolId("default", "west")).worker,
+        new FromWorker.ReadEnded(check.call().id(), Story.success("[1]"), 1));
+
+    assertThat(check.call().tool().toString()).contains("west");
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void aCrowdOfLargeWritesIsSettledInLittleRoom() {
+    var story = new Story("steps: [{id: act, tool: mute, args: {text: '${{ input.text }}'}}]");
+    story.stage.args = new ArgsRoom(300_000, ArgsRoom.SMALL_BYTES);
+    story.failOver();
+    for (int i = 0; i < 20; i++) {
+      story.ask(Story.submission("w" + i, "{'text':'%s'}".formatted("x".repeat(100_000))));
+    }
+    for (int next = 0; next < story.writes.size(); next++) {
+      story.end(story.writes.get(next), LOST);
+      story.admit();
+    }
+    assertThat(story.jsonBytesHeld()).isLessThan(900_000);
+
+    List.copyOf(story.reads).forEach(read -> story.end(read, Story.success("[1]")));
+
+    for (int i = 0; i < 20; i++) {
+      assertThat(story.status("w" + i)).isEqualTo(Status.COMPLETED);
+    }
+    assertThat(story.writes).hasSize(20);
+    assertThat(story.stage.args.heldBytes()).isZero();
+  }
+
+  private static Story withTheKeyOnlyInItsHeader(Consumer<Stage> change) {
+    var story = new Story(LONE);
+    change.accept(story.stage);
+    story.submit("a");
+    story.endWrite(LOST);
+    return story;
+  }
+
+  private static List<String> keysAskedFor(Story story) {
+    String key = story.writes.getFirst().call().idempotencyKey();
+    return story.reads.stream()
+        .map(it -> it.call().args().tree().path("key").asText().replace(key, "K"))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eachRoundAlsoAsksForTheKeyAsItsHeaderSpellsIt(boolean rejects) {
+    Story story = withTheKeyOnlyInItsHeader(_ -> {});
+    Outcome none = rejects ? new Outcome.Rejected("HTTP 404", false) : Story.success("[]");
+    answerFor(story, 900, none);
+    assertThat(keysAskedFor(story)).containsExactly("K", "\"K\"");
+
+    story.pass(50);
+    story.end(story.reads.getLast(), none);
+    story.pass(1);
+    story.reply("act", "[{'id':7}]");
+
+    assertThat(keysAskedFor(story)).containsExactly("K", "\"K\"", "K", "\"K\"");
+    assertThat(story.get("a").steps().getFirst().settledBy()).isEqualTo("find");
+  }
+
+  @Test
+  void butNotWhereItsQuotesWouldChangeAQuerysText() {
+    Story story =
+        withTheKeyOnlyInItsHeader(
+            stage -> stage.redefine("find", "body", Map.of("q", "key=\"${{ args.key }}\"")));
+
+    answerFor(story, 2000, Story.success("[]"));
+
+    assertThat(keysAskedFor(story)).containsExactly("K", "K", "K");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, COMPLETED", "false, RUNNING"})
+  void aListThatHoldsTheKeyInQuotesHasTheWrite(boolean own, Status status) {
+    Story story =
+        withTheKeyOnlyInItsHeader(
+            stage ->
+                stage.redefine(
+                    "mute",
+                    "settle",
+                    Map.of("tool", "find", "applied", "idempotency_key in found")));
+    String key = own ? story.writes.getFirst().call().idempotencyKey() : "another";
+
+    story.reply("act", "['\\'" + key + "\\'']");
+
+    assertThat(story.status("a")).isEqualTo(status);
+    assertThat(story.reads).hasSize(1);
+  }
+
+  @Test
+  void itsExpressionsMeanWhatItsWorkflowsDo() {
+    Map<String, Object> args =
+        Map.of("key", "${{ idempotency_key }}", "parts", "${{ size(',,'.split(',', -1)) }}");
+    Story story =
+        withTheKeyOnlyInItsHeader(
+            stage ->
+                stage.redefine(
+                    "mute", "settle", Map.of("tool", "find", "args", args, "applied", "found")));
+
+    assertThat(story.reads.getLast().call().args().tree().path("parts").asInt()).isEqualTo(3);
   }
 }

@@ -183,7 +183,7 @@ final class Story {
   /** A new leader takes over, on a node whose last one this workflow has made throw. */
   void park(String id) {
     Reply.Found state = get(id);
-    quarantine.note(bugOf(id), state.submission(), state.progress().committed());
+    quarantine.note(bugOf(id), state.submission(), state.progress().nextStep());
     failOver();
   }
 
@@ -454,9 +454,9 @@ final class Story {
   }
 
   private void apply(Batch batch) {
-    if (stage.format < Formats.FIFTH) {
-      assertThat(Codec.formatOf(Codec.encode(batch))).as("%s", batch).isLessThan(Formats.FIFTH);
-    }
+    assertThat(Codec.formatOf(Codec.encode(batch)))
+        .as("%s", batch)
+        .isLessThanOrEqualTo(Math.max(stage.format, Formats.FOURTH));
     boolean packs = stage.format >= Formats.SECOND;
     store.apply(
         packs ? wire(BatchPacker.pack(batch, BatchPacker.INLINE_BYTES), Batch.class) : batch);

@@ -3,12 +3,15 @@ package dev.forkline.core.shard;
 import static dev.forkline.core.shard.GroupStory.REFUSED;
 import static dev.forkline.core.shard.GroupStory.UNKNOWN;
 import static dev.forkline.core.shard.GroupStory.W;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import java.util.List;
@@ -327,5 +330,106 @@ class UndoingTest {
     assertThat(w.story.get("w").progress().undone())
         .map(StepRecord::settledBy)
         .containsExactly("find");
+  }
+
+  @Test
+  void anUndoLeavesAfterTheDeadlineThatCausedIt() {
+    w.submit();
+    w.apply(1);
+    w.story.pass(61_000);
+    w.apply(2);
+
+    ToWorker.Release undo = w.story.writes.getLast();
+    assertThat(undo.call().step()).isEqualTo("undo:b");
+    assertThat(undo.deadline()).isGreaterThan(w.story.now());
+    assertThat(w.story.mayLeave()).isTrue();
+  }
+
+  @Test
+  void aDoubtIsNotShownUntilItsNoticeIsLoggedSoThatNoNewLeaderTakesItForTold() {
+    failAtTheThird();
+    w.story.time.ration = 0;
+    w.story.pass(1);
+    w.end(20, UNKNOWN);
+    w.story.time.ration = Long.MAX_VALUE;
+    w.story.pass(1);
+    w.resolve("undo:b", null, "1");
+    w.end(10, UNKNOWN);
+
+    w.story.failOver();
+
+    assertThat(w.story.writtenArgs())
+        .contains("{'n':8,'step':'undo:b'}", "{'n':8,'step':'undo:a'}");
+    assertThat(w.doubts()).containsExactly("undo:a#1");
+  }
+
+  private void submitGroup() {
+    w =
+        new GroupStory(
+            """
+            steps:
+              - together:
+                  - {id: a, tool: page, args: {n: 1}, undo: {tool: chat, args: {n: "${{ output.id }}"}}}
+                  - {id: b, tool: page, args: {n: 2}, undo: {tool: chat, args: {n: "${{ output }}"}}}
+                  - {id: c, tool: page, args: {n: 3}, undo: {tool: chat, args: {n: 30}}}
+            """);
+    w.submit();
+  }
+
+  @Test
+  void aGroupIsUndoneInReverseWrittenOrderOnceItsDoubtIsSettled() {
+    submitGroup();
+    w.apply(2);
+    w.end(3, REFUSED);
+    w.end(1, UNKNOWN);
+    w.story.failOver();
+    assertThat(w.sent()).containsExactly(1, 2, 3);
+
+    w.resolve("a", null, "{'id':10}");
+    w.apply(20, 10);
+
+    assertThat(w.sent()).containsExactly(1, 2, 3, 20, 10);
+    assertThat(w.status()).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void aMembersDoubtStillShowsWhatItsUndoReadsAfterACancel() {
+    submitGroup();
+    w.end(1, UNKNOWN);
+
+    cancelAndUndo();
+
+    assertThat(requireNonNull(w.story.get("w").remarks().next()).neededOutput()).contains("/id");
+  }
+
+  @Test
+  void anUndoFollowsItsToolToAnotherPoolWhileItWaitsForAWorker() {
+    w.story.stage.redefine("chat", "pool", "east");
+    w.story.stage.pool(new PoolId("default", "east")).linked = false;
+    failAtTheThird();
+    w.story.pass(2000);
+    assertThat(w.sent()).containsExactly(1, 2, 3);
+
+    w.story.stage.redefine("chat", "pool", "west");
+    w.story.pass(2000);
+    w.apply(20, 10);
+
+    assertThat(w.story.writers.subList(3, 5))
+        .containsOnly(w.story.stage.pool(new PoolId("default", "west")).worker);
+    assertThat(undone()).containsExactly("undo:b COMPLETED", "undo:a COMPLETED");
+  }
+
+  @Test
+  void anUndoWhoseToolHasLeftItsSiteFailsUnsent() {
+    w.submit();
+    w.apply(1, 2);
+    w.story.stage.retireRunbook();
+    w.story.stage.replace("chat", "'effect':'write','pool':'dc2','command':'run'");
+
+    w.end(3, REFUSED);
+    w.story.pass(2000);
+
+    assertThat(w.sent()).containsExactly(1, 2, 3, 7);
+    assertThat(error()).contains("the undo of step b failed", "the call was not made");
   }
 }

@@ -91,7 +91,7 @@ final class Drill implements Catalog {
   String namespace = "default";
   String id = "w";
   String input = "{}";
-  boolean cacheable;
+  @Nullable Boolean cacheable = false;
 
   /** A leader goes on without a planner that throws, so nothing else would show that. */
   Consumer<Throwable> onPlannerBug = bug -> fail("the planner has thrown", bug);
@@ -225,8 +225,8 @@ final class Drill implements Catalog {
     if (now - start < downUntil.getOrDefault(call.step(), 0L)) {
       return new Outcome.Unknown("HTTP 503", 0);
     }
-    return Outcome.Succeeded.with(
-        json(answers.getOrDefault(call.step(), _ -> "{}").apply(args)), cacheable);
+    return new Outcome.Succeeded(
+        json(answers.getOrDefault(call.step(), _ -> "{}").apply(args)), null, cacheable);
   }
 
   private void reply(long took, FromWorker message) {

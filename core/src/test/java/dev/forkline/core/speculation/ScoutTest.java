@@ -116,7 +116,7 @@ class ScoutTest {
     drill.guessing = new Guessing(true, 0.0, false);
     assertThat(drill.run().glimpses()).isEmpty();
     drill.guessing = Guessing.DEFAULT;
-    drill.format = Formats.THIRD;
+    drill.format = Formats.FIFTH;
     assertThat(drill.run().glimpses()).isEmpty();
   }
 
@@ -141,5 +141,23 @@ class ScoutTest {
     drill.train(60);
 
     assertThat(IntStream.range(0, 20).map(_ -> drill.run().glimpses().size()).sum()).isLessThan(5);
+  }
+
+  @Test
+  void norOnTheWordOfAWorkerThatCannotTell() {
+    Drill drill = chainBehind(WRITE);
+    drill.cacheable = null;
+
+    assertThat(drill.train(2).run().glimpses()).isEmpty();
+  }
+
+  @Test
+  void aGetIsScoutedIfItsToolIsUncached() {
+    Drill drill = chainBehind(WRITE);
+    drill.cacheable = null;
+    drill.redefine(
+        "{'kind':'tool','name':'logs','url':'http://a/','effect':'read','method':'GET','query':'${{ args }}','uncached':true}");
+
+    assertThat(drill.train(1).run().glimpses()).hasSize(2);
   }
 }

@@ -54,9 +54,6 @@ final class ReadAttempt {
   /** Null unless this leader has seen it open. */
   RequestCopies.@Nullable Visit visit;
 
-  /** Whether it left while a scout had the same request open. */
-  boolean followsScout;
-
   /** Null unless its worker has said whether a cache may have kept its reply. */
   @Nullable Boolean cacheable;
 

@@ -1,6 +1,5 @@
 package dev.forkline.core.shard.reads;
 
-import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.shard.term.Alarms;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,16 +129,12 @@ final class ReadAttempts {
   }
 
   /** Whether it may have met an attempt that this leader cannot follow, or with a 409 its hedge. */
-  boolean mayBeForACopy(ReadAttempt rejected, Outcome.Rejected how) {
-    return (rejected.followsScout && how.grounds() != Outcome.Rejected.Grounds.MISSING)
-        || rejected.sentAt < unseenUntil
-        || (how.conflict() && rejected.doubled);
+  boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
+    return rejected.sentAt < unseenUntil || (conflict && rejected.doubled);
   }
 
   /** By when that copy is gone, as far as is known. */
   long copyGoneBy(ReadAttempt rejected, long now) {
-    return rejected.doubled || rejected.followsScout
-        ? Alarms.NEVER
-        : Math.max(now + 1, unseenUntil);
+    return rejected.doubled ? Alarms.NEVER : Math.max(now + 1, unseenUntil);
   }
 }

@@ -446,17 +446,17 @@ public final class ReadCall implements Outlook.Call {
     return Math.min(metAt + millis, reads.patientUntil(metAt));
   }
 
-  private boolean mayBeForACopy(ReadAttempt rejected, Outcome.Rejected how) {
+  private boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
     long now = context.now();
     long lostAt = reads.lostTrackAt(tool);
     if (lostAt > 0) {
       attempts.mayHaveUnseenCopyUntil(awaitsCopyUntil(lostAt));
     }
     long lastNewsAt = rejected.sentAt - NEWS_OF_GUESSES_MILLIS;
-    if (how.conflict() && context.node.gate().hadGuessesSince(target(), lastNewsAt)) {
+    if (conflict && context.node.gate().hadGuessesSince(target(), lastNewsAt)) {
       attempts.mayHaveGuessedCopyUntil(awaitsGuessUntil(now));
     }
-    return attempts.mayBeForACopy(rejected, how);
+    return attempts.mayBeForACopy(rejected, conflict);
   }
 
   /** A lost copy runs on past the step's own time-out, just as an abandoned attempt does. */
@@ -539,11 +539,11 @@ public final class ReadCall implements Outlook.Call {
       case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
       // It may have met another workflow's call, which is over by its turn.
       case Outcome.Rejected _ when attempt.guessed && hasTimeToAskAgain() -> awaitsTurn = true;
-      case Outcome.Rejected(String reason, _, _) when retries.hasAbandonedOneAtTool() ->
+      case Outcome.Rejected(String reason, _) when retries.hasAbandonedOneAtTool() ->
           onFailed(attempt, reason, null);
-      case Outcome.Rejected how when mayBeForACopy(attempt, how) ->
+      case Outcome.Rejected(_, boolean conflict) when mayBeForACopy(attempt, conflict) ->
           retries.awaitCopy(attempt.id, attempts.copyGoneBy(attempt, now), now);
-      case Outcome.Rejected(String reason, _, _) when mayBeForAnOverdueCopy(attempt) ->
+      case Outcome.Rejected(String reason, _) when mayBeForAnOverdueCopy(attempt) ->
           onFailed(attempt, reason, null);
       case Outcome.Rejected rejection -> {
         suspect = new SuspectRejection(reads, attempt, rejection);

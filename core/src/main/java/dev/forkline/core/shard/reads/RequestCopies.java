@@ -82,7 +82,7 @@ final class RequestCopies {
   void remove(ReadAttempt ended, Outcome outcome) {
     Overlap overlap = requireNonNull(ended.visit).overlap;
     overlap.open.remove(ended);
-    if (outcome instanceof Outcome.Rejected(_, boolean conflict, _)) {
+    if (outcome instanceof Outcome.Rejected(_, boolean conflict)) {
       if (!conflict) {
         overlap.rejected.add(new Rejection(ended.sentAt, ended.call.version().after()));
       }

@@ -87,11 +87,6 @@ public final class WorkflowReads {
   private long lostWorkerAt;
   private int overdueStep = -1;
   private @Nullable PausedVersions paused;
-  private @Nullable ScoutTraces scouts;
-
-  /** Whether its submission is known to be committed; null until a scout has asked. */
-  private @Nullable Boolean durable;
-
   private ReadsOwner owner;
   private Prefix prefix;
 
@@ -177,10 +172,7 @@ public final class WorkflowReads {
 
   @Nullable Sharer sharer(ReadCall call, Tool tool) {
     SharedReads sharedReads = context.node.sharedReads();
-    return sharedReads != null
-            && prefix.shares(tool)
-            && call.version().glimpse() == null
-            && (scouts == null || !scouts.includes(tool.name()))
+    return sharedReads != null && prefix.shares(tool) && call.version().glimpse() == null
         ? new Sharer(call, this, context, parts.sharers(), sharedReads, tool)
         : null;
   }
@@ -237,9 +229,7 @@ public final class WorkflowReads {
         effect == ToolEffect.READ || (effect == ToolEffect.LIVE_READ && !early),
         "only a plain read starts early",
         want.version());
-    if (!isCurrent(want.version())
-        || (early && !mayStartEarly(step))
-        || (want.version().glimpse() == Glimpse.SCOUT && !mayScout())) {
+    if (!isCurrent(want.version()) || (early && !mayStartEarly(step))) {
       return;
     }
     ReadCall call = call(step, want.version());
@@ -270,20 +260,6 @@ public final class WorkflowReads {
       paused = new PausedVersions(this, context);
     }
     paused.watch(version);
-  }
-
-  /** A submission that was lost and made again would not know of its scouts. */
-  private boolean mayScout() {
-    if (durable == null) {
-      durable = false;
-      context.pendingFacts.then(
-          prefix.submission().key().namespace(),
-          () -> {
-            durable = true;
-            wake();
-          });
-    }
-    return durable;
   }
 
   boolean isToCome(Version version) {
@@ -360,7 +336,6 @@ public final class WorkflowReads {
             null,
             null,
             submission.rules());
-    noteScouts(attempt, tool);
     boolean early = step.index() > prefix.length();
     var order = new ToWorker.Read(early ? call.wantingAge() : call, version, deadline);
     if (parts.allowances().allow(place, within) && !attempts.isDoubtedBy(attempt.worker)) {
@@ -368,17 +343,6 @@ public final class WorkflowReads {
     } else {
       context.pendingFacts.then(
           submission.key().namespace(), () -> guarded(() -> sendLate(attempt, order, tool)));
-    }
-  }
-
-  private void noteScouts(ReadAttempt attempt, Tool tool) {
-    Version version = attempt.call.version();
-    if (version.glimpse() == Glimpse.SCOUT) {
-      scouts = scouts == null ? new ScoutTraces() : scouts;
-      scouts.add(attempt, tool.name(), patientUntil(context.now()));
-    } else if (scouts != null) {
-      attempt.followsScout =
-          scouts.copiesOf(version, context.now()).stream().anyMatch(attempts::isOpen);
     }
   }
 
@@ -450,7 +414,6 @@ public final class WorkflowReads {
             sentAt,
             permit);
     call.add(attempt);
-    noteScouts(attempt, tool);
     if (outcome == null) {
       // The worker may have got to it as late as this, and its time-out runs from then.
       long within = context.now() - held.ageMillis() - sentAt;
@@ -487,9 +450,6 @@ public final class WorkflowReads {
   public void retire(int step, List<ReadCall> used) {
     offThreadEvals.forget(step);
     pauses.forgetBefore(prefix.length());
-    if (scouts != null) {
-      scouts.forgetUpTo(prefix.length() - 1);
-    }
     while (!rooms.isEmpty() && rooms.firstKey() <= step) {
       StepRoom room = rooms.pollFirstEntry().getValue();
       room.retire();

@@ -1,7 +1,5 @@
 package dev.forkline.core.shard.requests;
 
-import dev.forkline.runbook.Runbook;
-import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.term.Context;
@@ -10,6 +8,8 @@ import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.shard.workflow.Runs;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Runbook;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a cancel, and passes it to its workflow. */

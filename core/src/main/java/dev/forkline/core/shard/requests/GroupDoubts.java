@@ -53,9 +53,9 @@ record GroupDoubts(
               tool,
               order != null && (isFirst || bytes <= AnswerPlan.INLINE_BYTES) ? argsOf(order) : null,
               order != null && shown.doubt().restored() == null ? sending(order) : null,
-              step == null || committed.wasCancelled()
+              step == null
                   ? List.of()
-                  : step.neededOutput(requireNonNullElse(shown.index(), 0))));
+                  : committed.neededOf(step, requireNonNullElse(shown.index(), 0))));
     }
     if (all.isEmpty()) {
       return null;

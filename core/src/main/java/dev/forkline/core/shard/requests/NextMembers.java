@@ -59,7 +59,7 @@ final class NextMembers {
       Context context, @Nullable Run run, Progress committed) {
     if (run == null
         || committed.openMembers().isEmpty()
-        || run.prefix().length() != committed.committed()
+        || run.prefix().length() != committed.nextStep()
         || !context.hasFormat(Formats.FIFTH)) {
       return null;
     }

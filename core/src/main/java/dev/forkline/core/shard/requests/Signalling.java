@@ -11,7 +11,6 @@ import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.shard.workflow.Runs;
 import dev.forkline.core.state.KeptSignal;
-import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
@@ -19,7 +18,6 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Step;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

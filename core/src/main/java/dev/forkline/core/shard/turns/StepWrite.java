@@ -267,14 +267,16 @@ public final class StepWrite {
 
   /** Of one that takes the reply which another member of its group has got. */
   StepRecord sharing(StepRecord twin) {
-    return entry.of(
-        StepRecord.Result.COMPLETED,
-        twin.args(),
-        twin.output(),
-        twin.error(),
-        requireNonNullElse(twin.sharedFrom(), id.workflow().id()),
-        twin.resolved(),
-        entry.timing());
+    return entry
+        .of(
+            StepRecord.Result.COMPLETED,
+            twin.args(),
+            twin.output(),
+            twin.error(),
+            requireNonNullElse(twin.sharedFrom(), id.workflow().id()),
+            twin.resolved(),
+            entry.timing())
+        .withSettledBy(twin.settledBy());
   }
 
   /** Of one that has been stopped. It alone of a write's records has no arguments. */

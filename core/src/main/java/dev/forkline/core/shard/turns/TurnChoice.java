@@ -46,8 +46,8 @@ public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMai
   }
 
   /** The turn that follows the last step's, in a workflow that takes back its writes. */
-  public Turn undoing() {
-    return new UndoTurn(new TurnParts(context, host, writes, mail));
+  public Turn undoing(LogRoom room) {
+    return new UndoTurn(new TurnParts(context, host, writes, mail), room);
   }
 
   /** {@code kept} has the calls of a read, and is null for any other step. */

@@ -11,6 +11,7 @@ import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.OutputCheck;
 import dev.forkline.runbook.Scope;
@@ -50,6 +51,7 @@ final class UndoTurn implements Turn, WritePlace, WriteInTurn {
 
   private final TurnParts parts;
   private final TurnHost host;
+  private final LogRoom room;
   private final List<Step> steps;
 
   /** The next undos of the cursor's step. */
@@ -63,7 +65,8 @@ final class UndoTurn implements Turn, WritePlace, WriteInTurn {
 
   private boolean stepsAreStored;
 
-  UndoTurn(TurnParts parts) {
+  UndoTurn(TurnParts parts, LogRoom room) {
+    this.room = room;
     this.parts = parts;
     host = parts.host();
     steps = host.prefix().runbook().steps();
@@ -118,6 +121,9 @@ final class UndoTurn implements Turn, WritePlace, WriteInTurn {
 
   /** Returns false if the workflow must ask again when it is woken. */
   private boolean findDue() {
+    if (room.isAwaited() && !host.progress().wasCancelledPlainly()) {
+      return false;
+    }
     while (stepsAreStored && due.isEmpty() && cursor.step() >= 0) {
       Undo undo = steps.get(cursor.step()).undo();
       Found found =
@@ -194,14 +200,26 @@ final class UndoTurn implements Turn, WritePlace, WriteInTurn {
         settle(entry.failed(null, error, entry.timing()));
         return null;
       }
-    }
-    return switch (write.poll(stopping)) {
-      case StepWrite.Standing.Pending(Phase phase) -> new Verdict.Pending(phase);
-      case StepWrite.Standing.Doubted(Doubt doubt) -> {
-        write.notice(doubt);
-        yield new Verdict.Pending(
-            host.progressLog().doubtingUndo(first.index(), doubt, write::sentArgs));
+      if (!stopping && !write.listen() && !room.admits(first.args().value())) {
+        write = null;
+        due.clear();
+        return Verdict.RUNNING;
       }
+    }
+    StepWrite.Standing standing = write.poll(stopping);
+    if (write.isLogged() && room.isLarge(first.args().value())) {
+      room.giveBack();
+      // Its write keeps them from here on, on the disk if it must wait.
+      due.clear();
+      due.add(new Undo.Due(first.index(), Evaluated.of(Json.NULL)));
+    }
+    return switch (standing) {
+      case StepWrite.Standing.Pending(Phase phase) -> new Verdict.Pending(phase);
+      case StepWrite.Standing.Doubted(Doubt doubt) ->
+          write.notice(doubt)
+              ? new Verdict.Pending(
+                  host.progressLog().doubtingUndo(first.index(), doubt, write::sentArgs))
+              : Verdict.RUNNING;
       case StepWrite.Standing.Stopped() -> {
         write.finish();
         yield new Verdict.Undone(

@@ -7,6 +7,7 @@ import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.progress.ProgressLog;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.OffThreadEvals;
+import dev.forkline.core.shard.turns.LogRoom;
 import dev.forkline.core.shard.writes.LostNotices;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Progress.OwedNotice;

@@ -4,6 +4,7 @@ import dev.forkline.core.shard.Quarantine;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.progress.ProgressLog;
 import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.shard.turns.LogRoom;
 import dev.forkline.core.shard.writes.LostNotices;
 import dev.forkline.core.state.Progress.OwedNotice;
 import dev.forkline.core.state.WorkflowKey;
@@ -27,7 +28,7 @@ final class ParkedNotices {
     context = parts.context();
     quarantine = context.node.quarantine();
     key = prefix.submission().key();
-    room = new LogRoom(parts, prefix.submission(), wake);
+    room = new LogRoom(context, parts.portions(), prefix.submission(), wake);
     notices =
         new Notices(parts, prefix, progressLog, parts.offThreadEvals(key.namespace(), wake), room);
     muted = quarantine.mutes(key);
@@ -35,25 +36,23 @@ final class ParkedNotices {
 
   /** Returns false if the workflow must ask again when it is woken. */
   boolean send(OwedNotice news) {
-    waiting =
-        waiting
-            || (!muted
-                && !quarantine.surviving(key, () -> notices.isReady(news), _ -> muted = true));
-    if (waiting) {
+    if (!isReady(news)) {
       return false;
     }
     sendNow(news);
     return true;
   }
 
-  /** Few workflows are parked, so their ends do not wait for another thread. */
-  void sendOfEnd(OwedNotice news) {
-    if (notices.isWanted(news) && !send(news)) {
-      sendNow(news);
-    }
+  /** Whether it is worked out, and has room. If not, the workflow is woken to ask again. */
+  boolean isReady(OwedNotice news) {
+    waiting =
+        waiting
+            || (!muted
+                && !quarantine.surviving(key, () -> notices.isReady(news), _ -> muted = true));
+    return !waiting;
   }
 
-  private void sendNow(OwedNotice news) {
+  void sendNow(OwedNotice news) {
     if (!muted) {
       quarantine.blaming(key, null, () -> notices.sendNow(news));
     } else if (notices.isWanted(news)) {

@@ -170,6 +170,9 @@ public final class ParkedRun {
     if (owed == null) {
       return true;
     }
+    if (owed.ofFailure() && !mayTellOfEnd(owed.step(), owed.reason())) {
+      return false;
+    }
     if (owed.ending() == null
         && !progressLog.progress().silences(owed.step())
         && !tell(false, owed.ofFailure(), owed.step(), owed.reason())) {
@@ -265,9 +268,10 @@ public final class ParkedRun {
               + (mayHaveUndos ? ", and nothing was undone," : "")
               + " while "
               + error;
-      if (!tell(false, true, step, error)) {
-        return;
-      }
+    }
+    if (!mayTellOfEnd(step, error)
+        || (!progressLog.isCancelled() && !tell(false, true, step, error))) {
+      return;
     }
     if (showsWrites) {
       boolean grouped = progressLog.progress().turn() instanceof TurnState.Grouped;
@@ -301,10 +305,19 @@ public final class ParkedRun {
     return progressLog.isCancelled() ? error : error + progressLog.caveat();
   }
 
+  private OwedNotice newsOfEnd(String at, String error) {
+    return OwedNotice.ofEnd(endStatus(), at, error, progressLog.isCleared());
+  }
+
+  /** It is asked before {@code on_failure} is sent, since the end must follow that at once. */
+  private boolean mayTellOfEnd(String at, String error) {
+    return notices == null || notices.isReady(newsOfEnd(at, error));
+  }
+
   private void tellOfEnd(String at, String error) {
-    var news = OwedNotice.ofEnd(endStatus(), at, error, progressLog.isCleared());
+    OwedNotice news = newsOfEnd(at, error);
     if (notices != null) {
-      notices.sendOfEnd(news);
+      notices.sendNow(news);
     } else if (unloaded.wants(news)) {
       LostNotices.loseUnsent(
           context,

@@ -21,6 +21,7 @@ import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.TenantScheduler;
 import dev.forkline.core.shard.turns.KeptCalls;
 import dev.forkline.core.shard.turns.KeyClaim;
+import dev.forkline.core.shard.turns.LogRoom;
 import dev.forkline.core.shard.turns.Turn;
 import dev.forkline.core.shard.turns.TurnChoice;
 import dev.forkline.core.shard.turns.TurnHost;
@@ -81,6 +82,12 @@ public final class Run implements ReadsOwner, TurnHost {
 
   private @Nullable Turn turn;
 
+  /** Apart from {@link #room}, in which the notice of an undo's doubt may wait meanwhile. */
+  private @Nullable LogRoom undoRoom;
+
+  /** The holder of its lock for which it is to be skipped, once its notice is ready. */
+  private @Nullable String busyWith;
+
   /** What the step whose turn it is asks for, if that is calls. */
   private @Nullable KeptCalls kept;
 
@@ -135,7 +142,7 @@ public final class Run implements ReadsOwner, TurnHost {
     if (progress.pauses() != null) {
       reads.pauses.inherit(progress.pauses(), context.seat.skewMillis());
     }
-    room = new LogRoom(parts, prefix.submission(), this::wake);
+    room = new LogRoom(context, parts.portions(), prefix.submission(), this::wake);
     messageRoom = new MessageRoom(parts.portions(), prefix.submission(), this::wake);
     if (progress.phase() instanceof Phase.Approving logged) {
       messageRoom.hold(logged.message());
@@ -155,18 +162,14 @@ public final class Run implements ReadsOwner, TurnHost {
     awaitsLock = wonAt == null;
     if (wonAt != null) {
       prefix.beginAt(wonAt);
+      room.giveBack(); // It may have been about to be skipped.
       wake();
     }
   }
 
   void skipFor(String holder) {
-    blamed(
-        () -> {
-          progressLog.skipFor(holder);
-          // No later move would come to this end again, and its notice can read only the input.
-          notices.sendNow(Progress.OwedNotice.ofEnd(Status.COMPLETED, "", null, isCleared()));
-          close(Status.COMPLETED, Json.NULL, null);
-        });
+    busyWith = holder;
+    wake();
   }
 
   @Override
@@ -398,7 +401,10 @@ public final class Run implements ReadsOwner, TurnHost {
     }
     checkDeadline();
     if (isUndoing()) {
-      turn = turn != null ? turn : turns.undoing();
+      if (turn == null) {
+        undoRoom = new LogRoom(context, parts.portions(), prefix.submission(), this::wake);
+        turn = turns.undoing(undoRoom);
+      }
     } else if (awaitsLock) {
       awaitLock();
       return false;
@@ -465,11 +471,23 @@ public final class Run implements ReadsOwner, TurnHost {
   }
 
   private void awaitLock() {
-    if (progress().stop() == null) {
-      prefix.rest();
-    } else {
+    if (progress().stop() != null) {
       endStopped();
+    } else if (busyWith == null || !progress().awaitsPlace() || !skips(busyWith)) {
+      prefix.rest();
     }
+  }
+
+  /** Nothing is logged until its notice is ready, so a new leader asks for the lock afresh. */
+  private boolean skips(String holder) {
+    var news = Progress.OwedNotice.ofEnd(Status.COMPLETED, "", null, isCleared());
+    if (!notices.isReady(news)) {
+      return false;
+    }
+    progressLog.skipFor(holder);
+    notices.sendNow(news);
+    close(Status.COMPLETED, Json.NULL, null);
+    return true;
   }
 
   private @Nullable Turn tryToBegin() {
@@ -523,6 +541,9 @@ public final class Run implements ReadsOwner, TurnHost {
   private void endTurn() {
     turn = null;
     messageRoom.giveBack();
+    if (undoRoom != null) {
+      undoRoom.giveBack();
+    }
     noticed = noticed.size() > 1 ? List.of(noticed.getLast()) : noticed;
     if (kept != null) {
       kept.close();

@@ -435,12 +435,11 @@ final class WriteMachine {
       // Our own delay never uses up the tool's retry time.
       case Outcome.NotSent() when decides ->
           sendAt(now, isUnsure() ? NOT_RESENT : OlderTexts.NOT_SENT, !isUnsure());
-      case Outcome.Rejected rejected when decides -> {
-        String reason = rejected.reason();
-        boolean suspect = mayBeAboutOtherBytes(rejected);
+      case Outcome.Rejected(var reason, boolean conflict) when decides -> {
+        boolean suspect = mayBeAboutOtherBytes(reason, conflict);
         doubted |= suspect;
         // No attempt of a backup's cluster is still running, so a retry would be refused alike.
-        if (rejected.conflict() && isResend() && !(suspect && restore != null)) {
+        if (conflict && isResend() && !(suspect && restore != null)) {
           retry(call, refusal(reason, current), 0, now);
         } else if (suspect) {
           maybeApplied = true;
@@ -458,10 +457,12 @@ final class WriteMachine {
 
   /**
    * An attempt that a person wrote off had the same key, and maybe a secret that has been rotated
-   * since.
+   * since. These are the statuses by which a tool says that it knows the key for another request.
    */
-  private boolean mayBeAboutOtherBytes(Outcome.Rejected rejected) {
-    return resolved != null && tool.hasSecretInBytes() && rejected.maySayKeyReused();
+  private boolean mayBeAboutOtherBytes(String reason, boolean conflict) {
+    return resolved != null
+        && tool.hasSecretInBytes()
+        && (conflict || reason.startsWith(Outcome.naming(422)));
   }
 
   /** Alone, one attempt's refusal would read as proof that the write was not applied. */

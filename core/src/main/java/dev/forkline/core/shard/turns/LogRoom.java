@@ -1,4 +1,4 @@
-package dev.forkline.core.shard.workflow;
+package dev.forkline.core.shard.turns;
 
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.shard.term.ArgsPortions;
@@ -9,12 +9,13 @@ import dev.forkline.runbook.Json;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Room for one large value that a workflow has worked out and is about to log: a notice's
- * arguments, or an output. Without room the value is dropped, and worked out again in its turn.
+ * Room for one large value that a workflow has worked out and is about to log: a notice's or an
+ * undo's arguments, or an output. Without room the value is dropped, and worked out again in its
+ * turn.
  *
  * <p>It is not taken from the steps' room, which a failing read holds while its notice is made.
  */
-final class LogRoom {
+public final class LogRoom {
   private final Context context;
   private final ArgsPortions portions;
   private final ByteBudget.Line line;
@@ -23,21 +24,25 @@ final class LogRoom {
   private ArgsPortions.@Nullable Portion portion;
   private long portionBytes;
 
-  LogRoom(RunParts parts, Submission workflow, Runnable wake) {
+  public LogRoom(Context context, ArgsPortions portions, Submission workflow, Runnable wake) {
     this.wake = wake;
-    context = parts.context();
-    portions = parts.portions();
+    this.context = context;
+    this.portions = portions;
     line = new ByteBudget.Line(workflow.key().namespace(), Priority.of(workflow.priority()).name());
   }
 
   /** While it is, there is no point in working out the value. */
-  boolean isAwaited() {
+  public boolean isAwaited() {
     return portion != null && !portion.isGranted();
   }
 
+  boolean isLarge(@Nullable Json value) {
+    return value != null && portions.isLarge(value.size());
+  }
+
   /** Returns false if the workflow must ask again when it is woken. */
-  boolean admits(@Nullable Json value) {
-    if (value == null || !portions.isLarge(value.size())) {
+  public boolean admits(@Nullable Json value) {
+    if (value == null || !isLarge(value)) {
       return true;
     }
     if (portion == null || portionBytes < value.size()) {
@@ -49,7 +54,7 @@ final class LogRoom {
   }
 
   /** What has been logged stays on the heap until it is committed. */
-  void giveBack() {
+  public void giveBack() {
     if (portion != null) {
       context.pendingFacts.then(line.namespace(), portion::close);
       portion = null;
