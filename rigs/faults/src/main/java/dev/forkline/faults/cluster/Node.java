@@ -109,7 +109,8 @@ final class Node {
   }
 
   void start() {
-    var command = new ArrayList<String>();
+    // As `up` does. Linux shares the cores among sessions, and this one has the load and the tools.
+    var command = new ArrayList<>(List.of("setsid"));
     group.ifPresent(gid -> command.addAll(List.of("setpriv", "--clear-groups", "--regid=" + gid)));
     description.path("command").forEach(word -> command.add(word.asText()));
     logBytesAtStart = log.toFile().length();
