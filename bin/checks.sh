@@ -4,18 +4,24 @@
 cd "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/.." || exit
 root=$PWD
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+source bin/evidence.sh
+source bin/queue.sh
 
 # folder NAME: the path of a module, or of another folder near the root.
 folder() { find "$root" -mindepth 1 -maxdepth 2 -type d -name "$1" -not -path "$root/target/*" -not -path "$root/docs/*" | head -1; }
 
 # check NAME COMMAND...: runs the command, and prints how it ended and how long it took. `set -e` is off inside.
 check() {
-  local name=$1 log=$CHECKS/${1//[^[:alnum:]#._-]/_}.log began=$SECONDS status=0 verdict=ok
+  local name=$1 log=$CHECKS/${1//[^[:alnum:]#._-]/_}.log began=$SECONDS status=0 verdict=ok ticks use=
   shift
   echo "$name" >"$log.open"
-  ("$@") </dev/null >"$log" 2>&1 || status=$?
+  [[ -z ${OWN_CORES:-} ]] || ticks=$(busy_ticks)
+  (export CHECK_LOG=$log && "$@") </dev/null >"$log" 2>&1 || status=$?
   ((status == 0)) || verdict=FAILED
-  printf '%-6s %4d s  %s\n' $verdict $((SECONDS - began)) "$name"
+  if [[ -n ${OWN_CORES:-} ]]; then
+    printf -v use '%2d cores %3d%% busy  ' "$cores" $((($(busy_ticks) - ticks) / cores / (SECONDS - began + 1)))
+  fi
+  printf '%-6s %4d s  %s%s\n' $verdict $((SECONDS - began)) "$use" "$name"
   mv "$log.open" "$log.$verdict"
   return $((status != 0))
 }
@@ -25,9 +31,6 @@ enter_scratch() {
   scratch=$(mktemp -d) && cd "$scratch" || exit
   trap 'rm -rf "$scratch"' EXIT
 }
-
-# queue JOBS: each line of the input is a call of the calling script with --entry. That many run at once, in order.
-queue() { xargs -L1 -P"$1" "$root/bin/${0##*/}" --entry; }
 
 # The lines of a log that say what failed: tests, rules of a fault run, seeds, and compilers' errors.
 causes() {

@@ -7,7 +7,7 @@ need_maven
 # the tests together would get a single node's share. But `nice` works only within a session, and few
 # cores need it, so that lint and the simulator fill the time in which other tests wait.
 own_share=(env)
-if [[ $OSTYPE == linux* ]] && ((cores >= 4)); then own_share=(setsid --wait); fi
+if [[ $OSTYPE == linux* && ($cores -ge 4 || -n ${OWN_CORES:-}) ]]; then own_share=(setsid --wait); fi
 
 build() {
   # The optimizing compiler would double the cost of so short a run.
@@ -27,8 +27,8 @@ class_path() { echo "$1/target/test-classes:$1/target/classes:$(<"$1/target/clas
 junit() {
   local module=$1 java=() stories=$((cores * 4 < 24 ? cores * 4 : 24))
   shift
-  # `timeout` stays in the terminal's session, and passes on an interrupt.
-  [[ $OSTYPE != linux* ]] || java+=(timeout --foreground --kill-after=10 "${LIMIT_SECONDS:-1800}")
+  # `timeout` stays in the terminal's session, and passes on an interrupt. At SIGQUIT, a JVM prints its threads.
+  [[ $OSTYPE != linux* ]] || java+=(timeout --foreground --signal=QUIT --kill-after=10 "${LIMIT_SECONDS:-1800}")
   [[ ${module##*/} == sim ]] || java+=("${own_share[@]}")
   case ${module##*/} in
     # It keeps every core busy, so it gives way to clusters, which fail when starved.
@@ -42,7 +42,7 @@ junit() {
   esac
   cd "$module" &&
     "${java[@]}" -ea --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
-      "-DsmallDisk=${SMALL_DISK:-}" -cp "${AHEAD:+$AHEAD:}$(class_path "$module")" \
+      "-DonFirstFailure=${ON_FIRST_FAILURE:-true}" "-DsmallDisk=${SMALL_DISK:-}" -cp "${AHEAD:+$AHEAD:}$(class_path "$module")" \
       org.junit.platform.console.ConsoleLauncher execute --disable-banner --disable-ansi-colors --details=testfeed "$@"
 }
 
