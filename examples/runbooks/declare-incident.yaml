@@ -4,6 +4,7 @@ name: declare-incident
 description: Pages a service's owner and tells the incident channel at the same moment, and then the teams that depend on it.
 inputs:
   service: {type: string}
+  namespace: {type: string, default: '', description: "The service's Kubernetes namespace, if it has one."}
   channels: {type: list, default: []}
 steps:
   - together:
@@ -11,7 +12,7 @@ steps:
         tool: pagerduty
         args:
           action: trigger
-          key: incident/${{ input.service }}
+          key: "incident/${{ input.namespace == '' ? '' : input.namespace + '/' }}${{ input.service }}"
           summary: ${{ input.service }} has an incident
           source: ${{ input.service }}
       - id: tell

@@ -4,13 +4,16 @@ name: error-triage
 description: Pages if a service has too many errors, and tells the channel, with its worst pods' logs.
 inputs:
   service: string
+  namespace: {type: string, default: '', description: "The service's Kubernetes namespace, if it has one."}
   channel: {type: string, default: "#incidents"}
   threshold: {type: number, default: 5, description: Errors a second that are worth a page.}
 steps:
   - id: errors
     tool: prometheus
     args:
-      query: sum(pod:errors:rate5m{service=${{ strings.quote(input.service) }}})
+      query: >-
+        sum(pod:errors:rate5m{service=${{ strings.quote(input.service) }}${{
+        input.namespace == '' ? '' : ',namespace=' + strings.quote(input.namespace) }}})
       time: ${{ workflow.started_at }}
     # If Prometheus cannot say, the alert is taken at its word. No series may be a lost target.
     on_error: continue
@@ -24,8 +27,9 @@ steps:
     args:
       action: trigger
       # PagerDuty merges triggers with one key while its alert is open, and pages again after a
-      # relapse. An idempotency_key would swallow that second page.
-      key: errors/${{ input.service }}
+      # relapse. An idempotency_key would swallow that second page. Two namespaces may each have a
+      # service of this name.
+      key: "errors/${{ input.namespace == '' ? '' : input.namespace + '/' }}${{ input.service }}"
       summary: >-
         ${{ input.service }} ${{ math.isNaN(double(steps.errors[?0].?value[?1].orValue('NaN')))
         ? 'may be failing, and Prometheus cannot say' : 'is failing' }}
@@ -36,15 +40,19 @@ steps:
     tool: prometheus-shared
     if: double(steps.errors[?0].?value[?1].orValue('NaN')) > input.threshold
     args:
-      query: topk(3, pod:errors:rate5m{service=${{ strings.quote(input.service) }}})
+      query: >-
+        topk(3, pod:errors:rate5m{service=${{ strings.quote(input.service) }}${{
+        input.namespace == '' ? '' : ',namespace=' + strings.quote(input.namespace) }}})
     on_error: continue
     retry_for: 15s
   - id: logs
     tool: loki
     if: steps.pods != null
-    for_each: steps.pods.map(sample, sample.metric.pod)
+    for_each: steps.pods.map(sample, sample.metric)
     args:
-      query: '{pod=${{ strings.quote(item) }}} |= "error"'
+      query: >-
+        {pod=${{ strings.quote(item.pod) }}${{
+        has(item.namespace) ? ',namespace=' + strings.quote(item.namespace) : '' }}} |= "error"
       # Rounded, or no two workflows would ask the same. The end is rounded up, to miss no line.
       start: ${{ workflow.started_at.floor(duration('10s')) - duration('15m') }}
       end: ${{ workflow.started_at.floor(duration('10s')) + duration('10s') }}

@@ -49,7 +49,7 @@ steps:
         ${{ (['Job ' + input.namespace + '/' + input.?job_name.orValue(input.job) + ' failed: ' + steps.job.reason]
           + steps.logs.map(pod, pod.item.name + ': ' + (pod.status == 'failed'
             ? 'no log (' + pod.error + ')'
-            : string(pod.output.last().orValue('no error in its log'))))).join('\n') }}
+            : string(pod.output.last().orValue('its log is empty'))))).join('\n') }}
 
 output: {posted: true}
 

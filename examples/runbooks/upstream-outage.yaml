@@ -5,10 +5,13 @@ description: >
   Follows a service's errors to an upstream pod and its node. If that node is overloaded, this
   service's alert is only a symptom, and is silenced for an hour. Each query needs the answer to the
   one before, so only guessing can overlap them. The rate5m series stand for your recording rules.
+  They must keep the label namespace, since names of services and pods repeat across namespaces.
 inputs:
-  # Alertmanager's labels of the same names fill these in.
+  # An alert fills these in, by their names.
   alertname: string
   service: string
+  namespace: {type: string, default: ''}
+  labels: {type: object, default: {}}
 deadline: 10m
 # Its queries may be made while the alert is still pending. They are five-minute rates, so half a
 # minute changes little.
@@ -19,15 +22,15 @@ steps:
     tool: prometheus-shared
     args:
       # quote keeps a label's value inside its PromQL string.
-      query: topk(1, upstream:errors:rate5m{service=${{ strings.quote(input.service) }}})
+      query: topk(1, upstream:errors:rate5m{namespace=${{ strings.quote(input.namespace) }},service=${{ strings.quote(input.service) }}})
   - id: pod
     tool: prometheus-shared
     args:
-      query: topk(1, pod:errors:rate5m{service=${{ strings.quote(steps.upstream[0].metric.upstream) }}})
+      query: topk(1, pod:errors:rate5m{namespace=${{ strings.quote(input.namespace) }},service=${{ strings.quote(steps.upstream[0].metric.upstream) }}})
   - id: node
     tool: prometheus-shared
     args:
-      query: kube_pod_info{pod=${{ strings.quote(steps.pod[0].metric.pod) }}}
+      query: kube_pod_info{namespace=${{ strings.quote(input.namespace) }},pod=${{ strings.quote(steps.pod[0].metric.pod) }}}
   # This reading decides the silence, so each alert takes its own.
   - id: busy
     tool: prometheus
@@ -44,12 +47,15 @@ steps:
     tool: silence
     if: steps.hog != null
     args:
-      labels: {alertname: "${{ input.alertname }}", service: "${{ input.service }}"}
+      # All of the alert's labels, so that no other alert is silenced with it.
+      labels: >
+        ${{ size(input.labels) > 0 ? input.labels
+          : {'alertname': input.alertname, 'namespace': input.namespace, 'service': input.service} }}
       from: ${{ workflow.started_at }}
       until: ${{ workflow.started_at + duration('1h') }}
       comment: ${{ steps.hog[0].metric.pod }} starves ${{ steps.pod[0].metric.pod }} on ${{ steps.node[0].metric.node }}
     # Other firings of this alert share the silence. The window ends before the silence does.
-    idempotency_key: ${{ input.alertname }}/${{ input.service }}
+    idempotency_key: ${{ json.encode([input.alertname, input.namespace, input.service, input.labels]) }}
     idempotency_window: 45m
 output:
   upstream: ${{ steps.upstream[0].metric.upstream }}

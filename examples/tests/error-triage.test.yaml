@@ -138,3 +138,35 @@ tests:
       writes:
         - {tool: pagerduty}
         - {tool: slack, args: {text: "inc-1: check whether step wake happened"}, within: 0s}
+
+  - name: a gateway's own 200 is no page
+    input: {service: cart}
+    replies:
+      <<: *failing
+      wake: {status: 200, body: OK}
+    expect: {status: in_doubt, writes: [{tool: pagerduty}, {tool: slack}]}
+
+  - name: VictoriaMetrics's partial answer is not believed
+    input: {service: cart}
+    replies:
+      <<: *failing
+      errors: {status: 200, body: {isPartial: true, data: {result: [{value: [0, "0"]}]}}}
+    expect: {output: {paged: true}}
+
+  - name: each namespace's service has a page and logs of its own
+    input: {service: cart, namespace: shop}
+    replies:
+      <<: *failing
+      pods: {output: [{metric: {namespace: shop, pod: cart-1}}]}
+      logs: {args: {query: '{pod="cart-1",namespace="shop"} |= "error"'}, output: {lines: []}}
+    expect:
+      steps: {errors: {args: {query: 'sum(pod:errors:rate5m{service="cart",namespace="shop"})'}}}
+      writes: [{tool: pagerduty, args: {key: errors/shop/cart}}, {tool: slack}]
+
+  - name: a workspace that is out of messages is no doubt
+    input: {service: cart}
+    replies:
+      <<: *failing
+      tell: {status: 200, body: {ok: false, error: message_limit_exceeded}}
+    expect:
+      steps: {tell: {status: failed}}

@@ -108,5 +108,45 @@ tests:
   - name: nor is one that was deleted
     input: {namespace: shop, job_name: invoices}
     replies:
-      job: {status: 404}
+      job: {status: 404, body: {kind: Status, reason: NotFound, details: {name: invoices, kind: jobs}}}
     expect: {output: {posted: false}, writes: []}
+
+  - name: a 404 that does not name the Job says nothing of it
+    input: {namespace: shop, job_name: invoices}
+    replies:
+      job: {status: 404, body: {kind: Status, reason: NotFound, details: {}}}
+    expect: {status: failed, writes: [{tool: slack}]}
+
+  - name: it passes over stopped sidecars, and knows other loggers' errors
+    input: {namespace: shop, job_name: invoices}
+    replies:
+      job: {output: {succeeded: false, failed: true, reason: BackoffLimitExceeded}}
+      pods:
+        status: 200
+        body:
+          items:
+            - metadata: {name: native, creationTimestamp: "2027-01-15T08:03:00Z"}
+              spec: {initContainers: [{name: proxy, restartPolicy: Always}], containers: [{name: app}]}
+              status:
+                initContainerStatuses: [{name: proxy, state: {terminated: {exitCode: 2, finishedAt: &now "2027-01-15T08:04:00Z"}}}]
+                containerStatuses: [{name: app, state: {terminated: {exitCode: 1, finishedAt: *now}}}]
+            - metadata: {name: plain, creationTimestamp: "2027-01-15T08:02:00Z"}
+              status:
+                containerStatuses:
+                  - {name: proxy, state: {terminated: {exitCode: 143, finishedAt: *now}}}
+                  - {name: app, state: {terminated: {exitCode: 1, finishedAt: *now}}}
+            - metadata: {name: odd, creationTimestamp: "2027-01-15T08:01:00Z"}
+      logs:
+        - {args: {name: native, container: app}, status: 200, body: "{\"level\":50,\"msg\":\"no disk\"}\n{\"level\":30}"}
+        - {args: {name: plain, container: app}, status: 200, body: "{\"severity\":\"CRITICAL\",\"message\":\"no key\"}\nbye"}
+        - {args: {name: odd}, status: 200, body: '{"x":"no idea"}'}
+      report: {status: 200, body: {ok: true, channel: C1, ts: "1.2"}}
+    expect:
+      writes:
+        - tool: slack
+          args:
+            text: |-
+              Job shop/invoices failed: BackoffLimitExceeded
+              native: no disk
+              plain: no key
+              odd: {"x":"no idea"}

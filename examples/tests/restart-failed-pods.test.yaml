@@ -6,9 +6,9 @@ tests:
     replies: &two
       failed: {output: [{name: cart-1, uid: a}, {name: cart-2, uid: b}]}
       logs:
-        - {args: {name: cart-1}, status: 404, body: {reason: NotFound}}
+        - {args: {name: cart-1}, status: 404, body: &gone {reason: NotFound, details: {name: cart-1}}}
         - {args: {name: cart-2}, status: 200, body: '{"error": "no disk"}'}
-      restart: [{status: 404, body: {reason: NotFound}}, {status: 200, body: {kind: Pod}}]
+      restart: [{status: 404, body: *gone}, {status: 200, body: {kind: Pod, metadata: {}}}]
       report: {status: 200, body: ok}
     expect:
       output: {failed: 2, deleted: 1}
@@ -39,7 +39,7 @@ tests:
       logs:
         - {args: {name: cart-1, container: app}, status: 200, body: no disk}
         - {args: {name: cart-2, container: app}, status: 400, body: {message: container "app" in pod "cart-2" is terminated}}
-      restart: {status: 200, body: {kind: Pod}}
+      restart: {status: 200, body: {kind: Pod, metadata: {}}}
       report: {status: 200, body: ok}
     expect:
       steps:
@@ -66,7 +66,7 @@ tests:
       logs:
         - {args: {name: cart-1, container: migrate}, status: 200, body: schema is too new}
         - {args: {name: cart-2}, status: 200, body: "unable to retrieve container logs for containerd://0a"}
-      restart: {status: 200, body: {kind: Pod}}
+      restart: {status: 200, body: {kind: Pod, metadata: {}}}
       report: {status: 200, body: ok}
     expect:
       writes:
@@ -89,3 +89,22 @@ tests:
     expect:
       output: {failed: 0, deleted: 0}
       writes: []
+
+  - name: a gateway's 404 is no deleted pod, and no empty log
+    input: {}
+    replies:
+      failed: {output: [{name: cart-1, uid: a}]}
+      logs: {status: 404, body: 404 page not found}
+      restart: {status: 404, body: 404 page not found}
+    expect:
+      status: failed
+      steps: {logs: {error: 1 of 1}}
+      writes: [{tool: delete-pod}]
+
+  - name: nor is its 200
+    input: {}
+    replies:
+      <<: *two
+      failed: {output: [{name: cart-1, uid: a}]}
+      restart: {status: 200, body: {message: ok}}
+    expect: {status: in_doubt}

@@ -42,3 +42,10 @@ tests:
     expect:
       status: failed
       writes: [{tool: slack, args: {text: "Scaling cart stopped: step consent failed: nobody approved in time"}}]
+
+  - name: a gateway's own 200 has scaled nothing
+    input: {name: cart}
+    replies:
+      <<: *agreed
+      grow: {status: 200, body: OK}
+    expect: {status: in_doubt}

@@ -18,7 +18,7 @@ tests:
     expect:
       output: {upstream: cart, node: node-7, silence: s-1}
       steps:
-        pod: {args: {query: 'topk(1, pod:errors:rate5m{service="cart"})'}}
+        pod: {args: {query: 'topk(1, pod:errors:rate5m{namespace="",service="cart"})'}}
       writes:
         - tool: silence
           args: {until: "2030-03-01T10:00:00Z", comment: batch-1 starves cart-2 on node-7}
@@ -44,4 +44,19 @@ tests:
     replies: *trail
     expect:
       steps:
-        upstream: {args: {query: 'topk(1, upstream:errors:rate5m{service="a\"} or up{b=\""})'}}
+        upstream: {args: {query: 'topk(1, upstream:errors:rate5m{namespace="",service="a\"} or up{b=\""})'}}
+
+  - name: it keeps to the alert's namespace, and silences by all of its labels
+    input: {alertname: HighErrorRate, service: checkout, namespace: shop, labels: &all {alertname: HighErrorRate, service: checkout, namespace: shop, zone: a}}
+    replies: *trail
+    expect:
+      steps:
+        node: {args: {query: 'kube_pod_info{namespace="shop",pod="cart-2"}'}}
+      writes: [{tool: silence, args: {labels: *all}}]
+
+  - name: a gateway's own 200 is no silence
+    input: {alertname: HighErrorRate, service: checkout}
+    replies:
+      <<: *trail
+      quiet: {status: 200, body: OK}
+    expect: {status: in_doubt}

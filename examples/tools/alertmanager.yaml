@@ -11,6 +11,8 @@ body:
   endsAt: ${{ args.until }}
   createdBy: forkline
   comment: ${{ args.comment }}
+# Only Alertmanager's receipt counts. A gateway may answer 200 by itself.
+outcome: "status >= 300 ? null : has(body.silenceID) ? 'applied' : 'unknown'"
 output: {id: "${{ body.silenceID }}"}
 # No deduplicates: each POST makes a new silence, even with the same body.
 affects: []

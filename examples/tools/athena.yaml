@@ -35,8 +35,6 @@ job:
 pages:
   max: 5
   next: {page: "${{ body.?NextToken }}"}
-# AWS says "not now" with a 400.
-outcome: "status == 400 && body['__type'].matches('Throttling|TooManyRequests') ? 'not_applied' : null"
 output: body.ResultSet.Rows.map(row, row.Data.map(cell, cell.?VarCharValue.orValue(null)))
 timeout: 5m
 max_concurrency: 5

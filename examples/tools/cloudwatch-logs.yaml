@@ -35,8 +35,8 @@ job:
   cancel:
     headers: {X-Amz-Target: Logs_20140328.StopQuery}
     body: {queryId: "${{ job_id }}"}
-# AWS says "not now" with a 400.
-outcome: "status == 400 && body['__type'].matches('Throttling|LimitExceeded') ? 'not_applied' : null"
+# Here this error means that too many queries are open. Elsewhere it may be a lasting quota.
+outcome: "status == 400 && body['__type'].contains('LimitExceeded') ? 'not_applied' : null"
 output: body.results
 timeout: 2m
 retry_for: 3m

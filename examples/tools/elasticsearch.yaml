@@ -8,7 +8,8 @@ headers:
   Authorization: ApiKey ${{ secrets.ELASTIC_KEY }}
 path: /${{ args.index }}/_async_search
 # Each poll extends the search's life, so it ends a minute after its worker does.
-query: {keep_alive: 1m}
+# A pattern that matches no index which the key may read would otherwise count as "no hits".
+query: {keep_alive: 1m, allow_no_indices: false}
 body: ${{ args.request }}
 job:
   # A search that ends within a second has no id: the submit's reply is its result.
@@ -24,6 +25,11 @@ job:
     : body.is_partial ? 'the result is partial'
     : body.response.?timed_out.orValue(false) ? 'the search timed out'
     : body.response.?_shards.?failed.orValue(0) > 0 ? 'some shards failed'
+    : int(body.response.?_shards.?successful.orValue(0)) < int(body.response.?_shards.?total.orValue(0))
+      ? 'some shards did not answer'
+    : int(body.response.?_clusters.?successful.orValue(0)) < int(body.response.?_clusters.?total.orValue(0))
+      ? 'some clusters did not answer in full'
+    : int(body.response.?_shards.?total.orValue(1)) == 0 ? 'no shard was searched'
     : null
   cancel:
     method: DELETE

@@ -8,7 +8,8 @@ url: https://kubernetes.example:6443
 method: GET
 path: /apis/batch/v1/namespaces/${{ args.namespace }}/jobs/${{ args.name }}
 tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
-outcome: "status == 404 ? 'applied' : null"
+# Kubernetes's own 404 names the object. Any other comes from a gateway, or from a wrong url.
+outcome: "status == 404 && body.details.name == args.name ? 'applied' : null"
 output: >
   status == 404 ? null
   : cel.bind(holding, body.status.?conditions.orValue([]).filter(c, c.status == 'True'), {
@@ -31,12 +32,16 @@ query:
   labelSelector: job-name=${{ args.name }}
   fieldSelector: status.phase=Failed
 tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
+# The kubelet stops the other containers once one has failed, often within the same second. So one
+# that a signal stopped comes last among equals, and the exit of a sidecar (restartPolicy: Always) never counts.
 output: >
   body.items.sortBy(pod, string(pod.metadata.creationTimestamp)).reverse().map(pod, {
     'name': pod.metadata.name,
     ?'container': ((pod.?status.?initContainerStatuses.orValue([]) + pod.?status.?containerStatuses.orValue([]))
-      .filter(c, int(c.?state.?terminated.?exitCode.orValue(0)) != 0 && c.state.terminated.?reason != 'ContainerStatusUnknown')
-      .sortBy(c, string(json.encode(c.state.terminated.?finishedAt.orValue(null))))
+      .filter(c, int(c.?state.?terminated.?exitCode.orValue(0)) != 0 && c.state.terminated.?reason != 'ContainerStatusUnknown'
+        && !pod.?spec.?initContainers.orValue([]).exists(init, init.name == c.name && init.?restartPolicy == 'Always'))
+      .sortBy(c, string(cel.bind(end, c.state.terminated, json.encode(end.?finishedAt.orValue(null))
+        + (int(end.exitCode) in [137, 143] && end.?reason != 'OOMKilled' ? ' stopped' : ' failed'))))
       + pod.?spec.?containers.orValue([]))[?0].?name
   })
 # The pods that failed last time are no hint of those that have failed now.
@@ -46,7 +51,7 @@ kind: tool
 name: pod-errors
 description: >
   Reads the end of a pod's log, which has one JSON object on each line. Takes namespace, name and,
-  if it has several, container. Gives the msg of each error, or else the last line that is not JSON.
+  if it has several, container. Gives the message of each error, or else the last line.
 effect: read
 url: https://kubernetes.example:6443
 method: GET
@@ -57,10 +62,12 @@ replies: text
 # The kubelet reports a log that it has lost with a 200.
 outcome: >
   status == 200 && body.matches('^(unable to retrieve container logs|failed to (open log file|try resolving symlinks))') ? 'failed' : null
-# A crash may add lines that are not JSON, and a kill may cut one off, which is then given as it is.
+# Loggers name a level in many ways, and some number it. A crash may add lines that are not JSON, and
+# a kill may cut one off, which is then given as it is.
 output: >
   cel.bind(lines, body.split('\n').map(line, line.trim()).filter(line, line != ''),
-    cel.bind(errors, lines.filter(line, line.matches(r'^\{.*"level" *: *"(?i:error|fatal|panic)"')),
-      size(errors) == 0 ? [?lines.filter(line, !line.startsWith('{"')).last()]
+    cel.bind(errors, lines.filter(line, line.matches(
+        r'(?i)^\{.*"(log[._]?)?(level|levelname|lvl|severity|severity_?text)" *: *("(err|fatal|d?panic|crit|alert|emerg|severe)|[56]0\b)')),
+      size(errors) == 0 ? [?lines.last()]
       : errors.map(line, line.endsWith('}') && size(line.split('{')) == size(line.split('}'))
-        ? json.decode(line).?msg.orValue(line) : line)))
+        ? cel.bind(entry, json.decode(line), entry.?msg.or(entry.?message).orValue(line)) : line)))

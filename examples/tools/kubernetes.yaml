@@ -31,6 +31,8 @@ headers: {Content-Type: application/json-patch+json}
 body:
   - {op: test, path: /spec/replicas, value: "${{ int(args.from) == 0 ? null : args.from }}"}
   - {op: add, path: /spec/replicas, value: "${{ args.replicas }}"}
+# Only the changed object counts. A gateway may answer 200 by itself.
+outcome: "status >= 300 ? null : has(body.spec) ? 'applied' : 'unknown'"
 output: {replicas: "${{ body.spec.?replicas.orValue(0) }}"}
 # No deduplicates. A resend would fail its test, which would not say whether the first
 # attempt or somebody else changed the Deployment.

@@ -16,6 +16,7 @@ query:
   limit: ${{ args.?limit.orValue(20) }}
   direction: backward
 # With several tenants, add  headers: {X-Scope-OrgID: your-tenant}
+outcome: "status == 200 && body.?warnings.orValue([]).exists(w, w.contains('partial')) ? 'failed' : null"
 output:
   lines: ${{ body.data.result.map(stream, stream.values.map(entry, entry[1])).flatten() }}
 # Log lines can hold anything, so one workflow's are never tried on behalf of another.

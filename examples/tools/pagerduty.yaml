@@ -15,7 +15,12 @@ body:
     summary: "${{ size(args.summary) > 1024 ? args.summary.substring(0, 1024) : args.summary }}"
     source: ${{ args.source }}
     severity: ${{ args.?severity.orValue('critical') }}
-    custom_details: ${{ args.?details }}
+    # PagerDuty refuses an event of over 512 KB. A character takes four bytes at most.
+    custom_details: >
+      ${{ args.?details.optMap(details, cel.bind(text, json.encode(details),
+        size(text) > 100000 && size(bytes(text)) > 400000 ? {'cut': text.substring(0, 100000)} : details)) }}
+# Only PagerDuty's receipt counts. A gateway may answer 200 or 202 by itself.
+outcome: "status >= 300 ? null : has(body.dedup_key) ? 'applied' : 'unknown'"
 output: {key: "${{ body.dedup_key }}"}
 # No deduplicates. dedup_key merges only into an alert that is still open, so a resend after someone
 # has resolved it pages again. If you would rather risk that than a doubt, add  deduplicates: 1m

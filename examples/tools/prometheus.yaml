@@ -12,10 +12,12 @@ form:
   time: ${{ args.?time }}
   # Prometheus would otherwise work on for two minutes after Forkline has given up.
   timeout: 25s
-# Warnings mark an answer that lacks some series, as when a remote store is down. Looking up a key
-# that is not there fails the step, and its error quotes them. Some versions list hints as warnings.
+# Warnings mark an answer that lacks some series, as when a remote store is down, and so does
+# VictoriaMetrics's isPartial. Looking up a key that is not there fails the step, and its error
+# quotes them. Some versions list hints as warnings.
 output: >
-  cel.bind(warnings, body.?warnings.orValue([]).filter(w, !w.startsWith('PromQL info')),
+  cel.bind(warnings, body.?warnings.orValue([]).filter(w, !w.startsWith('PromQL info'))
+      + (body.?isPartial == true ? ['a storage node did not answer'] : []),
     {'': body.data.result}[size(warnings) == 0 ? '' : 'a partial answer: ' + warnings.join('; ')])
 # Half of the default --query.max-concurrency. People need their dashboards in an outage.
 max_concurrency: 10
@@ -34,7 +36,8 @@ form:
   time: ${{ args.?time }}
   timeout: 25s
 output: >
-  cel.bind(warnings, body.?warnings.orValue([]).filter(w, !w.startsWith('PromQL info')),
+  cel.bind(warnings, body.?warnings.orValue([]).filter(w, !w.startsWith('PromQL info'))
+      + (body.?isPartial == true ? ['a storage node did not answer'] : []),
     {'': body.data.result}[size(warnings) == 0 ? '' : 'a partial answer: ' + warnings.join('; ')])
 share_for: 10s
 max_concurrency: 6

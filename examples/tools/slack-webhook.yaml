@@ -13,6 +13,6 @@ body:
   unfurl_links: false
   unfurl_media: false
 replies: text
-outcome: "status != 200 ? null : body == 'ok' ? 'applied' : 'unknown'"
+outcome: "status >= 300 ? null : body == 'ok' ? 'applied' : 'unknown'"
 max_rate: 1
 affects: []

@@ -15,19 +15,16 @@ body:
   mrkdwn: false
   unfurl_links: false
   unfurl_media: false
-# Slack fails with a 200. After internal_error or fatal_error the message may have been posted, so
-# those, like any error that is not listed, are unknown.
+# Slack fails with a 200. These are the refusals that it documents. After any other error, such as
+# internal_error or fatal_error, the message may have been posted.
 outcome: >
-  status != 200 ? null
+  status >= 300 ? null
   : body.ok ? 'applied'
-  : body.error in ['ratelimited', 'rate_limited', 'request_timeout'] ? 'not_applied'
-  : body.error.startsWith('restricted_action') || body.error in [
-      'channel_not_found', 'not_in_channel', 'is_archived', 'msg_too_long', 'no_text',
-      'too_many_attachments', 'as_user_not_supported', 'ekm_access_denied', 'org_login_required',
-      'not_authed', 'invalid_auth', 'account_inactive', 'token_revoked', 'token_expired',
-      'missing_scope', 'no_permission', 'access_denied', 'not_allowed_token_type',
-      'team_access_not_granted', 'invalid_arguments', 'invalid_arg_name', 'invalid_charset',
-      'invalid_form_data', 'invalid_post_type', 'missing_post_type'] ? 'failed'
+  : body.error in ['ratelimited', 'rate_limited', 'request_timeout', 'team_added_to_org'] ? 'not_applied'
+  : body.error.matches('^(invalid|missing|not|no|too_many|token|draft|restricted_action|slack_connect)(_|$)')
+    || body.error.matches('_(not_found|not_allowed|not_granted|not_supported|denied|disabled|restricted|required|exceeded|too_long|too_large|deprecated)$')
+    || body.error in ['accesslimited', 'account_inactive', 'cannot_reply_to_message', 'deprecated_endpoint', 'is_archived',
+      'is_bot', 'markdown_text_conflict', 'metadata_must_be_sent_from_app', 'unknown_method'] ? 'failed'
   : 'unknown'
 output: {channel: "${{ body.channel }}", ts: "${{ body.ts }}"}
 # No deduplicates: chat.postMessage takes no idempotency key.

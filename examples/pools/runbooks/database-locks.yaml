@@ -11,6 +11,10 @@ steps:
     if: steps.blocker == null
     end: completed
     output: {ended: false}
+  - id: sessionless
+    if: steps.blocker.pid == 0
+    end: failed
+    reason: "a prepared transaction holds the lock, and only its owner can settle it: ${{ steps.blocker.prepared }}"
   - id: owner
     tool: service-record
     args: {name: "${{ steps.blocker.service }}"}

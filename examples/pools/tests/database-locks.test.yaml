@@ -29,3 +29,9 @@ tests:
     expect:
       output: {ended: false}
       writes: []
+
+  - name: a prepared transaction is named, since it has no session to end
+    input: {database: shop}
+    replies:
+      blocker: {output: {pid: 0, since: null, service: null, prepared: [order-1]}}
+    expect: {status: failed, error: order-1, writes: []}

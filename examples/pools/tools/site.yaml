@@ -1,7 +1,9 @@
 # PostgreSQL, Redis and log files inside a customer's network. deploy/pool has their commands.
 kind: tool
 name: blocking-session
-description: The session that blocks the most others in args.database, or null.
+description: >
+  The session that blocks the most others in args.database, or null. If a prepared transaction does,
+  pid is 0, and prepared lists those of that database, oldest first.
 effect: read
 pool: site
 command: blocker

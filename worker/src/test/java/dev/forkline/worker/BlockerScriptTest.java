@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class BlockerScriptTest {
   private static final int NOT_INSTALLED = 77;
 
-  /** One session holds a row, and four wait for it. */
+  /** One session takes a row and then runs its argument, and four wait for that row. */
   private static final String PILE_UP =
       """
       bin=$(ls -d /usr/lib/postgresql/*/bin | tail -1)
@@ -24,7 +24,7 @@ class BlockerScriptTest {
       if ((UID == 0)); then chown nobody .; as='setpriv --reuid=nobody'; fi
       trap '$as "$bin/pg_ctl" -D data stop -m immediate; rm -rf "$PGHOST"' EXIT
       $as "$bin/initdb" -N -A trust -U test data >/dev/null
-      $as "$bin/pg_ctl" -D data -l log -t 300 -o "-h '' -k $PGHOST" start
+      $as "$bin/pg_ctl" -D data -l log -t 300 -o "-h '' -k $PGHOST -c max_prepared_transactions=1" start
       await() {
         until [ "$(psql -XAtc "select count(*) from pg_stat_activity where $2")" = "$1" ]; do
           ((SECONDS < 300))
@@ -32,7 +32,7 @@ class BlockerScriptTest {
         done
       }
       psql -Xc 'create table t as select 1 as n'
-      PGAPPNAME=holder psql -Xc 'update t set n = 2; select pg_sleep(600)' &>/dev/null &
+      PGAPPNAME=holder psql -Xc "begin; update t set n = 2; $1" -c 'select pg_sleep(600)' &>/dev/null &
       await 1 "wait_event = 'PgSleep'"
       for i in 1 2 3 4; do PGAPPNAME=victim psql -Xc 'update t set n = 3' &>/dev/null & done
       await 4 "wait_event_type = 'Lock'"
@@ -41,10 +41,22 @@ class BlockerScriptTest {
 
   @Test
   void itNamesTheHolderOfALockAndNotItsFirstVictim() throws Exception {
-    Process run = new ProcessBuilder("bash", "-c", PILE_UP).redirectErrorStream(true).start();
+    assertThat(blockerAfter("")).contains("\"service\" : \"holder\", \"blocked\" : 4");
+  }
+
+  @Test
+  void itNamesAPreparedTransaction() throws Exception {
+    assertThat(blockerAfter("prepare transaction 'order-1'"))
+        .contains("\"blocked\" : 4, \"prepared\" : [\"order-1\"]");
+  }
+
+  private static String blockerAfter(String statement) throws Exception {
+    Process run =
+        new ProcessBuilder("bash", "-c", PILE_UP, "bash", statement)
+            .redirectErrorStream(true)
+            .start();
     String output = new String(run.getInputStream().readAllBytes(), UTF_8);
     assumeTrue(run.waitFor() != NOT_INSTALLED, "It needs PostgreSQL and jq.");
-
-    assertThat(output).contains("\"service\" : \"holder\", \"blocked\" : 4");
+    return output;
   }
 }

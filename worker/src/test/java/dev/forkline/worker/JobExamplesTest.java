@@ -90,6 +90,9 @@ class JobExamplesTest extends Rig {
           """
           elasticsearch   | timed out  | "response": {"timed_out": true}
           elasticsearch   | shards     | "response": {"timed_out": false, "_shards": {"failed": 1}}
+          elasticsearch   | no shard   | "response": {"_shards": {"total": 0, "successful": 0, "failed": 0}}
+          elasticsearch   | shards did | "response": {"_shards": {"total": 2, "successful": 1, "failed": 0}}
+          elasticsearch   | clusters   | "response": {"_clusters": {"total": 2, "successful": 1, "skipped": 1}}
           splunk          | cut short  | "isFinalized": true
           splunk          | 1,000 rows | "resultCount": 1001
           splunk          | no peer    | "messages": [{"type": "INFO", "text": "a"}, {"type": "WARN", "text": "no peer"}]
@@ -115,6 +118,21 @@ class JobExamplesTest extends Rig {
         .isInstanceOf(Outcome.Rejected.class)
         .asString()
         .contains(reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          true  | 400 {"__type": "com.amazon.coral.availability#ThrottlingException"}
+          true  | 403 <ErrorResponse><Error><Code>RequestThrottled</Code></Error></ErrorResponse>
+          false | 400 {"__type": "InvalidRequestException", "Message": "no table Throttling"}
+          """)
+  void awsThrottlesWithoutA429(boolean isThrottled, String reply) throws Exception {
+    assertThat(read("athena", "{\"sql\":\"select 1\"}", reply))
+        .isInstanceOf(isThrottled ? Outcome.NotApplied.class : Outcome.Rejected.class);
   }
 
   @Test

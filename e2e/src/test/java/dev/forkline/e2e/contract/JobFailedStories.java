@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +26,8 @@ abstract class JobFailedStories extends Story {
     Tool job =
         standIn(
             ok("{status: {conditions: [{type: 'Failed', status: 'True', reason: 'Backoff'}]}}"),
-            Reply.status(404));
+            new Reply(
+                404, Map.of(), "{\"kind\": \"Status\", \"details\": {\"name\": \"invoices\"}}"));
     Tool pods = standIn(ok("{items: [%s, %s]}", pod("a"), pod("b")));
     Tool logs =
         tools

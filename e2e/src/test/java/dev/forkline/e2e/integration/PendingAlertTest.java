@@ -39,7 +39,7 @@ class PendingAlertTest {
                   json(
                       """
                       {'routes': [{'match': {'alertname': 'HighErrorRate'}, 'runbook': 'upstream-outage',
-                        'prepare': {'tool': 'pending-alerts', 'ahead': '12s'}}]}""")));
+                        'prepare': {'tool': 'pending-alerts', 'ahead': '12s', 'labels': {'region': 'north'}}}]}""")));
 
       shop.failing = true;
       machine.until("the alert is silenced", () -> !monitoring.silences().isEmpty());
