@@ -137,7 +137,7 @@ class CommandsTest {
   void aSenderHasNotStoppedWhileItsDaemonMayBeMakingItsWrite() throws IOException {
     site.start(
         """
-        (setsid bash -c 'echo $$ >daemon; exec sleep 600' &>/dev/null </dev/null &)
+        (setsid env -i bash -c 'echo $$ >daemon; exec sleep 600' &>/dev/null </dev/null &)
         until [ -s daemon ] && grep -q sleep /proc/$(<daemon)/comm; do sleep 0.05; done; exit 1""",
         "effect: write, run: [./it]");
     String id = site.submit("effect: write");

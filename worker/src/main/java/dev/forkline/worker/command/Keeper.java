@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.io.Resources;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Keeper {
   static final String JVM = System.getProperty("java.home") + "/bin/java";
-
-  private static final Path UPTIME = Path.of("/proc/uptime");
 
   private final Process process;
 
@@ -40,7 +36,7 @@ final class Keeper {
     environment.put("JVM", jvm);
     environment.put("CLASSPATH", System.getProperty("java.class.path"));
     environment.put("MAIN", KeeperMain.class.getName());
-    process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    process = Orphans.start(builder.redirectError(ProcessBuilder.Redirect.INHERIT));
     try (var answer = process.getInputStream()) {
       if (answer.read() < 0) {
         throw new IOException("the keeper of the command cannot hold its pipes");
@@ -58,11 +54,10 @@ final class Keeper {
           case Will.AwaitAnswer _, Will.Kill _ -> null;
         };
     if (dueAt != null && will.tree() != null) {
-      double uptime = Double.parseDouble(Files.readString(UPTIME).split(" ", 2)[0]);
       until =
           will.tree().leader().pid()
               + " "
-              + (long) (100 * uptime + (dueAt - System.nanoTime()) / 1e7);
+              + (ProcessEntry.now() + (dueAt - System.nanoTime()) / 10_000_000);
     }
     say(
         String.join(

@@ -62,7 +62,7 @@ final class KeptPipes implements AutoCloseable {
         PipeEnd error = errorPipe.writing();
         PipeEnd in = inputPipe == null ? null : inputPipe.reading()) {
       builder.redirectOutput(out.file()).redirectError(error.file());
-      return Orphans.startApart(in == null ? builder : builder.redirectInput(in.file()));
+      return Orphans.start(in == null ? builder : builder.redirectInput(in.file()));
     }
   }
 

@@ -24,6 +24,10 @@ final class Linux {
   private static final int O_CLOEXEC = 0x80000;
   private static final int MFD_CLOEXEC = 1;
   private static final int WNOHANG = 1;
+  private static final int WEXITED = 4;
+  private static final int WNOWAIT = 0x1000000;
+  private static final int P_ALL = 0;
+  private static final int PR_SET_CHILD_SUBREAPER = 36;
   private static final long PIDFD_OPEN = 434;
   private static final long PIDFD_GET_INFO = 0xC040FF0BL;
   private static final long PIDFD_INFO_EXIT = 8;
@@ -48,6 +52,11 @@ final class Linux {
 
   private static final MethodHandle WAIT =
       function("waitpid", List.of(JAVA_INT, ADDRESS, JAVA_INT));
+
+  private static final MethodHandle WAIT_ID =
+      function("waitid", List.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
+  private static final MethodHandle PRCTL =
+      function("prctl", List.of(JAVA_INT, JAVA_LONG), Linker.Option.firstVariadicArg(1));
 
   private Linux() {}
 
@@ -84,6 +93,22 @@ final class Linux {
   /** Returns false if the process has gone, or is another user's. */
   static boolean signal(int pid, int signal) {
     return call(KILL, pid, signal) == 0;
+  }
+
+  /** From now on, a descendant that loses its parent becomes this process's child. */
+  static void adoptOrphans() {
+    if (call(PRCTL, PR_SET_CHILD_SUBREAPER, 1L) != 0) {
+      throw new IllegalStateException("Linux does not let this worker be a subreaper");
+    }
+  }
+
+  /** One that is still to be reaped, or else 0. */
+  static int endedChild() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment info = arena.allocate(JAVA_LONG, 16);
+      call(WAIT_ID, P_ALL, 0, info, WEXITED | WNOHANG | WNOWAIT);
+      return info.getAtIndex(JAVA_INT, 4); // The si_pid of a siginfo_t.
+    }
   }
 
   static void reapIfEnded(int child) {

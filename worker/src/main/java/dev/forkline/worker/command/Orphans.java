@@ -1,54 +1,65 @@
 package dev.forkline.worker.command;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.concurrent.Executors;
 
 /**
- * As a container's first process, a worker inherits all that its commands leave. Java reaps only
- * what it has started, so those would use up the container's process ids.
+ * The worker adopts each process of its commands that loses its parent, so none can get out of its
+ * sight. Java reaps only what it has started, so this reaps the others.
  */
 final class Orphans {
-  private static final boolean ARE_INHERITED = ProcessHandle.current().pid() == 1;
+  private static final long REAP_MILLIS = 100;
+  private static final int WORKER = Math.toIntExact(ProcessHandle.current().pid());
 
-  /** Java would take a program that another has reaped for a success. */
-  private static final Set<Process> PROGRAMS = new HashSet<>();
+  /** Java would take one of these that another has reaped for a success. */
+  private static final Set<Process> STARTED = new HashSet<>();
 
   static {
-    if (ARE_INHERITED) {
-      reapLater();
-    }
+    Linux.adoptOrphans();
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("reaper", true))
+            .scheduleWithFixedDelay(Orphans::reap, REAP_MILLIS, REAP_MILLIS, MILLISECONDS);
   }
 
   private Orphans() {}
 
-  /** Starts a program whose exit code matters. */
-  static Process startApart(ProcessBuilder builder) throws IOException {
-    if (!ARE_INHERITED) {
-      return builder.start();
-    }
-    synchronized (Orphans.class) {
-      Process program = builder.start();
-      PROGRAMS.add(program);
-      return program;
-    }
+  /** Starts a child that is no orphan, though it has a session of its own. */
+  static synchronized Process start(ProcessBuilder builder) throws IOException {
+    Process child = builder.start();
+    STARTED.add(child);
+    return child;
   }
 
-  private static void reapLater() {
-    CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, ProcessSession.PIPES)
-        .execute(Orphans::reap);
+  /** Those that run and began at this {@link ProcessEntry#now} or later, with their descendants. */
+  static List<ProcessEntry> since(long time) {
+    var table = new ProcessTable();
+    return List.copyOf(
+        table.from(
+            table.where(
+                it ->
+                    it.parent() == WORKER
+                        && it.id().startedAt() >= time
+                        && isAdopted(it.id().pid()))));
+  }
+
+  /** Every command has a session of its own, and nothing can leave that for the worker's. */
+  private static synchronized boolean isAdopted(int child) {
+    return STARTED.stream().noneMatch(it -> it.pid() == child && it.isAlive())
+        && ProcessEntry.sessionOf(child) != ProcessEntry.sessionOf(WORKER);
   }
 
   private static synchronized void reap() {
-    reapLater();
-    PROGRAMS.removeIf(program -> !program.isAlive());
-    Set<Long> own = PROGRAMS.stream().map(Process::pid).collect(Collectors.toSet());
-    ProcessHandle.current()
-        .children()
-        .filter(child -> !own.contains(child.pid()))
-        .forEach(child -> Linux.reapIfEnded(Math.toIntExact(child.pid())));
+    STARTED.removeIf(child -> !child.isAlive());
+    for (int ended = Linux.endedChild();
+        ended > 0 && isAdopted(ended);
+        ended = Linux.endedChild()) {
+      Linux.reapIfEnded(ended);
+    }
   }
 }

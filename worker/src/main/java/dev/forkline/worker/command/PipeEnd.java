@@ -59,12 +59,12 @@ final class PipeEnd implements AutoCloseable {
 
   /** Leaves the pipe to a reader that lasts for as long as any process can write to it. */
   void discardTheRest() throws IOException {
-    new ProcessBuilder("setsid", "cat")
-        .directory(new File("/"))
-        .redirectInput(file())
-        .redirectOutput(DISCARD)
-        .redirectError(DISCARD)
-        .start();
+    Orphans.start(
+        new ProcessBuilder("setsid", "cat")
+            .directory(new File("/"))
+            .redirectInput(file())
+            .redirectOutput(DISCARD)
+            .redirectError(DISCARD));
   }
 
   @Override

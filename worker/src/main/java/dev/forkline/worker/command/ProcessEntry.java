@@ -32,6 +32,18 @@ record ProcessEntry(Identity id, int parent, int session, boolean stopped) {
     }
   }
 
+  /** The time as {@link Identity#startedAt} counts it: hundredths of a second since the boot. */
+  static long now() throws IOException {
+    return Long.parseLong(
+        Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0].replace(".", ""));
+  }
+
+  /** Also of one that has ended, until it is reaped. Then it is negative. */
+  static int sessionOf(int pid) {
+    String[] fields = fieldsOf(pid);
+    return fields.length < 20 ? -1 : Integer.parseInt(fields[3]);
+  }
+
   static List<ProcessEntry> allRunning() {
     return ProcessHandle.allProcesses()
         .flatMap(it -> read(Math.toIntExact(it.pid())).stream())
@@ -44,16 +56,6 @@ record ProcessEntry(Identity id, int parent, int session, boolean stopped) {
       return Files.readSymbolicLink(Path.of("/proc/" + id.pid + "/fd/" + descriptor)).toString();
     } catch (IOException unknown) {
       return "";
-    }
-  }
-
-  /** Whether it began with this {@code NAME=value}. False also if that cannot be seen. */
-  boolean hasVariable(String assignment) {
-    try {
-      String all = Files.readString(Path.of("/proc/" + id.pid + "/environ"), ISO_8859_1);
-      return ("\0" + all).contains("\0" + assignment + "\0");
-    } catch (IOException unknown) {
-      return false;
     }
   }
 

@@ -36,6 +36,9 @@ final class ProcessSession {
   /** All of it, with nothing spared. */
   final ProcessTree tree;
 
+  /** The {@link ProcessEntry#now} just before it was started. */
+  final long beganAt;
+
   private final Process program;
   private final CompletableFuture<Void> errorsEnded;
   private volatile byte[] errors = {};
@@ -56,6 +59,7 @@ final class ProcessSession {
               .directory(command.directory().toFile());
       builder.environment().clear();
       builder.environment().putAll(environment);
+      beganAt = ProcessEntry.now();
       program = pipes.start(input == null ? builder : builder.redirectInput(input));
     } catch (IOException | RuntimeException e) {
       pipes.close();

@@ -78,21 +78,31 @@ record ProcessTree(
     return gone;
   }
 
-  /** The same for those that have left both its session and their parents, but kept a variable. */
-  CompletableFuture<Boolean> whenDaemonsAreGone(String assignment, Set<Integer> otherSessions) {
+  /**
+   * The same for the daemons that have left both its session and their parents. Nothing tells them
+   * from other calls', so it awaits all the worker's orphans since that time, but for these
+   * sessions.
+   */
+  CompletableFuture<Boolean> whenDaemonsAreGone(long since, Set<Integer> otherSessions) {
+    // One look can miss a child that is just being made, or adopted.
     List<ProcessEntry> daemons =
-        marked(assignment).stream().filter(it -> !otherSessions.contains(it.session())).toList();
+        Stream.generate(() -> Orphans.since(since))
+            .limit(2)
+            .flatMap(List::stream)
+            .filter(it -> !otherSessions.contains(it.session()))
+            .toList();
     return daemons.isEmpty()
         ? CompletableFuture.completedFuture(true)
         : with(daemons)
             .whenGone()
-            .thenComposeAsync(
-                _ -> whenDaemonsAreGone(assignment, otherSessions), ProcessSession.PIPES);
+            .thenComposeAsync(_ -> whenDaemonsAreGone(since, otherSessions), ProcessSession.PIPES);
   }
 
-  List<ProcessEntry> marked(String assignment) {
-    return new ProcessTable()
-        .where(it -> it.id().startedAt() >= leader.startedAt() && it.hasVariable(assignment));
+  /** The sessions of all of it that runs, and of the worker's orphans since that time. */
+  Set<Integer> sessions(long since) {
+    return Stream.concat(members(new ProcessTable(), own).stream(), Orphans.since(since).stream())
+        .map(ProcessEntry::session)
+        .collect(toSet());
   }
 
   /** Also keeps those that have ended, since their sessions may go on. */

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class ProgramCall {
   private static final String HELD_OPEN =
       "the command has exited, but a process that it started kept its output open until the time-out";
-  private static final String KEY_VARIABLE = "FORKLINE_IDEMPOTENCY_KEY";
   private static final long LAST_OUTPUT_MILLIS = 1_000;
 
   private final CommandConfig command;
@@ -64,8 +63,8 @@ final class ProgramCall {
     }
     Outcome outcome = follow(session);
     if (outcome instanceof Outcome.Unknown unknown && verdicts.write()) {
-      String mark = KEY_VARIABLE + "=" + order.call().idempotencyKey();
-      return Commands.onceStopped(unknown, session.tree.whenDaemonsAreGone(mark, Set.of()), order);
+      return Commands.onceStopped(
+          unknown, session.tree.whenDaemonsAreGone(session.beganAt, Set.of()), order);
     }
     return outcome;
   }
@@ -103,7 +102,7 @@ final class ProgramCall {
       all.put("FORKLINE_SPECULATIVE", "true");
     }
     if (call.idempotencyKey() != null) {
-      all.put(KEY_VARIABLE, call.idempotencyKey());
+      all.put("FORKLINE_IDEMPOTENCY_KEY", call.idempotencyKey());
     }
     return all;
   }

@@ -21,7 +21,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,6 @@ final class StdioServer {
   private static final String REVISION = "2025-06-18";
 
   final ProcessSession session;
-  private final String mark;
   private final StdioWire wire;
   private ProcessTree whole;
 
@@ -48,10 +46,9 @@ final class StdioServer {
 
   private Set<Integer> olderSessions = Set.of();
 
-  /** Its daemons inherit {@code mark}. {@code whenOver} hears that its output has ended. */
-  StdioServer(ProcessSession session, String mark, Consumer<StdioServer> whenOver) {
+  /** {@code whenOver} hears that its output has ended. */
+  StdioServer(ProcessSession session, Consumer<StdioServer> whenOver) {
     this.session = session;
-    this.mark = mark;
     whole = session.tree;
     ofLastRequest = new ProcessTree.NextCall(whole, whole);
     wire = new StdioWire(session.pipes.output, session.pipes.input);
@@ -101,8 +98,7 @@ final class StdioServer {
       throws InterruptedException {
     ofLastRequest = hasWritten ? whole.beforeCall() : new ProcessTree.NextCall(whole, whole);
     if (hasWritten && order.verdicts().write()) {
-      olderSessions =
-          whole.marked(mark).stream().map(ProcessEntry::session).collect(Collectors.toSet());
+      olderSessions = whole.sessions(session.beganAt);
     }
     hasWritten |= order.verdicts().write();
     int id = ++requests;
@@ -151,7 +147,7 @@ final class StdioServer {
     return ofLastRequest
         .withHelpers()
         .whenGone()
-        .thenCompose(_ -> session.tree.whenDaemonsAreGone(mark, olderSessions));
+        .thenCompose(_ -> session.tree.whenDaemonsAreGone(session.beganAt, olderSessions));
   }
 
   /** Ends its input, and kills it later if that is not enough. */

@@ -12,10 +12,8 @@ import dev.forkline.worker.mcp.ParsingTurn;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls one command's MCP servers, and keeps them between calls, since they are slow to start. */
 final class StdioServers {
-  private static final String MARK = "FORKLINE_PROCESS";
   private static final Executor WHEN_UNUSED =
       CompletableFuture.delayedExecutor(5, TimeUnit.MINUTES, ProcessSession.PIPES);
 
@@ -88,11 +85,7 @@ final class StdioServers {
 
   private StdioServer start() throws IOException {
     var pipes = new KeptPipes(allPipes, true, new Will.Close());
-    var marked = new HashMap<>(environment);
-    String id = UUID.randomUUID().toString();
-    marked.put(MARK, id);
-    return new StdioServer(
-        new ProcessSession(command, marked, pipes, null), MARK + "=" + id, this::dropIfIdle);
+    return new StdioServer(new ProcessSession(command, environment, pipes, null), this::dropIfIdle);
   }
 
   /** Null if that works. The tool has not been called, so the outcome is never unknown. */

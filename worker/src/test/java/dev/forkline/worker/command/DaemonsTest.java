@@ -1,42 +1,45 @@
 package dev.forkline.worker.command;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
-import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Set;
-import java.util.UUID;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A script starts a process that leaves both its session and its parent. */
 @EnabledOnOs(OS.LINUX)
 class DaemonsTest {
-  @Test
-  void oneThatKeepsItsEnvironmentIsAwaited() throws IOException {
-    assertThat(isAwaitedUnder("env")).isTrue();
-  }
-
-  @Test
-  @KnownBug("daemon-still-sends")
-  void soIsOneThatClearsIt() throws IOException {
-    assertThat(isAwaitedUnder("env -i")).isTrue();
-  }
-
-  /** The script and its daemon both run until their input ends. */
-  private static boolean isAwaitedUnder(String env) throws IOException {
-    String mark = "KEY=" + UUID.randomUUID();
-    String text =
-        "setsid -f env %s %s /bin/sh -c 'echo; read -r end'; echo; read -r end"
-            .formatted(mark, env);
-    Process script = new ProcessBuilder("setsid", "sh", "-c", text).start();
+  @ParameterizedTest
+  @ValueSource(strings = {"env", "env -i"})
+  @Timeout(value = 5, unit = MINUTES)
+  void itIsAwaitedAndThenReapedWhateverItsEnvironment(String env) throws Exception {
+    long began = ProcessEntry.now();
+    // The daemon says its id once its parent has gone. Both run until their input ends.
+    String text = "setsid -f %s /bin/sh -c 'read -r _; echo $$; read -r _'; echo; sleep 600";
+    Process script = Orphans.start(new ProcessBuilder("setsid", "sh", "-c", text.formatted(env)));
+    ProcessTree tree = ProcessTree.of(ProcessEntry.Identity.of(script));
     try {
-      script.getInputStream().skipNBytes(2);
-      ProcessTree tree = ProcessTree.of(ProcessEntry.Identity.of(script));
-      return !tree.whenDaemonsAreGone(mark, Set.of()).isDone();
+      script.inputReader().readLine();
+      script.outputWriter().append('\n').flush();
+      Path daemon = Path.of("/proc", script.inputReader().readLine());
+
+      var gone = tree.whenDaemonsAreGone(began, Set.of());
+      assertThat(gone).isNotDone();
+
+      script.outputWriter().close();
+      while (Files.exists(daemon)) {
+        Thread.sleep(10);
+      }
+      tree.kill();
+      assertThat(gone.get()).isTrue();
     } finally {
-      script.getOutputStream().close();
+      tree.kill();
     }
   }
 }
