@@ -17,6 +17,8 @@ body:
   QueryString: ${{ args.sql }}
   WorkGroup: primary
   ClientRequestToken: ${{ idempotency_key }}
+# Every request is a signed POST, so no cache can give one query the result of another.
+uncached: true
 job:
   id: body.QueryExecutionId
   poll:

@@ -20,6 +20,8 @@ body:
   queryString: ${{ args.query }}
   startTime: ${{ args.start }}
   endTime: ${{ args.end }}
+# Every request is a signed POST, so no cache can give one query the result of another.
+uncached: true
 job:
   id: body.queryId
   every: 1s

@@ -11,6 +11,8 @@ path: /${{ args.index }}/_async_search
 # A pattern that matches no index which the key may read would otherwise count as "no hits".
 query: {keep_alive: 1m, allow_no_indices: false}
 body: ${{ args.request }}
+# Each search has an id of its own, so no cache can give one query the result of another.
+uncached: true
 job:
   # A search that ends within a second has no id: the submit's reply is its result.
   id: body.?id

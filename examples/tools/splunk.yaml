@@ -15,6 +15,8 @@ form:
   output_mode: json
   # If its worker dies, Splunk cancels the job once nobody has polled it for a minute.
   auto_cancel: 60
+# Each search has an id of its own, so no cache can give one query the result of another.
+uncached: true
 job:
   id: body.sid
   poll:

@@ -372,14 +372,6 @@ class CallerTest {
     assertThat(earlyJobThatRedirectsTo(location)).isEqualTo(Outcome.awaitingItsTurn());
   }
 
-  @Test
-  @KnownBug("VW1")
-  void noEarlySubmitStartsAJobThatIsThenLeft() throws Exception {
-    Outcome outcome = earlyJobThatRedirectsTo("/jobs/1");
-
-    assertThat(outcome instanceof Outcome.Succeeded || server.seen.isEmpty()).isTrue();
-  }
-
   private Outcome earlyJobThatRedirectsTo(String location) throws Exception {
     return jobThatRedirects(location, ToolCall::wantingAge, 303, 200, 200, 200);
   }

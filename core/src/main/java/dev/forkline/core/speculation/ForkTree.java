@@ -267,8 +267,7 @@ final class ForkTree {
     for (int barrier : links.barriers) {
       if (barrier >= turn && path != END && !real.isSkipped(barrier)) {
         int skipped = level(barrier - turn).skipped;
-        boolean mayPass = guesser.rules().allowGuessedSkip(wiring.of(barrier).step, links.index);
-        path = skipped == END || !mayPass ? END : paths.both(path, skipped);
+        path = skipped == END ? END : paths.both(path, skipped);
       }
     }
     return path;

@@ -23,18 +23,11 @@ final class GuessingRules {
   private final boolean[] hidesArguments;
   private final int[][] neverGuessedSources;
   private final List<Set<String>> pools;
-  private final boolean[] mayFetchFromACache;
 
   GuessingRules(Outlook outlook, GuessableFacets wiring, TrackRecord record) {
     List<Step> steps = outlook.runbook().steps();
     var marked = new MarkedValues(outlook::tool, steps);
     pools = PoolOrigins.of(outlook::tool, steps);
-    mayFetchFromACache = new boolean[steps.size()];
-    for (Step step : steps) {
-      Tool tool = step.tool() == null ? null : outlook.tool(step);
-      mayFetchFromACache[step.index()] =
-          tool != null && tool.endpoint().job() != null && !tool.isUncached();
-    }
     guessable = new boolean[wiring.facetCount()];
     topics = new Topic[guessable.length];
     callNames = new CallNames[guessable.length];
@@ -123,11 +116,6 @@ final class GuessingRules {
       }
     }
     return true;
-  }
-
-  /** If the barrier did run, the real read could get the guess's job, whose result is a GET. */
-  boolean allowGuessedSkip(Step barrier, int read) {
-    return barrier.isEnd() || !mayFetchFromACache[read];
   }
 
   boolean hasPoolsOf(GuessingRules other) {

@@ -61,7 +61,7 @@ final class Story {
       ---
       {kind: tool, name: metrics, effect: read, url: "http://127.0.0.1/metrics", share_for: 10s}
       ---
-      {kind: tool, name: search, effect: read, url: "http://127.0.0.1/search",
+      {kind: tool, name: search, effect: read, url: "http://127.0.0.1/search", uncached: true,
        job: {id: body.id, done: body.done, poll: {path: "/${{ job_id }}"}}}
       ---
       {kind: tool, name: health, effect: live-read, url: "http://127.0.0.1/health"}

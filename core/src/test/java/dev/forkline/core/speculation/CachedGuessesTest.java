@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CachedGuessesTest {
   private static final String GET = "'method':'GET'";
   private static final String HEAD = "'method':'HEAD'";
+  private static final String JOB =
+      "'job':{'id':'body.id','done':'true','poll':{'path':'/${{ job_id }}'}}";
   private static final String SKIPPED =
       "steps: [{id: a, tool: users}, {id: fix, tool: scale, if: steps.a.sick}, {id: b, tool: logs, args: {of: db}}]";
   private static final String CHECKED =
@@ -30,19 +32,19 @@ class CachedGuessesTest {
   private final Map<String, String> cache = new HashMap<>();
 
   @ParameterizedTest
-  @ValueSource(strings = {GET, HEAD})
+  @ValueSource(strings = {GET, HEAD, JOB})
   void aGetDoesNotPassAWriteOnTheGuessThatItIsSkipped(String fields) {
     assertThat(guesses(SKIPPED, fields)).isZero();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {GET, HEAD})
+  @ValueSource(strings = {GET, HEAD, JOB})
   void norDoesAGuessAskWhatTheCheckOfAWriteMayAsk(String fields) {
     assertThat(guesses(CHECKED, fields)).isZero();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"'method':'POST'", GET + ",'uncached':true"})
+  @ValueSource(strings = {"'method':'POST'", GET + ",'uncached':true", JOB + ",'uncached':true"})
   void otherReadsAreStillGuessed(String fields) {
     assertThat(guesses(CHECKED, fields)).isOne();
     assertThat(guesses(SKIPPED, fields)).isOne();

@@ -24,7 +24,7 @@ abstract class JobStories extends Story {
   private Tool search(String fields) {
     return tool(
             """
-            effect: 'read', timeout: '10m', %s
+            effect: 'read', timeout: '10m', uncached: true, %s
             job: {id: 'body.id', every: '20ms', done: 'body.done',
                   poll: {body: {poll: '${{ job_id }}'}}, cancel: {body: {cancel: '${{ job_id }}'}}}
             """,

@@ -81,6 +81,7 @@ public record ToolSpec(
     }
     if (job > 0) {
       document.put("job", JOB);
+      document.put("uncached", true);
     }
     if (timeout > 0) {
       document.put("timeout", timeout + "s");

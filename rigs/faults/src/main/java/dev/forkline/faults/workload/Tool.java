@@ -102,6 +102,7 @@ public enum Tool {
   /** Its document with a {@code job}, which a cluster refuses until it is upgraded. */
   public ObjectNode asJob(String server) {
     var document = document(server).put("path", "/jobs").put("output", "body.result");
+    document.put("uncached", true);
     var job = document.putObject("job").put("id", "body.id").put("done", "body.done");
     job.put("every", "50ms").putObject("poll").put("path", "/jobs/${{ job_id }}");
     job.putObject("cancel").put("method", "DELETE").put("path", "/jobs/${{ job_id }}");

@@ -80,6 +80,7 @@ public final class Toolbox {
   }
 
   private static void describeJob(ObjectNode tool, Dice dice) {
+    tool.put("uncached", true);
     ObjectNode job = tool.putObject("job").put("id", "body.id").put("done", "body.done");
     for (String request : List.of("poll", "fetch", "cancel")) {
       if (request.equals("poll") || dice.chance(0.75)) {
