@@ -140,7 +140,7 @@ class GroupDoubtsTest {
           // This is an event loop of the API, so a call to that could wait for itself.
           var word =
               new Request.Resolve(
-                  get.key(), "s", 1, Json.NULL, false, "test", null, next.getAndIncrement());
+                  get.key(), "s", 1, Json.NULL, false, "test", null, next.getAndIncrement(), null);
           assertThat(RIG.coordinator().ask(word).join()).isInstanceOf(Reply.Found.class);
           return reply.join();
         };

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param output null if it was not applied
  * @param sendRest whether, after a restore, its workflow's later writes are sent without asking
+ * @param newKey whether it is sent again under a new {@code Idempotency-Key}
  */
-record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
+record Settlement(@Nullable Json output, boolean force, boolean sendRest, boolean newKey) {
   static final Pattern STEP =
       Pattern.compile(Names.STEP_ID + "|" + WriteId.NOTICE_PREFIX + "[0-9a-z-]{1,64}");
 
@@ -31,14 +32,20 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
   static Settlement read(RequestFields body) {
     boolean force = body.flag("force", false);
     boolean sendRest = body.flag("send_rest", false);
+    boolean newKey = body.flag("new_key", false);
     return switch (body.choice("outcome", Outcome.class)) {
-      case APPLIED ->
-          new Settlement(body.json("output", Json.NULL, Limits.MAX_OUTPUT_BYTES), force, sendRest);
+      case APPLIED -> {
+        if (newKey) {
+          throw body.wrong("new_key", "goes only with the outcome \"not_applied\"");
+        }
+        Json output = body.json("output", Json.NULL, Limits.MAX_OUTPUT_BYTES);
+        yield new Settlement(output, force, sendRest, false);
+      }
       case NOT_APPLIED -> {
         if (body.has("output")) {
           throw body.wrong("output", "goes only with the outcome \"applied\"");
         }
-        yield new Settlement(null, force, sendRest);
+        yield new Settlement(null, force, sendRest, newKey);
       }
     };
   }
@@ -53,6 +60,9 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
     if (index != null && apiRequest.coordinator().catalog().format() < Formats.FOURTH) {
       throw new ProblemException(503, "\"index\" needs every node to be upgraded.");
     }
+    if (newKey && apiRequest.coordinator().catalog().format() < Formats.SIXTH) {
+      throw new ProblemException(503, "\"new_key\" needs every node to be upgraded.");
+    }
     return new Request.Resolve(
         key,
         doubt.text("step", STEP),
@@ -61,6 +71,7 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
         force,
         apiRequest.token().name(),
         (sendRest && restored) ? true : null,
-        index);
+        index,
+        newKey ? true : null);
   }
 }

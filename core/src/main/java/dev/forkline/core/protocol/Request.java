@@ -172,6 +172,7 @@ public sealed interface Request {
    *
    * @param sendRest true if the cluster of a backup made none of the later writes, else null
    * @param index which item of an {@code at_once}
+   * @param newKey true if it is to be sent again under a new idempotency key, else null
    */
   record Resolve(
       WorkflowKey key,
@@ -181,7 +182,8 @@ public sealed interface Request {
       boolean force,
       String by,
       @Since(Formats.SECOND) @Nullable Boolean sendRest,
-      @Since(Formats.FOURTH) @Nullable Integer index)
+      @Since(Formats.FOURTH) @Nullable Integer index,
+      @Since(Formats.SIXTH) @Nullable Boolean newKey)
       implements Request {
     public Resolve(
         WorkflowKey key,
@@ -191,7 +193,7 @@ public sealed interface Request {
         boolean force,
         String by,
         @Nullable Boolean sendRest) {
-      this(key, step, attempt, output, force, by, sendRest, null);
+      this(key, step, attempt, output, force, by, sendRest, null, null);
     }
 
     public Resolve(

@@ -39,8 +39,11 @@ public record SharedKey(
 
   /** The same, so that it follows this key through a growth, whatever name it is stored under. */
   public SharedKey keptWith(KeyId key) {
-    return new SharedKey(
-        id, holder, windowMillis, receipt, revised, keptUntil, precursors, key.digest());
+    return keptWith(key.digest());
+  }
+
+  public SharedKey keptWith(String digest) {
+    return new SharedKey(id, holder, windowMillis, receipt, revised, keptUntil, precursors, digest);
   }
 
   /** False if it may have been displaced from a key that nothing tells. */
@@ -56,8 +59,10 @@ public record SharedKey(
   /**
    * What the holder sent and got, for all who share the key.
    *
+   * @param at by when the write had been made
    * @param restored set if the cluster of a backup made it, although {@code at} may be later
-   * @param earliestAt set if {@code at} is only the latest time that it can have
+   * @param earliestAt set if it may be as old as this, and only a person can tell
+   * @param notBefore set if its tool may have replied as early as this, and not only at {@code at}
    */
   public record Receipt(
       Json args,
@@ -66,15 +71,23 @@ public record SharedKey(
       @Nullable Resolution resolved,
       long at,
       @Since(Formats.THIRD) @Nullable Boolean restored,
-      @Since(Formats.FOURTH) @Nullable Long earliestAt) {
+      @Since(Formats.FOURTH) @Nullable Long earliestAt,
+      @Since(Formats.SIXTH) @Nullable Long notBefore) {
     public Receipt(
         Json args, Json output, @Nullable String error, @Nullable Resolution resolved, long at) {
-      this(args, output, error, resolved, at, null, null);
+      this(args, output, error, resolved, at, null, null, null);
     }
 
     public Receipt between(long earliest, long latest) {
       Long differing = earliest < latest ? Long.valueOf(earliest) : null;
-      return new Receipt(args, output, error, resolved, latest, restored, differing);
+      return new Receipt(args, output, error, resolved, latest, restored, differing, notBefore);
+    }
+
+    /** The same, made at an unknown time up to {@code latest}. */
+    public Receipt madeBy(long latest, boolean maybeRestored) {
+      long longAgo = Math.min(0, latest - 1);
+      return new Receipt(
+          args, output, error, resolved, latest, maybeRestored ? true : null, longAgo, null);
     }
   }
 
@@ -117,6 +130,12 @@ public record SharedKey(
   /** When the key may be deleted. */
   public long forgottenAt() {
     return keptUntil == null ? expiresAt() : Math.max(keptUntil, expiresAt());
+  }
+
+  /** A claim from then on may have come after the window, so it must not be answered by a share. */
+  public long sharedUntil() {
+    Long notBefore = receipt == null ? null : receipt.notBefore();
+    return notBefore == null ? expiresAt() : notBefore + windowMillis;
   }
 
   /** When the key is free again: never while it is open. */

@@ -202,8 +202,18 @@ public record Write(Order order, State state) {
       }
     }
 
-    /** It took effect. */
-    record Applied(Json output, @Nullable String error, long sentAt, long at) implements Stage {}
+    /**
+     * It took effect, by {@code at}.
+     *
+     * @param notBefore as for {@link SharedKey.Receipt}
+     */
+    record Applied(
+        Json output,
+        @Nullable String error,
+        long sentAt,
+        long at,
+        @Since(Formats.SIXTH) @Nullable Long notBefore)
+        implements Stage {}
 
     /** It certainly took no effect, and will not be tried again. */
     record Failed(String error) implements Stage {}

@@ -53,7 +53,15 @@ final class GroupStory {
   Reply resolve(String step, @Nullable Integer index, @Nullable String output) {
     return story.ask(
         new Request.Resolve(
-            W, step, 1, output == null ? null : Story.json(output), false, "test", null, index));
+            W,
+            step,
+            1,
+            output == null ? null : Story.json(output),
+            false,
+            "test",
+            null,
+            index,
+            null));
   }
 
   void cancel() {

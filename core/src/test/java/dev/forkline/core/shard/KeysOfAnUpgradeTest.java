@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.runbook.expression.Dialect;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,7 +55,6 @@ class KeysOfAnUpgradeTest {
   }
 
   @Test
-  @KnownBug("XW1")
   void aSharedWriteHasOneDialectThoughItsToolGainsALoopMeanwhile() {
     var story = new Story("steps: [{id: a, tool: logs}, {id: p, %s k}]".formatted(KEYED));
     story.submit("w");

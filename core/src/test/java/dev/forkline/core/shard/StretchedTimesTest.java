@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,13 +57,26 @@ class StretchedTimesTest {
   }
 
   @Test
-  @KnownBug("UD1")
   void norOnceTheTimeHasCaughtUpWithIt() {
     Story story = withAReceiptFromALeadThatWasEnded(3000);
+    story.workAside();
     story.pass(3_501_000);
 
     story.submit("b");
     story.pass(2000);
+
+    assertThat(story.writes).hasSize(2);
+  }
+
+  @Test
+  void alsoIfItsWindowWasOpenAndTheNextLeaderKnowsOfNoLead() {
+    Story story = withAReceiptFromALeadThatWasEnded(1000);
+    story.workAside();
+    story.reachedBeforeStart = 0;
+    story.failOver();
+    story.pass(3_501_000);
+
+    story.submit("b");
 
     assertThat(story.writes).hasSize(2);
   }

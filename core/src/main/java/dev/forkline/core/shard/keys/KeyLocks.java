@@ -37,9 +37,6 @@ public final class KeyLocks {
   /** How long a sharer's shard may be out of touch, and still get a receipt that came late. */
   private static final long LATE_RECEIPT_MILLIS = 24 * 3_600_000L;
 
-  /** A receipt from so far ahead was dated before the time was set back, so its age is unknown. */
-  private static final long SET_BACK_MILLIS = 10_000;
-
   /** {@code echo} is the number of the first that can follow its claim. */
   private record Waiter(KeyMessage.Claim claim, long since, long echo) {}
 
@@ -55,7 +52,11 @@ public final class KeyLocks {
   /** Claims that found their keys free, and wait for a survey. */
   private final Set<KeyMessage.Claim> surveying = new LinkedHashSet<>();
 
+  /** Claims that came too late to share, and wait until their keys are surely free. */
+  private final Map<KeyMessage.Claim, Alarms.Alarm> latecomers = new LinkedHashMap<>();
+
   private final Alarms.Alarm recheck;
+  private final SetBack setBack;
   public final OlderKeys older;
 
   public KeyLocks(Context context, ShardMail mail, BooleanSupplier hasOlderWorkflows) {
@@ -63,7 +64,11 @@ public final class KeyLocks {
     this.mail = mail;
     recheck = context.alarms.make(this::recheckHeld);
     older = new OlderKeys(context, mail, this::openKeys, hasOlderWorkflows);
+    setBack = new SetBack(context);
     context.store.openKeys().forEach(key -> slot(key.id()).askHolder());
+    if (setBack.mayHaveHappened() && !context.store.appliedKeys(null, 1).isEmpty()) {
+      setBack.findKeys(id -> slot(id).logItsDate());
+    }
   }
 
   private Stream<SharedKey> openKeys() {
@@ -140,7 +145,7 @@ public final class KeyLocks {
 
   private @Nullable SharedKey kept(KeyId id) {
     Slot unstored = slots.get(id);
-    return unstored != null ? unstored.key : context.store.key(id);
+    return unstored != null ? unstored.key : setBack.stored(id);
   }
 
   /** Of a claim that an applied key may cover. */
@@ -148,35 +153,17 @@ public final class KeyLocks {
     SharedKey.Receipt receipt = requireNonNull(key.receipt());
     long began = waitBegan(claim, requireNonNullElse(claim.since(), context.now()), receipt);
     KeyMessage.Spelling spelling = key.isOlder() ? claim.spelling() : null;
-    return !isOfUnknownAge(receipt)
-        && (receipt.earliestAt() == null || began < key.ends().earliest())
+    return (receipt.earliestAt() == null || began < key.ends().earliest())
         && (spelling == null || spelling.argsDigest().equals(Digests.ofValue(receipt.args())));
   }
 
-  private boolean isOfUnknownAge(SharedKey.Receipt receipt) {
-    return receipt.at() - SET_BACK_MILLIS > context.now();
-  }
-
-  /**
-   * Whether a key of unknown age is over all the same: its window had closed before the time was
-   * set back, or a whole one has passed since this leader began.
-   */
-  private boolean isOverAtAnyAge(KeyMessage.Claim claim, SharedKey key) {
-    if (key.receipt() == null || !isOfUnknownAge(key.receipt()) || claim.restoredAt() != null) {
-      return false;
-    }
-    long began = requireNonNullElse(claim.since(), context.now());
-    long skew = context.seat.skewMillis();
-    boolean hadClosed = key.expiresAt() + skew <= context.node.reachedBeforeStart();
-    long overAt = context.seatedAt() + (hadClosed ? 0 : key.windowMillis() + skew);
-    // A wait that is dated ahead too may have begun within the window.
-    return began >= overAt && began - SET_BACK_MILLIS <= context.now();
-  }
-
   /** However long it then took to get here, as when a leader that knew of it was lost. */
-  private static boolean wasMadeWithin(KeyMessage.Claim claim, SharedKey key) {
-    return claim.since() != null
-        && waitBegan(claim, claim.since(), key.receipt()) < key.expiresAt();
+  private boolean wasMadeWithin(KeyMessage.Claim claim, SharedKey key) {
+    Long since = claim.since();
+    // A wait from before the time was set back may have begun within any window of unknown age.
+    return since != null
+        && (waitBegan(claim, since, key.receipt()) < key.sharedUntil()
+            || (setBack.isAhead(since) && key.ends().earliest() < key.expiresAt()));
   }
 
   /** A restored write did not wait for what this cluster sent while it was held. */
@@ -208,6 +195,20 @@ public final class KeyLocks {
     tell(claim.key(), claim.claimant(), new KeyMessage.Taken(claim.key(), claim.claimant(), null));
   }
 
+  /** The window may be over, so a share could swallow a page. It may not, so a write must wait. */
+  private void awaitEnd(KeyMessage.Claim claim, SharedKey applied) {
+    Runnable judgeAgain =
+        () -> {
+          latecomers.remove(claim);
+          onClaim(claim);
+        };
+    latecomers
+        .computeIfAbsent(claim, _ -> context.alarms.make(judgeAgain))
+        .ringBy(applied.expiresAt() + context.seat.skewMillis());
+    // It may still show its holder's doubt.
+    tell(claim.key(), claim.claimant(), new KeyMessage.Taken(claim.key(), claim.claimant(), null));
+  }
+
   private void onSurveyed(KeyMessage.Claim claim, OlderKeys.Findings findings) {
     if (surveying.remove(claim)) {
       judge(claim, findings);
@@ -234,7 +235,7 @@ public final class KeyLocks {
 
   public void onSettled(KeyMessage.Settled settled) {
     SharedKey.Receipt receipt = settled.receipt();
-    if (receipt != null && receipt.earliestAt() != null && !context.hasFormat(Formats.FOURTH)) {
+    if (receipt != null && !canStore(receipt)) {
       // Its sender has heard of the format first.
       context.alarms.make(() -> onSettled(settled)).ringBy(context.now() + Backoff.RECHECK_MILLIS);
       return;
@@ -251,6 +252,11 @@ public final class KeyLocks {
           settled.holder(),
           new KeyMessage.Recorded(settled.key(), settled.holder()));
     }
+  }
+
+  private boolean canStore(SharedKey.Receipt receipt) {
+    return (receipt.earliestAt() == null || context.hasFormat(Formats.FOURTH))
+        && (receipt.notBefore() == null || context.hasFormat(Formats.SIXTH));
   }
 
   public void onWithdrawn(KeyMessage.Withdrawn withdrawn) {
@@ -284,6 +290,10 @@ public final class KeyLocks {
   private void dropClaims(Predicate<KeyMessage.Claim> which) {
     held.removeIf(which);
     surveying.removeIf(which);
+    latecomers.keySet().stream()
+        .filter(which)
+        .toList()
+        .forEach(claim -> requireNonNull(latecomers.remove(claim)).clear());
   }
 
   public int count() {
@@ -320,7 +330,7 @@ public final class KeyLocks {
     Slot(KeyId id) {
       this.id = id;
       echoes = new Echoes(context, mail, id);
-      key = context.store.key(id);
+      key = setBack.stored(id);
     }
 
     boolean isOpenFor(WriteId holder) {
@@ -329,27 +339,20 @@ public final class KeyLocks {
 
     void claim(KeyMessage.Claim claim, OlderKeys.@Nullable Findings findings) {
       WriteId claimant = claim.claimant();
-      boolean over = key != null && isOverAtAnyAge(claim, key);
       // The holder's shard timed the window, on its own clock.
       boolean free = key == null || context.now() - context.seat.skewMillis() >= key.expiresAt();
-      free |= over;
       boolean covered =
           key != null
-              && !over
               && key.receipt() != null
-              && (wasMadeWithin(claim, key) || context.now() < key.expiresAt());
+              && (wasMadeWithin(claim, key) || context.now() < key.sharedUntil());
       if (claim.former() != null && (key == null || !key.isOlder() || (free && !covered))) {
         tell(id, claimant, new KeyMessage.Vacant(id, claimant));
       } else if (key != null && covered && isSurelyARepeat(claim, key)) {
         share(claimant, key);
       } else if (key == null || free || covered) {
         offer(claim, covered ? key : null, findings);
-      } else if (context.now() >= key.expiresAt()) {
-        // Too late to share, and maybe too early to send.
-        context
-            .alarms
-            .make(() -> onClaim(claim))
-            .ringBy(key.expiresAt() + context.seat.skewMillis());
+      } else if (key.receipt() != null) {
+        awaitEnd(claim, key);
       } else if (!key.holder().equals(claimant)) {
         Waiter known = waiters.get(claimant);
         long since =
@@ -391,9 +394,6 @@ public final class KeyLocks {
               .orElse(null);
       if (key != null
           && (rival != null || context.now() < requireNonNullElse(key.keptUntil(), 0L))) {
-        if (!key.mayBeDisplaced() && isOfUnknownAge(requireNonNull(key.receipt()))) {
-          key = key.withReceipt(key.receipt(), context.now());
-        }
         invariant(key.mayBeDisplaced(), "growth can tell what may be displaced", id);
         slot(displacedId(id, key.holder())).keep(ownedHere(key));
         Restore restore = context.node.catalog().restore();
@@ -416,6 +416,14 @@ public final class KeyLocks {
 
     private void keep(SharedKey displaced) {
       change(displaced.movedTo(id));
+      dropIfSettled();
+    }
+
+    /** So that it is not taken for a new one once the time has caught up with it. */
+    void logItsDate() {
+      if (changes == 0 && key != null && key.receipt() != null) {
+        change(key);
+      }
       dropIfSettled();
     }
 
@@ -467,6 +475,9 @@ public final class KeyLocks {
       SharedKey.Receipt receipt = reported == null ? null : dated(reported, open);
       SharedKey applied =
           receipt == null ? null : ownedHere(open.withReceipt(receipt, keptUntil(open, receipt)));
+      if (applied != null && setBack.mayHaveHappened()) {
+        applied = setBack.redated(applied, context.now());
+      }
       change(applied != null ? applied : supplantedBy(open));
       List<KeyMessage.Claim> looking = List.copyOf(onlookers);
       onlookers.clear();
@@ -476,7 +487,7 @@ public final class KeyLocks {
       for (Waiter waiter : waiting) {
         // The receipt may have been long on its way, and the window over before this one asked.
         if (applied != null
-            && waitBegan(waiter.claim(), waiter.since(), receipt) < applied.expiresAt()
+            && waitBegan(waiter.claim(), waiter.since(), receipt) < applied.sharedUntil()
             && isSurelyARepeat(waiter.claim(), applied)) {
           share(waiter.claim().claimant(), applied);
         } else {

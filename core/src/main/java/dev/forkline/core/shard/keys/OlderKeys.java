@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -185,25 +184,13 @@ public final class OlderKeys {
     }
   }
 
-  /** A shard can hold a million keys. */
   private void scan() {
     var found = new LinkedHashMap<List<String>, KeyMessage.ToolKeys>();
-    var failure = new AtomicReference<@Nullable RuntimeException>();
     long since = endedBy();
-    context.aside(
-        PendingFacts.SHARD,
+    AppliedKeys.scan(
+        context,
+        key -> add(key, since, found),
         () -> {
-          try {
-            context.store.eachAppliedKey(key -> add(key, since, found));
-          } catch (RuntimeException e) {
-            failure.set(e);
-          }
-        },
-        () -> {
-          RuntimeException thrown = failure.get();
-          if (thrown != null) {
-            throw thrown;
-          }
           found.forEach((tool, keys) -> applied.merge(tool, keys, KeyMessage.ToolKeys::and));
           scanned = true;
           unanswered.forEach(this::answer);

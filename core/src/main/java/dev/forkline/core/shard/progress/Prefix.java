@@ -253,6 +253,8 @@ public final class Prefix {
     // tool would answer about those.
     String restore = context.restoreId();
     String nonce = restore == null ? submission.nonce() : submission.nonce() + "/" + restore;
+    // Its reply is shared with workflows of either dialect, whatever its tool has become since.
+    boolean sorts = sharedKey != null && dialect() == Dialect.SORTING;
     return new Write.Order(
         writeId(step, item),
         submission.runbook(),
@@ -263,7 +265,7 @@ public final class Prefix {
         submission.traceParent(),
         submission.startedAt(),
         submission.priority(),
-        submission.rules());
+        sorts ? Dialect.REVISED.rules() : submission.rules());
   }
 
   public WriteId writeId(String step, int item) {

@@ -147,7 +147,7 @@ final class Resolving {
     Run run = runs.get(key);
     KeyClaim claim = run == null ? null : run.claim();
     boolean rest = word.sendRest() != null;
-    if (claim != null && rest && !lacksForce(doubt, word)) {
+    if (claim != null && rest && !mustAwaitSender(doubt, word)) {
       claim.awaitVerdict();
     }
     var state =
@@ -196,7 +196,15 @@ final class Resolving {
   /** The same word, with the attempt as the write itself counts it. */
   private static Request.Resolve about(int attempt, Request.Resolve word) {
     return new Request.Resolve(
-        word.key(), word.step(), attempt, word.output(), word.force(), word.by());
+        word.key(),
+        word.step(),
+        attempt,
+        word.output(),
+        word.force(),
+        word.by(),
+        null,
+        null,
+        word.newKey());
   }
 
   private @Nullable Reply settle(@Nullable WriteDriver write, Request.Resolve word) {
@@ -207,9 +215,10 @@ final class Resolving {
     if (doubt.attempt() != word.attempt()) {
       return wrongAttempt(doubt.attempt(), word);
     }
-    if (lacksForce(doubt, word)) {
+    if (mustAwaitSender(doubt, word)) {
       return conflict(
-          "Its worker might still send this write. Stop that worker, or resolve with force.");
+          "Its worker might still send this write. Stop that worker, or resolve with force%s."
+              .formatted(word.newKey() == null ? "" : " and no new key"));
     }
     Reply refusal = checkOutput(word, () -> readersOf(write));
     if (refusal == null) {
@@ -277,8 +286,11 @@ final class Resolving {
         });
   }
 
-  private static boolean lacksForce(Doubt doubt, Request.Resolve word) {
-    return word.output() == null && !doubt.senderStopped() && !word.force();
+  /** No tool could tell a late attempt under the old key from one under a new key. */
+  private static boolean mustAwaitSender(Doubt doubt, Request.Resolve word) {
+    return word.output() == null
+        && !doubt.senderStopped()
+        && (!word.force() || word.newKey() != null);
   }
 
   private static Reply notInDoubt(Request.Resolve word) {

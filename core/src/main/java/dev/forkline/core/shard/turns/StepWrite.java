@@ -196,7 +196,7 @@ public final class StepWrite {
                   null,
                   state.resolved(),
                   timing));
-      case Write.Stage.Applied(Json output, var error, _, _) ->
+      case Write.Stage.Applied(Json output, var error, _, _, _) ->
           new Standing.Settled(
               entry.of(
                   StepRecord.Result.COMPLETED,

@@ -30,7 +30,7 @@ final class KeptOrder {
   /** Whether the store has it, so that it need not be logged again. */
   private boolean stored;
 
-  private int definitions;
+  private int versions;
 
   KeptOrder(Context context, ArgsPortions portions, Write.Order order, boolean stored) {
     this.context = context;
@@ -110,7 +110,18 @@ final class KeptOrder {
                 current.source(),
                 request.equals(RequestDigest.of(tool)) ? key : Digests.of(key, request));
     tool = current;
-    definitions++;
+    versions++;
+    stored = false;
+  }
+
+  /**
+   * The next {@link #log} stores it. The time keeps it apart from a key that the cluster of a
+   * backup may have made from the same one.
+   */
+  void renewKey() {
+    String key = Digests.of(order.idempotencyKey(), context.nextName());
+    order = whole().withTool(order.tool(), key);
+    versions++;
     stored = false;
   }
 
@@ -124,11 +135,11 @@ final class KeptOrder {
     var fact = new Fact.WriteChanged(new Write(whole(), state));
     context.pendingFacts.record(
         namespace(), order.id(), fact, order.args().size() + order.tool().size() + output);
-    int logged = definitions;
+    int logged = versions;
     context.pendingFacts.eventually(
         namespace(),
         () -> {
-          stored |= logged == definitions;
+          stored |= logged == versions;
           shed();
         });
   }

@@ -103,7 +103,6 @@ public final class WriteDriver {
   /** What the node counts for it, since no step waits for it. */
   private long leftBytes;
 
-  private @Nullable LateSuccess lateSuccess;
   private boolean reported;
   private boolean held;
   private boolean recorded;
@@ -211,42 +210,9 @@ public final class WriteDriver {
     return !WriteMachine.isSettled(state.stage()) && doubt() == null;
   }
 
-  /** Runs {@code acknowledge} once it has taken the outcome in. */
-  void onEnded(WorkerId worker, FromWorker.WriteEnded report, Runnable acknowledge) {
-    if (lateSuccess != null && lateSuccess.hear(report, context.now())) {
-      wake();
-      return;
-    }
-    if (lateSuccess == null && !WriteMachine.isSettled(state.stage())) {
-      long sentAt = state.stage() instanceof Write.Stage.Released r ? r.at() : state.firstAt();
-      lateSuccess = LateSuccess.of(report, acknowledge, sentAt, context.now());
-      if (lateSuccess != null) {
-        // A worker forgets no attempt before its deadline, so this needs none.
-        context.send(worker, new ToWorker.Inquire(report.call(), order().id(), 0));
-        wake();
-        return;
-      }
-    }
+  void onEnded(FromWorker.WriteEnded report) {
     long age = Objects.requireNonNullElse(report.ageMillis(), 0L);
     onOutcome(report.call(), report.outcome(), report.tookMillis(), age);
-    acknowledge.run();
-  }
-
-  /** Returns false while it waits for its date. No attempt is made or given up meanwhile. */
-  private boolean takeLateSuccess() {
-    LateSuccess late = lateSuccess;
-    if (late == null) {
-      return true;
-    }
-    if (context.now() < late.dueAt()) {
-      alarm.ringBy(late.dueAt());
-      return false;
-    }
-    lateSuccess = null;
-    FromWorker.WriteEnded report = late.report;
-    onOutcome(report.call(), report.outcome(), report.tookMillis(), late.ageAt(context.now()));
-    late.acknowledge.run();
-    return true;
   }
 
   private void onOutcome(CallId call, Outcome outcome, long tookMillis, long ageMillis) {
@@ -283,7 +249,11 @@ public final class WriteDriver {
                 machine.excuseRefusal(
                     call, tookMillis, asked, spareMillis() - sparedMillis, context.now());
           }
-          if (!(late && outcome instanceof Outcome.NotApplied(String reason, long pause, _))) {
+          if (outcome instanceof Outcome.Succeeded success) {
+            boolean bounded = order().sharedKey() != null && context.hasFormat(Formats.SIXTH);
+            machine.onSuccess(call, success, bounded ? Long.valueOf(tookMillis) : null, at);
+          } else if (!(late
+              && outcome instanceof Outcome.NotApplied(String reason, long pause, _))) {
             machine.onOutcome(call, outcome, at);
           } else if (context.hasFormat(Formats.FIFTH)) {
             machine.onLate(call);
@@ -343,7 +313,10 @@ public final class WriteDriver {
 
   public void resolve(Request.Resolve resolve) {
     dateOlderDoubt();
-    change(m -> m.resolve(resolve.output(), resolve.force(), resolve.by(), context.now()));
+    if (resolve.newKey() != null) {
+      kept.renewKey();
+    }
+    change(machine -> machine.resolve(resolve, context.now()));
   }
 
   void onRecorded() {
@@ -408,9 +381,6 @@ public final class WriteDriver {
       return;
     }
     alarm.clear();
-    if (!takeLateSuccess()) {
-      return;
-    }
     if (!WriteMachine.isSettled(state.stage())) {
       checkOnSenders();
       checkTimeout();
@@ -824,7 +794,7 @@ public final class WriteDriver {
               new KeyMessage.Unsettled(key, order().id(), state.revision(), doubt);
           case Write.Stage.Failed _, Write.Stage.Withdrawn _ ->
               new KeyMessage.Settled(key, order().id(), null);
-          case Write.Stage.Applied(Json output, var error, _, long at) ->
+          case Write.Stage.Applied(Json output, var error, _, long at, var notBefore) ->
               new KeyMessage.Settled(
                   key,
                   order().id(),
@@ -835,7 +805,8 @@ public final class WriteDriver {
                       state.resolved(),
                       at,
                       madeBeforeRestore(),
-                      earliestAt()));
+                      earliestAt(),
+                      notBefore));
         };
     int revision = state.revision();
     context.pendingFacts.then(

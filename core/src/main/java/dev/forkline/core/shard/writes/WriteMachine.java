@@ -3,6 +3,7 @@ package dev.forkline.core.shard.writes;
 import static dev.forkline.core.Invariants.invariant;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.shard.term.Pause;
@@ -387,9 +388,37 @@ final class WriteMachine {
     }
   }
 
+  /** Until a person has spoken, any attempt was the old cluster's, maybe with other arguments. */
+  private boolean heedsReports() {
+    return !isSettled(stage) && isCleared();
+  }
+
+  /**
+   * Nobody knows just when the tool replied, since an order and its report can each be long on
+   * their way. It did by {@code repliedBy}, and no sooner than its own time after the release.
+   *
+   * @param toolMillis null if that earlier bound is not to be kept
+   */
+  void onSuccess(
+      CallId call, Outcome.Succeeded success, @Nullable Long toolMillis, long repliedBy) {
+    if (!heedsReports()) {
+      return;
+    }
+    senders.removeIf(sender -> sender.call().equals(call));
+    long sentAt = stage instanceof Write.Stage.Released r ? r.at() : firstAt;
+    long at = Math.max(sentAt, repliedBy);
+    Long notBefore = null;
+    if (toolMillis != null) {
+      // A tool that deduplicates may only have repeated what it did for another attempt.
+      long earliest = isUnsure() && !hasOneUnknownAttempt() ? firstAt : sentAt + toolMillis;
+      notBefore = earliest < at ? Long.valueOf(earliest) : null;
+    }
+    stage = new Write.Stage.Applied(success.output(), success.error(), sentAt, at, notBefore);
+  }
+
+  /** Any but a success. */
   void onOutcome(CallId call, Outcome outcome, long now) {
-    // Until a person has spoken, any attempt was the old cluster's, maybe with other arguments.
-    if (isSettled(stage) || !isCleared()) {
+    if (!heedsReports()) {
       return;
     }
     boolean current = stage instanceof Write.Stage.Released r && r.attempt().call().equals(call);
@@ -398,10 +427,7 @@ final class WriteMachine {
     boolean first = senders.removeIf(sender -> sender.call().equals(call));
     boolean decides = first && (current || stage instanceof Write.Stage.InDoubt);
     switch (outcome) {
-      case Outcome.Succeeded(var output, var error) -> {
-        long sentAt = stage instanceof Write.Stage.Released r ? r.at() : firstAt;
-        stage = new Write.Stage.Applied(output, error, sentAt, Math.max(sentAt, now));
-      }
+      case Outcome.Succeeded _ -> throw new IllegalArgumentException("a success needs its dates");
       case Outcome.Unknown(var reason, long pause) when first -> {
         maybeApplied = true;
         doubted = true;
@@ -445,7 +471,7 @@ final class WriteMachine {
    * since. These are the statuses by which a tool says that it knows the key for another request.
    */
   private boolean mayBeAboutOtherBytes(String reason, boolean conflict) {
-    return resolved != null
+    return hasKeyOfAWrittenOffAttempt()
         && tool.hasSecretInBytes()
         && (conflict || reason.startsWith(Outcome.naming(422)));
   }
@@ -471,7 +497,11 @@ final class WriteMachine {
    * wrote off.
    */
   boolean isResend() {
-    return tool.deduplicatesMillis() > 0 && (isUnsure() || doubted || resolved != null);
+    return tool.deduplicatesMillis() > 0 && (isUnsure() || doubted || hasKeyOfAWrittenOffAttempt());
+  }
+
+  private boolean hasKeyOfAWrittenOffAttempt() {
+    return resolved != null && resolved.newKey() == null;
   }
 
   /** Of several, a person could not tell whose refusal they are shown. */
@@ -631,15 +661,19 @@ final class WriteMachine {
     lastSentAt = Math.min(sentBy(), noneAfter);
   }
 
-  void resolve(@Nullable Json output, boolean force, String by, long now) {
+  void resolve(Request.Resolve word, long now) {
+    Json output = word.output();
+    boolean force = word.force();
+    String by = word.by();
     invariant(stage instanceof Write.Stage.InDoubt, "only a doubt is resolved", by);
     boolean forced = output == null && !senders.isEmpty();
     invariant(force || !forced, "a sender that may still send needs force", by);
+    invariant(word.newKey() == null || senders.isEmpty(), "a new key follows every sender", by);
     long at = Math.min(now, appliedBy());
-    resolved = new Resolution(by, now, output != null, forced);
+    resolved = new Resolution(by, now, output != null, forced, null, word.newKey());
     clearedFor = restoreId();
     if (output != null) {
-      stage = new Write.Stage.Applied(output, null, firstAt == 0 ? at : firstAt, at);
+      stage = new Write.Stage.Applied(output, null, firstAt == 0 ? at : firstAt, at, null);
       return;
     }
     senders.clear();

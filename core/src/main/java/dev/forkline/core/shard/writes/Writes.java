@@ -203,10 +203,9 @@ public final class Writes {
     }
     WriteDriver delivery = deliveries.get(ended.write());
     if (delivery != null) {
-      delivery.onEnded(worker, ended, () -> acknowledge(worker, ended));
-    } else {
-      acknowledge(worker, ended);
+      delivery.onEnded(ended);
     }
+    acknowledge(worker, ended);
   }
 
   /** Until this, the worker is the only one who knows, and a new leader will ask it. */

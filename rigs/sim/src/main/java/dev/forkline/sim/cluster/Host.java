@@ -10,6 +10,7 @@ abstract class Host {
   final String name;
   private final Deque<Runnable> backlog = new ArrayDeque<>();
   private boolean dead;
+  private long pausedAt;
   private long pausedUntil;
   private boolean paused;
 
@@ -59,15 +60,20 @@ abstract class Host {
 
   final void pause(long millis) {
     world.tell(name, () -> "is paused for " + millis + " ms");
+    pausedAt = paused ? pausedAt : world.now();
     paused = true;
     pausedUntil = Math.max(pausedUntil, world.now() + millis);
     world.after(millis, this::wake);
   }
 
+  /** It has stood still for so long, and has done nothing since. */
+  void woke(long millis) {}
+
   private void wake() {
     if (paused && world.now() >= pausedUntil) {
       world.tell(name, () -> "wakes");
       paused = false;
+      woke(world.now() - pausedAt);
       while (!paused && !backlog.isEmpty()) {
         backlog.remove().run();
       }

@@ -106,7 +106,9 @@ final class People {
     // Long after the last fault, a sender that is still silent is surely gone.
     boolean force = world.strikes(Fault.FORCED_RESOLVE) || world.now() > world.calmAt() + 40_000;
     Boolean sendRest = (doubt.restored() != null && dice.chance(0.3)) ? true : null;
-    var word = new Request.Resolve(shownBy, step, number, effect, force, NAME, sendRest, index);
+    Boolean newKey = (effect == null && dice.chance(0.3)) ? true : null;
+    var word =
+        new Request.Resolve(shownBy, step, number, effect, force, NAME, sendRest, index, newKey);
     desk.ask(word, request -> arrives(request, doubt, word), _ -> {});
   }
 

@@ -69,6 +69,11 @@ final class Worker extends Host {
     return state.isDraining();
   }
 
+  @Override
+  void woke(long millis) {
+    handle(new WorkerEvent.Stalled(millis));
+  }
+
   void drain() {
     run(
         () -> {

@@ -1,6 +1,7 @@
 package dev.forkline.sim.oracle;
 
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.sim.script.ScriptStep;
@@ -50,6 +51,15 @@ final class Deed {
 
   boolean resolved;
 
+  /** Whether its log shows that a person's word has settled it as applied. */
+  boolean calledApplied;
+
+  /** The latest word that its log shows. */
+  @Nullable Resolution word;
+
+  /** How many intents it had each time that a person gave it a new key. */
+  final List<Integer> renewals = new ArrayList<>();
+
   /** Whether a restore has put it in doubt, which needs no intent. */
   boolean restored;
 
@@ -77,6 +87,11 @@ final class Deed {
       }
     }
     return 0;
+  }
+
+  /** How many new keys people had given it before this attempt. */
+  long renewalsBefore(Exchange exchange) {
+    return renewals.stream().filter(intents -> intents < numberOf(exchange.call.id())).count();
   }
 
   boolean isWrittenOff(Exchange exchange) {

@@ -4,6 +4,7 @@ import static dev.forkline.sim.world.Violation.require;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Json;
@@ -54,10 +55,7 @@ final class WriteRules {
         deed.order.withTool(tool, key).equals(write.order()),
         "every attempt has the same bytes",
         deed);
-    if (!key.equals(deed.latest.idempotencyKey())) {
-      require(!tool.equals(deed.latest.tool()), "a write's key changes only with its tool", deed);
-      requireUnused(key);
-    }
+    checkKey(deed, write);
     deed.latest = write.order();
     for (Write.Attempt intent : write.state().senders()) {
       // An intent that is first logged beside the write's success permits nothing.
@@ -74,6 +72,40 @@ final class WriteRules {
       deed.restored |= world.mix().has(Fault.RESTORE) && deed.intents.isEmpty();
       doubted(deed.course, ScriptStep.indexOf(deed.order.id().step()));
     }
+  }
+
+  private void checkKey(Deed deed, Write write) {
+    Resolution word = write.state().resolved();
+    boolean renewed = word != null && word.newKey() != null && !word.equals(deed.word);
+    deed.word = word;
+    deed.calledApplied = word != null && word.applied();
+    String key = write.order().idempotencyKey();
+    boolean changed = !key.equals(deed.latest.idempotencyKey());
+    if (renewed) {
+      require(changed, "a write gets the new key that a person asks for", deed);
+      require(!requireNonNull(word).forced(), "a new key waits until every sender stops", deed);
+      deed.renewals.add(deed.intents.size());
+    } else if (changed) {
+      require(
+          !write.order().tool().equals(deed.latest.tool()) || wasRedefinedAndBack(deed),
+          "a write's key changes only with its tool",
+          deed);
+    }
+    if (changed) {
+      requireUnused(key);
+    }
+  }
+
+  /** A write that has not left follows each definition, and one batch shows only the last. */
+  private boolean wasRedefinedAndBack(Deed deed) {
+    Tool tool = Tool.of(deed.latest.tool());
+    return deed.sent.isEmpty()
+        && history.redefinitions.stream()
+            .filter(it -> it.knownBy() >= deed.course.startedAt)
+            .map(History.Redefinition::tool)
+            .filter(it -> it.name().equals(tool.name()))
+            .dropWhile(it -> it.source().equals(tool.source()))
+            .anyMatch(it -> it.source().equals(tool.source()));
   }
 
   void doubted(Course course, int step) {
@@ -183,11 +215,12 @@ final class WriteRules {
         write);
     require(
         deed.sent.stream()
-            .map(earlier -> earlier.call)
             .allMatch(
                 earlier ->
-                    earlier.tool().equals(write.call.tool())
-                        && Objects.equals(earlier.idempotencyKey(), write.call.idempotencyKey())),
+                    earlier.call.tool().equals(write.call.tool())
+                        && Objects.equals(
+                                earlier.call.idempotencyKey(), write.call.idempotencyKey())
+                            == (deed.renewalsBefore(earlier) == deed.renewalsBefore(write))),
         "every attempt that leaves has the same tool and key",
         write);
     require(

@@ -20,6 +20,9 @@ import java.util.Objects;
 record WriteStepRules(World world, History history) {
   static final String REFUSED = "rule 4: a write fails only when refused, or out of retries";
 
+  /** For a worker's look at a reply, and a claim's way to its key. */
+  private static final long SPARE_MILLIS = 250;
+
   void check(Course course, ScriptStep.Use use, StepRecord record) {
     int step = course.steps.size();
     if (record.args() == null && course.dossier.reread && course.script.groups().isMember(step)) {
@@ -88,7 +91,7 @@ record WriteStepRules(World world, History history) {
     if (deed.purpose.equals(purpose)) {
       deed.shown = true;
     } else {
-      checkShared(course, record, item, deed);
+      checkShared(course, record, item, deed, source);
     }
     course.writtenAt = Math.max(course.writtenAt, source.answeredAt);
     if (!course.script.groups().has(course.steps.size())) {
@@ -100,14 +103,18 @@ record WriteStepRules(World world, History history) {
     return history.deeds.values().stream().anyMatch(deed -> deed.resolved);
   }
 
-  private void checkShared(Course course, StepRecord record, int item, Deed holder) {
+  private void checkShared(Course course, StepRecord record, int item, Deed holder, Exchange made) {
     world.reachedIf(true, Race.KEY_SHARED);
     require(record.sharedFrom() != null, "a shared write says whose it was", course);
+    // A write that only a person has called applied has no known time.
+    long madeAt =
+        holder.calledApplied
+            ? holder.recordedAt
+            : Math.min(holder.recordedAt - SPARE_MILLIS, made.answeredAt) + SPARE_MILLIS;
     // A resumed step keeps the items that it shared long ago.
     require(
         inherits(course, course.steps.size(), item)
-            || course.earliestTurn - holder.windowMillis - world.maxSkewMillis()
-                <= holder.recordedAt,
+            || course.earliestTurn - holder.windowMillis - world.maxSkewMillis() <= madeAt,
         "a key is not shared past its window",
         course);
   }
