@@ -10,7 +10,6 @@ import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -209,24 +208,19 @@ class CrowdedServerTest {
     assertThat(write.isGranted()).isTrue();
   }
 
+  /** It drops every so many of the calls that follow the write, and answers the others. */
   @ParameterizedTest
-  @CsvSource({"3, false, true", "2, false, false", "3, true, false"})
-  void itLeavesOnceThreeLaterCallsHaveFoundRoomAtAServerThatWasNeverFull(
-      int later, boolean wasFull, boolean leaves) {
+  @CsvSource({"100, true", "8, false"})
+  void itLeavesOnceAStreakOfLaterCallsHasFoundRoom(int dropsEvery, boolean leaves) {
     fillWithGuesses(4);
     CallGate.Permit write = ask("'effect':'write'");
-    site.run(10);
-    if (wasFull) {
-      var burst = Stream.generate(() -> site.confirmed(0, "cart")).limit(8).toList();
-      for (Site.Call lost : burst) {
-        requireNonNull(lost.permit).end(new Outcome.Unknown("503", 0), 1, site.now);
+    for (int call = 1; call <= 24; call++) {
+      site.run(10);
+      CallGate.Permit read = ask("'effect':'read'");
+      site.run(20);
+      if (call % dropsEvery > 0) {
+        read.end(new Outcome.Succeeded(Json.NULL, null), 20, site.now);
       }
-      site.run(300);
-    }
-    site.latency = _ -> 200;
-    for (int call = 0; call < later; call++) {
-      site.confirmed(0, "cart");
-      site.run(210);
     }
     site.run(300);
 

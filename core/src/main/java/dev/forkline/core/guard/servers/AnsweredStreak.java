@@ -34,6 +34,11 @@ final class AnsweredStreak {
     return calls.size() >= CALLS && calls.getLast().sentAt - calls.getFirst().sentAt >= MILLIS;
   }
 
+  /** When the first of them was sent; 0 if they are too few. */
+  long beganAt() {
+    return isLongEnough() ? calls.getFirst().sentAt : 0;
+  }
+
   /** The least load that they met; 0 if they are too few, or no older call is awaited. */
   int load(long awaitedSince) {
     return isLongEnough() && awaitedSince < calls.getFirst().sentAt
