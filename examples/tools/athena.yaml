@@ -17,6 +17,8 @@ body:
   QueryString: ${{ args.sql }}
   WorkGroup: primary
   ClientRequestToken: ${{ idempotency_key }}
+# Every request is a signed POST, so no cache can give one query the result of another.
+uncached: true
 job:
   id: body.QueryExecutionId
   poll:
@@ -35,8 +37,6 @@ job:
 pages:
   max: 5
   next: {page: "${{ body.?NextToken }}"}
-# AWS says "not now" with a 400.
-outcome: "status == 400 && body['__type'].matches('Throttling|TooManyRequests') ? 'not_applied' : null"
 output: body.ResultSet.Rows.map(row, row.Data.map(cell, cell.?VarCharValue.orValue(null)))
 timeout: 5m
 max_concurrency: 5

@@ -28,7 +28,6 @@ final class GuessingRules {
   private final boolean[] hidesArguments;
   private final int[][] neverGuessedSources;
   private final List<Set<String>> pools;
-  private final boolean[] mayFetchFromACache;
   private final BitSet uncached = new BitSet();
   private final BitSet hinted = new BitSet();
   private final BitSet hintedOnGuesses = new BitSet();
@@ -40,12 +39,6 @@ final class GuessingRules {
     List<Step> steps = outlook.runbook().steps();
     var marked = new MarkedValues(outlook::tool, steps);
     pools = PoolOrigins.of(outlook::tool, steps);
-    mayFetchFromACache = new boolean[steps.size()];
-    for (Step step : steps) {
-      Tool tool = step.tool() == null ? null : outlook.tool(step);
-      mayFetchFromACache[step.index()] =
-          tool != null && tool.endpoint().job() != null && !tool.isUncached();
-    }
     guessable = new boolean[wiring.facetCount()];
     hintable = new boolean[guessable.length];
     topics = new Topic[guessable.length];
@@ -82,7 +75,6 @@ final class GuessingRules {
       uncached.set(step.index(), wiring.of(step.index()).early && outlook.tool(step).isUncached());
       if (wiring.mayBeScouted(wiring.of(step.index()))
           && Ordering.mayStartEarly(outlook::tool, step)
-          && !mayFetchFromACache[step.index()]
           && !outlook.tool(step).isShared()) {
         scoutedTools[step.index()] = outlook.tool(step).digest();
       }
@@ -184,14 +176,9 @@ final class GuessingRules {
     return true;
   }
 
-  /**
-   * If the barrier did run, the real read could get the guess's job, whose result is a GET, or its
-   * reply from a cache that an earlier one has shown.
-   */
+  /** If the barrier did run, a cache that has shown itself could answer the real read. */
   boolean allowGuessedSkip(Step barrier, GuessableFacets.Links read) {
-    return barrier.isEnd()
-        || uncached.get(read.index)
-        || !(mayFetchFromACache[read.index] || read.caching.showsOne());
+    return barrier.isEnd() || uncached.get(read.index) || !read.caching.showsOne();
   }
 
   /** Whether a step may be called on a guess at this source. */

@@ -257,8 +257,9 @@ public record Write(Order order, State state) {
     }
 
     /**
-     * It took effect.
+     * It took effect, by {@code at}.
      *
+     * @param notBefore as for {@link SharedKey.Receipt}
      * @param settledBy the read tool that found it, if no reply told of it
      */
     record Applied(
@@ -266,12 +267,9 @@ public record Write(Order order, State state) {
         @Nullable String error,
         long sentAt,
         long at,
+        @Since(Formats.SIXTH) @Nullable Long notBefore,
         @Since(Formats.SIXTH) @Nullable String settledBy)
-        implements Stage {
-      public Applied(Json output, @Nullable String error, long sentAt, long at) {
-        this(output, error, sentAt, at, null);
-      }
-    }
+        implements Stage {}
 
     /** It certainly took no effect, and will not be tried again. */
     record Failed(String error) implements Stage {}

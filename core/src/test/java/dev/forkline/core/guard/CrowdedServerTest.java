@@ -208,6 +208,25 @@ class CrowdedServerTest {
     assertThat(write.isGranted()).isTrue();
   }
 
+  /** It drops every so many of the calls that follow the write, and answers the others. */
+  @ParameterizedTest
+  @CsvSource({"100, true", "8, false"})
+  void itLeavesOnceAStreakOfLaterCallsHasFoundRoom(int dropsEvery, boolean leaves) {
+    fillWithGuesses(4);
+    CallGate.Permit write = ask("'effect':'write'");
+    for (int call = 1; call <= 24; call++) {
+      site.run(10);
+      CallGate.Permit read = ask("'effect':'read'");
+      site.run(20);
+      if (call % dropsEvery > 0) {
+        read.end(new Outcome.Succeeded(Json.NULL, null), 20, site.now);
+      }
+    }
+    site.run(300);
+
+    assertThat(write.isGranted()).isEqualTo(leaves);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 500, true", "1, 500, true", "1, 50000, true", "0, 70000, false"})
   void aReadThatIsThrottledSoonAfterWastedGuessesWasCrowdedOut(int shard, long after, boolean was) {

@@ -251,7 +251,7 @@ class UndoingTest {
     w.end(201, UNKNOWN);
     assertRefused(w.resolve("undo:a", null, "0"), Reply.Cause.CONFLICT, "Attempt 2");
     assertThat(w.doubts()).containsExactly("undo:a1#2");
-    w.story.ask(new Request.Resolve(W, "undo:a", 2, Story.json("0"), false, "test", null, 1));
+    w.story.ask(new Request.Resolve(W, "undo:a", 2, Story.json("0"), false, "test", null, 1, null));
     w.end(100, UNKNOWN);
     assertRefused(w.resolve("undo:a", 2, "0"), Reply.Cause.CONFLICT, "not in doubt");
     assertThat(w.doubts()).containsExactly("undo:a0#3");

@@ -203,7 +203,7 @@ public final class StepWrite {
                   null,
                   state.resolved(),
                   timing));
-      case Write.Stage.Applied(Json output, var error, _, _, var settledBy) ->
+      case Write.Stage.Applied(Json output, var error, _, _, _, var settledBy) ->
           new Standing.Settled(
               entry
                   .of(
