@@ -127,6 +127,7 @@ paths:
       tags: [workflows]
       x-role: run
       requestBody:
+        description: If the runbook has an `undo`, any other field gets 400. Otherwise the body is ignored, unless it has `dry_run`.
         content: {application/json: {schema: {$ref: "#/components/schemas/Cancel"}}}
       responses:
         "200":
@@ -1522,7 +1523,7 @@ components:
         started_by: {type: string, description: The token's name.}
         resumed_from: {$ref: "#/components/schemas/WorkflowId"}
         resume_id: {$ref: "#/components/schemas/WorkflowId", description: "Of a failed workflow, the id that its resume has or would get."}
-        runbook_version: {type: integer, description: "Absent, like labels, if it began before the upgrade to 0.3 had ended."}
+        runbook_version: {type: integer, description: "Absent, like labels, if it began before the upgrade to 0.4 had ended."}
         labels: {$ref: "#/components/schemas/Labels"}
         trace_id: {type: string}
         lock: {type: string, description: The key of its runbook's lock.}
@@ -1799,7 +1800,7 @@ components:
         started_at: {$ref: "#/components/schemas/Time"}
         ended_at: {$ref: "#/components/schemas/Time"}
         committed_steps: {type: integer}
-        runbook_version: {type: integer, description: "Absent, like labels, if it began before the upgrade to 0.3 had ended."}
+        runbook_version: {type: integer, description: "Absent, like labels, if it began before the upgrade to 0.4 had ended."}
         labels: {$ref: "#/components/schemas/Labels"}
         dry_run: {const: true}
         waiting: {$ref: "#/components/schemas/Waiting"}

@@ -286,7 +286,9 @@ class BulkTest {
 
   @Test
   void aDoubtThatIsBeingCancelledIsNotListedForCancellingAgain() {
-    team.run("old", "lone");
+    team.put("/runbooks/undoes", "steps: [{id: wake, tool: flaky, undo: {tool: page}}]")
+        .expect(201);
+    team.run("old", "undoes");
     team.run("new", "lone");
 
     team.post("/workflows/new/cancel", "").expect(200);

@@ -59,7 +59,7 @@ final class OpenApi {
     if (response.status() < 300
         && !body.isEmpty()
         && !taken.isMissingNode()
-        && !taken.toString().matches(".*/(Document|Alerts)\".*")) {
+        && !taken.toString().matches(".*/(Document|Alerts|Cancel)\".*")) {
       validate(taken, Json.parse(body).tree());
     }
   }

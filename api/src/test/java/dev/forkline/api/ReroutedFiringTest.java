@@ -296,4 +296,24 @@ class ReroutedFiringTest {
     Rig.until(() -> team.post("/alertmanager", RELAPSE).status() == 200);
     assertThat(runbooksRun()).hasSize(3);
   }
+
+  @Test
+  void aRelapseThatResolvesWhileItIsPutOffHasItsLabelsAndItsSignal() {
+    team.put("/runbooks/tracks", "steps: [{id: over, signal: {}}]").expect(201);
+    team.put(
+            "/alert-routes",
+            "{'routes': [{'runbook': 'tracks', 'on_resolved': 'over', 'labels': {'a': 'fingerprint'}}]}")
+        .expect(200);
+    settle(DELIVERY);
+    resultOf(DELIVERY.replace("'firing'", "'resolved'").replace("T09:", "T08:"));
+    String relapse = DELIVERY.replace("09:00:00", "09:01:00");
+    assertThat(resultOf(relapse)).isEqualTo("deferred");
+
+    String id = settle(relapse.replace("'firing'", "'resolved', 'endsAt': '2024-01-01T09:02:00Z'"));
+
+    assertThat(id).isEqualTo("tracks.a1.1704099660000");
+    Rig.until(() -> team.settled(id).path("status").asText().equals("completed"));
+    assertThat(team.settled(id).at("/steps/0/output/status").asText()).isEqualTo("resolved");
+    assertThat(team.settled(id).at("/labels/a").asText()).isEqualTo("a1");
+  }
 }

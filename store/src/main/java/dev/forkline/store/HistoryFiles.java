@@ -88,7 +88,7 @@ final class HistoryFiles {
   }
 
   /** No file that exists now changes any more. */
-  void endFile() {
+  synchronized void endFile() {
     if (failedWrite != null) {
       throw failedWrite;
     }

@@ -22,8 +22,10 @@ final class LabelLists {
   private static final Key TAIL = new Key(Family.INDEX, new byte[0]);
 
   private final Tables tables;
+  private final DamageListener troubles;
 
-  LabelLists(Tables tables) {
+  LabelLists(Tables tables, DamageListener troubles) {
+    this.troubles = troubles;
     this.tables = tables;
   }
 
@@ -40,6 +42,7 @@ final class LabelLists {
     return row.with(new Caption(caption.version(), caption.dryRun(), null, place));
   }
 
+  /** If its labels are lost, their checksums stay in the lists, where they lead to no row. */
   void drop(Change change, Summary stored) throws RocksDBException {
     Extent place = placeOf(stored);
     Summary row = place == null ? null : withLabels(stored);
@@ -51,14 +54,25 @@ final class LabelLists {
     }
   }
 
-  /** A stored row as it is shown, or null if its history has expired meanwhile. */
+  /**
+   * A stored row as it is shown, or null if its history has expired meanwhile. Labels that no
+   * replica has any more must not fail whole lists, so that row has no caption.
+   */
   @Nullable Summary withLabels(Summary stored) {
     Extent place = placeOf(stored);
     if (place == null) {
       return stored;
     }
-    Slice record = tables.files.read(place, new byte[place.length()]);
-    return record == null ? null : stored.with(Compressor.decode(record, Caption.class));
+    try {
+      Slice record = tables.files.read(place, new byte[place.length()]);
+      return record == null ? null : stored.with(Compressor.decode(record, Caption.class));
+    } catch (FileFailedException e) {
+      if (e.getCause() instanceof CorruptStoreException damage
+          && (damage instanceof CorruptStoreException.BeyondRepair || !troubles.damaged(damage))) {
+        return stored.with(null);
+      }
+      throw e;
+    }
   }
 
   /** The namespaces in which some workflow may have all these labels. */
@@ -95,7 +109,7 @@ final class LabelLists {
         }
         Summary stored = tables.database.get(rows.and(tail), Summary.class);
         Summary row = stored == null || !isOwn.test(stored) ? null : withLabels(stored);
-        if (row != null && query.isLabelledAs(row)) {
+        if (row != null && (row.caption() == null || query.isLabelledAs(row))) {
           page.add(row);
         }
         next = TAIL.and(tail).end();

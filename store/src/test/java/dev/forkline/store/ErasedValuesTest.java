@@ -22,12 +22,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What has expired or been deleted leaves the files themselves. */
 class ErasedValuesTest extends StoreFixture {
+  private static final Map<String, String> CART = Map.of("service", "cart");
+  private static final Query OF_CART =
+      new Query(
+          "default",
+          Set.of(),
+          null,
+          false,
+          0,
+          Long.MAX_VALUE,
+          null,
+          10,
+          List.of(new Label("service", "cart")));
+
   private final Random random = new Random(1);
   private final Json secret = Facts.noise(random, 2000);
   private int snapshots;
@@ -204,6 +218,57 @@ class ErasedValuesTest extends StoreFixture {
 
     assertThat(isOnDisk(secret)).isFalse();
     assertThat(store.progress(old.key())).isNotNull();
+  }
+
+  @Test
+  void damageToAnotherWorkflowLeavesALabelledOneListed() throws Exception {
+    Facts.of("old", 0).run(store, secret, 0);
+    labelled("young").run(store, Json.NULL, 2 * DAY);
+    start("default", "live", Json.NULL);
+    damageTheLast(10);
+
+    expireAt(8 * DAY);
+
+    assertThat(store.list(OF_CART)).extracting(Summary::labels).containsExactly(CART);
+  }
+
+  @Test
+  void aWorkflowWhoseLabelsAreDamagedStillExpires() throws Exception {
+    labelled("old").run(store, secret, 0);
+    damageTheLabels();
+
+    expireAt(8 * DAY);
+
+    assertThat(isOnDisk(secret)).isFalse();
+    assertThat(store.list(OF_CART)).isEmpty();
+  }
+
+  @Test
+  void untilThenASoleReplicaListsItWithoutThem() throws Exception {
+    Facts damaged = labelled("damaged");
+    damaged.run(store, Json.NULL, 0);
+    damageTheLabels();
+
+    for (Query query : List.of(OF_CART, Query.newest("default", 10))) {
+      assertThat(store.list(query)).extracting(Summary::key).containsExactly(damaged.key());
+    }
+    store.reportTo(_ -> true);
+    assertThatThrownBy(() -> store.list(OF_CART)).hasCauseInstanceOf(CorruptStoreException.class);
+  }
+
+  private static Facts labelled(String id) {
+    return new Facts(new WorkflowKey("default", id), "triage", 0, CART);
+  }
+
+  private void damageTheLabels() throws IOException {
+    store.reportTo(_ -> false);
+    try (var files = Files.newDirectoryStream(snapshot("sound"), HistoryFile::isOne)) {
+      Path path = files.iterator().next();
+      try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+        file.seek(Files.readString(path, ISO_8859_1).lastIndexOf("cart"));
+        file.write('d');
+      }
+    }
   }
 
   private void damageTheLast(int bytes) throws IOException {

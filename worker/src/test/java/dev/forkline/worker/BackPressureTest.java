@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.FromWorker;
-import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
@@ -55,7 +54,7 @@ class BackPressureTest {
         leader.report(FromWorker.ReadsDelayed.class, it -> it.calls().containsAll(awaited));
         Thread.sleep(TIMEOUT_SECONDS * 1_000L);
         assertThat(leader.write(StandInLeader.tool("write", server.url()), "{}"))
-            .isEqualTo(new Outcome.Succeeded(Json.parse("1"), null));
+            .isEqualTo(Rig.success("1"));
 
         blocker.close();
         while (!awaited.isEmpty()) {

@@ -103,7 +103,7 @@ class CallerTest {
           new CompletableFuture<>(),
           _ -> {},
           outcome -> ended.complete(Map.entry(outcome, loop.inEventLoop())));
-      assertThat(ended.get().getKey()).isEqualTo(new Outcome.Succeeded(Json.parse("200"), null));
+      assertThat(ended.get().getKey()).isEqualTo(Rig.success("200"));
       stayed = ended.get().getValue();
     }
 

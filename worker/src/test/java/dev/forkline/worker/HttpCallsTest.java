@@ -289,7 +289,7 @@ class HttpCallsTest extends Rig {
     server.script =
         request -> request.reply(200, '"' + request.headers().get("Authorization") + '"');
     assertThat(leader.read(tool, "{}"))
-        .isEqualTo(new Outcome.Succeeded(Json.of(new Masks.Text("Bearer [secret]")), null));
+        .isEqualTo(Outcome.Succeeded.with(Json.of(new Masks.Text("Bearer [secret]")), false));
 
     putSecret("api_key", "rotated-value");
     server.script = request -> request.reply(401, "bad " + request.headers().get("Authorization"));

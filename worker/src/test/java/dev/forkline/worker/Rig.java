@@ -44,7 +44,7 @@ abstract class Rig {
   }
 
   static Outcome success(String output) {
-    return new Outcome.Succeeded(Json.parse(output), null);
+    return Outcome.Succeeded.with(Json.parse(output), false);
   }
 
   static void until(BooleanSupplier condition) throws InterruptedException {

@@ -31,6 +31,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -109,14 +110,30 @@ class MetadataLeaderTest {
     try (var trio = new Trio()) {
       Mesh a = trio.mesh("a");
       MetadataLeader leader = lead();
-      a.answer(Sync.QUESTION, _ -> sync(leader, state));
+      var laterTry = new CompletableFuture<Void>();
+      a.answer(
+          Sync.QUESTION,
+          _ -> {
+            var lease = sync(leader, state);
+            laterTry.complete(null);
+            return lease;
+          });
       a.claim(Topology.METADATA, 1);
-      var answer = askForLease(a, () -> a.claim(Topology.METADATA, 2));
+      var isFirst = new AtomicBoolean(true);
+      var answer =
+          askForLease(
+              a,
+              () -> {
+                if (isFirst.getAndSet(false)) {
+                  a.claim(Topology.METADATA, 2);
+                  laterTry.join();
+                }
+              });
 
       leader.tend();
       endRound();
 
-      assertThat(answer).isCompleted();
+      assertThat(trio.await(answer)).isCompleted();
     }
   }
 

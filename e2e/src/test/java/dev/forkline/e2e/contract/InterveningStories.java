@@ -79,14 +79,12 @@ abstract class InterveningStories extends Story {
   }
 
   @Test
-  void aCancelLeavesAnEndedWorkflowAsItWas() {
+  void aCancelWithAnyBodyLeavesAnEndedWorkflowAsItWas() {
     Workflow workflow = call(read());
     JsonNode ended = workflow.ends("completed");
-    for (String body : List.of("", "{}", "null", "{\"undo\": false}")) {
+    for (String body : List.of("", "{}", "null", "{\"reason\": \"drill\"}")) {
       assertThat(api.post(workflow.path() + "/cancel", body).is(200).json()).isEqualTo(ended);
     }
-    api.post(workflow.path() + "/cancel", "{\"reason\": \"drill\"}").is(400);
-    api.post(workflow.path() + "/cancel", "{\"undo\": true}").is(409);
   }
 
   @ParameterizedTest

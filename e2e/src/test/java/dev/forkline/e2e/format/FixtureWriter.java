@@ -81,6 +81,7 @@ class FixtureWriter {
     listShapes();
     defineTools();
     new FourthFormatWorkflows(api, tools).start();
+    new SixthFormatWorkflows(api, tools).start();
     startEnded();
     startOpen();
     startHalfDone();

@@ -52,6 +52,7 @@ class StoredFormatTest {
     List.of("read", "slow", "page", "held", "busy", "broken", "unsure", "resent", "each", "large")
         .forEach(tools::tool);
     FourthFormatWorkflows.TOOLS.forEach(tools::tool);
+    SixthFormatWorkflows.TOOLS.forEach(tools::tool);
   }
 
   @AfterEach
@@ -215,6 +216,9 @@ class StoredFormatTest {
     }
     if (fixture.format() >= Formats.FOURTH) {
       new FourthFormatWorkflows(api, tools).finish(restored);
+    }
+    if (fixture.format() >= Formats.SIXTH) {
+      new SixthFormatWorkflows(api, tools).finish(restored);
     }
   }
 

@@ -68,10 +68,11 @@ public final class RollingUpgrade {
     check(
         Clock.await(LIMIT, () -> format() == NEWEST_FORMAT),
         "the format becomes the newest by itself");
-    // A pool's workers are their owner's to upgrade, and do not hold the format back.
-    for (Node worker : ofPool.getOrDefault(true, List.of())) {
-      restart(worker, launcher);
-    }
+    // A pool's workers are their owner's to upgrade, and do not hold the format back. So one of
+    // the last release stays to the end.
+    ofPool.getOrDefault(true, List.of()).stream()
+        .skip(olderFormat == NEWEST_FORMAT - 1 ? 1 : 0)
+        .forEach(worker -> restart(worker, launcher));
     cluster.launchWith(launcher);
     onUpgraded.run();
     nemesis.run(kinds, seed, Duration.ofNanos(1000 * (end - Clock.now())));
