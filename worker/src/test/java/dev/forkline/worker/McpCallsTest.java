@@ -387,6 +387,22 @@ class McpCallsTest extends Rig {
     assertThat(leader.read(tool("read", MCP), "{}")).isEqualTo(success("\"1.10\""));
   }
 
+  @ParameterizedTest
+  @CsvSource({"400, Rejected", "503, NotApplied"})
+  void aServerThatRefusesEveryRevisionGetsNoCall(int ofListing, String outcome) throws Exception {
+    String error = "\"error\":{\"code\":-32022,\"message\":\"only 2030\"}";
+    server.script =
+        request ->
+            request.reply(
+                request.body().contains("tools/list") ? ofListing : 400, message(request, error));
+
+    assertThat(leader.write(tool("write", MCP), "{}"))
+        .asString()
+        .startsWith(outcome)
+        .contains("only 2030");
+    assertThat(server.seen).hasSize(2).noneMatch(seen -> seen.body().contains("tools/call"));
+  }
+
   @Test
   void aFailedHandshakePutsNoWriteInDoubt() throws Exception {
     server.script = request -> request.socket().close();

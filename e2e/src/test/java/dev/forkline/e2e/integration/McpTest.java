@@ -101,6 +101,58 @@ class McpTest {
     }
   }
 
+  @Test
+  void aServerWithNoHandshakeIsListedAndCalledOverHttpAndAsACommand(@TempDir Path directory)
+      throws Exception {
+    try (var machine = new Machine(directory)) {
+      Path script = Machine.ROOT.resolve("e2e/src/test/resources/mcp/stateless.cjs");
+      String url = serve(machine, script);
+      var site = new Site(machine);
+      Path forkline = Machine.ROOT.resolve("bin/forkline");
+      assertThat(machine.run(machine.command(forkline, "mcp-tools", url)).exits(0).out())
+          .contains("{tool: \"owners\"}", "{tool: \"page\"}");
+      machine.write("token", site.forkline("pool", "create", "dc").exits(0).out());
+      String config =
+          """
+          {role: worker, id: w0, connect: ["%s"], token_file: token, commands: {
+            reads: {effect: read, mcp: &run [node, "%s"], tools: [owners], env: &env {NODE_PATH: "%s", EFFECTS: effects}},
+            writes: {effect: write, mcp: *run, tools: [page], env: *env}}}
+          """
+              .formatted(site.apis.getFirst(), script, Machine.SERVERS.resolve("mcp/node_modules"));
+      machine.serve(machine.command(forkline, "node", machine.write("worker.yaml", config)));
+      String definitions =
+          """
+          {kind: tool, name: owners-WAY, effect: read, %s, mcp: {tool: owners}}
+          ---
+          {kind: tool, name: page-WAY, effect: write, %s, mcp: {tool: page}}
+          ---
+          kind: runbook
+          name: WAY
+          steps:
+            - {id: owners, tool: owners-WAY, args: {site: "${{ input.site }}"}}
+            - {id: page, tool: page-WAY, args: {site: "${{ steps.owners[0] }}"}}
+          output: ${{ steps.page }}
+          """;
+      String address = "url: '" + url + "'";
+      machine.write(
+          "definitions/http.yaml", definitions.replace("WAY", "http").formatted(address, address));
+      machine.write(
+          "definitions/stdio.yaml",
+          definitions
+              .replace("WAY", "stdio")
+              .formatted("pool: dc, command: reads", "pool: dc, command: writes"));
+      site.apply("default");
+
+      for (String way : List.of("http", "stdio")) {
+        JsonNode state = site.run(way, way, "{'site': 'Zürich'}");
+        assertStatus(state, "completed");
+        assertThat(state.path("output").asText()).isEqualTo("paged");
+      }
+      assertThat(Files.readAllLines(directory.resolve("effects")))
+          .containsExactly("team of Zürich", "team of Zürich");
+    }
+  }
+
   private static String serve(Machine machine, Path script) throws Exception {
     int port = FreePorts.one();
     ProcessBuilder command =

@@ -1,5 +1,6 @@
 package dev.forkline.worker.command;
 
+import static io.modelcontextprotocol.modern.McpSchema.METHOD_SERVER_DISCOVER;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -7,6 +8,7 @@ import dev.forkline.worker.call.CommandOrder;
 import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.command.StdioWire.Ending;
 import dev.forkline.worker.mcp.ParsingTurn;
+import dev.forkline.worker.mcp.StatelessMcp;
 import io.modelcontextprotocol.spec.McpSchema;
 import io.modelcontextprotocol.spec.McpSchema.JSONRPCMessage;
 import java.util.LinkedHashMap;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * started is their effect, so that outlives it.
  */
 final class StdioServer {
-  /** Whichever revision a server answers with, a call of a tool is the same. */
+  /** Whichever revision with a handshake a server answers with, a call of a tool is the same. */
   private static final String REVISION = "2025-06-18";
 
   final ProcessSession session;
@@ -38,6 +40,7 @@ final class StdioServer {
   private ProcessTree.NextCall ofLastRequest;
 
   private boolean hasWritten;
+  private boolean isStateless;
   private int requests;
   private long startDueAt;
 
@@ -89,8 +92,25 @@ final class StdioServer {
     greeting = null;
     wire.expectNothing();
     whole = whole.started();
+    if (ending instanceof Ending.Answered(var refusal) && refusal.error() != null) {
+      return discover(order, time, ending);
+    }
     wire.send(Map.of("jsonrpc", "2.0", "method", McpSchema.METHOD_NOTIFICATION_INITIALIZED));
     return ending;
+  }
+
+  /**
+   * A server that refuses the handshake may have none. If it does not show so, that refusal stands.
+   */
+  private Ending discover(CommandOrder order, CommandTime time, Ending refusal)
+      throws InterruptedException {
+    requests++;
+    var answer = expect(order, text -> new ParsingTurn(order.room()).decode(text, _ -> false));
+    ask(METHOD_SERVER_DISCOVER, Map.of("_meta", StatelessMcp.META));
+    Ending ending = await(answer, time, () -> {});
+    wire.expectNothing();
+    isStateless = ending instanceof Ending.Answered(var offer) && StatelessMcp.isOfferedBy(offer);
+    return isStateless ? ending : refusal;
   }
 
   /** Null if it has become too late to send it. */
@@ -116,8 +136,12 @@ final class StdioServer {
     var params = new LinkedHashMap<String, Object>();
     params.put("name", tool);
     params.put("arguments", order.call().args());
+    var meta = new LinkedHashMap<String, Object>(isStateless ? StatelessMcp.META : Map.of());
     if (order.call().idempotencyKey() != null) {
-      params.put("_meta", Map.of("forkline/idempotency-key", order.call().idempotencyKey()));
+      meta.put("forkline/idempotency-key", order.call().idempotencyKey());
+    }
+    if (!meta.isEmpty()) {
+      params.put("_meta", meta);
     }
     var answer =
         expect(

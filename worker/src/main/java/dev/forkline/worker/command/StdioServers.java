@@ -9,6 +9,8 @@ import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.http.RequestEnding;
 import dev.forkline.worker.mcp.McpResults;
 import dev.forkline.worker.mcp.ParsingTurn;
+import dev.forkline.worker.mcp.StatelessMcp;
+import io.modelcontextprotocol.modern.McpSchema.ErrorCodes;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -99,6 +101,14 @@ final class StdioServers {
         time.serverHasStarted();
         yield null;
       }
+      case StdioWire.Ending.Answered(var response)
+          when response.error().code() == ErrorCodes.UNSUPPORTED_PROTOCOL_VERSION ->
+          new Outcome.Rejected(
+              "the MCP server speaks no revision up to "
+                  + StatelessMcp.REVISION
+                  + ": "
+                  + verdicts.quote(response.error().message()),
+              false);
       case StdioWire.Ending.Answered(var response) ->
           new Outcome.NotApplied(
               "no MCP handshake: " + verdicts.quote(response.error().message()), 0, false);

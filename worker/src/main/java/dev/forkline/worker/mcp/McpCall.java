@@ -98,7 +98,8 @@ final class McpCall {
       Map<String, Object> arguments =
           McpJson.MAPPER.readValue(verdicts.args().bytes(), new TypeRef<>() {});
       session.callWith(
-          CallToolRequest.builder(verdicts.tool().mcpTool()).arguments(arguments).build());
+          CallToolRequest.builder(verdicts.tool().mcpTool()).arguments(arguments).build(),
+          verdicts.args());
     }
   }
 

@@ -7,6 +7,7 @@ import dev.forkline.runbook.json.HalfPairs;
 import dev.forkline.runbook.tool.Payload;
 import dev.forkline.runbook.tool.ToolReply;
 import dev.forkline.worker.call.Verdicts;
+import io.modelcontextprotocol.modern.McpSchema;
 import io.modelcontextprotocol.spec.McpSchema.ErrorCodes;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +21,12 @@ public record McpResults(Verdicts verdicts) {
           ErrorCodes.PARSE_ERROR,
           ErrorCodes.INVALID_REQUEST,
           ErrorCodes.METHOD_NOT_FOUND,
-          ErrorCodes.INVALID_PARAMS);
+          ErrorCodes.INVALID_PARAMS,
+          McpSchema.ErrorCodes.HEADER_MISMATCH,
+          McpSchema.ErrorCodes.MISSING_REQUIRED_CLIENT_CAPABILITY);
 
   private static final Set<String> RESULT_MEMBERS =
-      Set.of("content", "structuredContent", "isError", "_meta");
+      Set.of("content", "structuredContent", "isError", "resultType", "_meta");
 
   /** Go writes an empty list as null, or not at all. Other members may say that more is to come. */
   public static boolean isFinal(Map<?, ?> result) {

@@ -1,10 +1,12 @@
 package dev.forkline.worker.mcp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.forkline.core.worker.WorkerState;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.tool.Links;
 import dev.forkline.runbook.tool.ToolRequest;
 import dev.forkline.worker.auth.Signer;
@@ -49,6 +51,10 @@ final class Session implements McpClientTransport {
   private static final long MIN_RETRY_MILLIS = 50;
   private static final int MAX_FAILED_RESUMES = 3;
   private static final int MAX_REDIRECTS = 5;
+  private static final int MAX_LISTED_PAGES = 100;
+
+  /** As values, the parameters would take far more room while the call is open. */
+  private record Call(String tool, Json arguments, String parameters) {}
 
   private final Http http;
   private final Order order;
@@ -61,7 +67,11 @@ final class Session implements McpClientTransport {
       Function.identity();
   private volatile ToolRequest base;
   private int redirects;
-  private volatile @Nullable RawValue parameters;
+  private volatile @Nullable Call call;
+
+  /** Set once the server has shown that it has no sessions: what its tool's call must carry. */
+  private volatile @Nullable Map<String, String> statelessHeaders;
+
   private volatile boolean greeted;
   private volatile boolean called;
   private volatile boolean abandoned;
@@ -93,11 +103,9 @@ final class Session implements McpClientTransport {
         .build();
   }
 
-  /**
-   * Its {@code tools/call} sends these. As values, they would take far more room while it is open.
-   */
-  void callWith(CallToolRequest request) {
-    parameters = new RawValue(new String(McpJson.encode(request), UTF_8));
+  /** Its {@code tools/call} sends this request, which has these arguments. */
+  void callWith(CallToolRequest request, Json arguments) {
+    call = new Call(request.name(), arguments, new String(McpJson.encode(request), UTF_8));
   }
 
   /** Whether {@code tools/call} was handed to the HTTP client. */
@@ -167,7 +175,7 @@ final class Session implements McpClientTransport {
       open.close();
     }
     if (hasId() && !abandoned) {
-      aside(request("DELETE", new byte[0], false), () -> {});
+      aside(request("DELETE", new byte[0]), () -> {});
     }
     sessionHeaders.clear();
     return Mono.empty();
@@ -177,16 +185,19 @@ final class Session implements McpClientTransport {
     try {
       if (message instanceof JSONRPCResponse) {
         // Such as to a ping. Whatever comes of it says nothing about the call.
-        aside(request("POST", McpJson.encode(message), false), ownRequests::answered);
+        aside(request("POST", McpJson.encode(message)), ownRequests::answered);
       } else if (message instanceof JSONRPCRequest request) {
-        JSONRPCResponse answer = ask(isCall(request) ? asSent(request) : request);
+        JSONRPCResponse answer =
+            request.method().equals(McpSchema.METHOD_INITIALIZE)
+                ? greet(request)
+                : ask(asSent(request));
         client
             .apply(
                 Mono.just(
                     new JSONRPCResponse(
                         answer.jsonrpc(), request.id(), answer.result(), answer.error())))
             .subscribe();
-      } else {
+      } else if (statelessHeaders == null) {
         tell(message);
       }
       sink.success();
@@ -198,10 +209,77 @@ final class Session implements McpClientTransport {
   /**
    * Every attempt at a write has the same bytes, so that its server can replay an earlier answer.
    */
-  private JSONRPCRequest asSent(JSONRPCRequest call) {
+  private JSONRPCRequest asSent(JSONRPCRequest request) {
+    if (!isCall(request)) {
+      return statelessHeaders == null
+          ? request
+          : StatelessMcp.listing(
+              request.id(),
+              request.params() instanceof McpSchema.PaginatedRequest page ? page.cursor() : null);
+    }
     String key = order.request().headers().get("Idempotency-Key");
+    String parameters = requireNonNull(call).parameters();
     return new JSONRPCRequest(
-        call.jsonrpc(), call.method(), key == null ? call.id() : key.replace("\"", ""), parameters);
+        request.jsonrpc(),
+        request.method(),
+        key == null ? request.id() : key.replace("\"", ""),
+        new RawValue(statelessHeaders == null ? parameters : StatelessMcp.withMeta(parameters)));
+  }
+
+  /**
+   * A server that refuses the handshake may have none. If it does not show so, that refusal stands.
+   */
+  private JSONRPCResponse greet(JSONRPCRequest hello) throws IOException, InterruptedException {
+    try {
+      JSONRPCResponse answer = ask(hello);
+      return answer.error() != null && goesWithoutSession() ? statelessGreeting(hello) : answer;
+    } catch (IOException refused) {
+      if (failure instanceof RequestEnding.Replied reply
+          && (reply.status() == 400 || reply.status() == 404)
+          && statelessHeaders == null
+          && goesWithoutSession()) {
+        return statelessGreeting(hello);
+      }
+      throw refused;
+    }
+  }
+
+  /** It asks for the tools, since the call must repeat in headers what its tool's schema marks. */
+  private boolean goesWithoutSession() throws IOException, InterruptedException {
+    RequestEnding refusal = failure;
+    failure = null;
+    statelessHeaders = Map.of();
+    try {
+      String cursor = null;
+      for (int page = 0; page < MAX_LISTED_PAGES; page++) {
+        if (!(ask(StatelessMcp.listing("list-" + page, cursor)).result() instanceof Map<?, ?> listed
+            && listed.containsKey("resultType"))) {
+          break;
+        }
+        Call wanted = call;
+        if (wanted == null) {
+          return true;
+        }
+        Object schema = StatelessMcp.schemaOf(wanted.tool(), listed);
+        cursor = listed.get("nextCursor") instanceof String next && !next.isEmpty() ? next : null;
+        if (schema != null || cursor == null) {
+          statelessHeaders =
+              StatelessMcp.callHeaders(wanted.tool(), schema, wanted.arguments()::tree);
+          return true;
+        }
+      }
+    } catch (IOException e) {
+      if (!(failure instanceof RequestEnding.Replied reply) || reply.isPassingTrouble()) {
+        throw e; // The next attempt may learn more.
+      }
+    }
+    failure = refusal;
+    return false;
+  }
+
+  /** The SDK's client goes on only after a greeting in a revision that has one. */
+  private static JSONRPCResponse statelessGreeting(JSONRPCRequest hello) {
+    return greeting(hello.id(), ProtocolVersions.MCP_2025_11_25);
   }
 
   private void tell(JSONRPCMessage notification) throws IOException, InterruptedException {
@@ -244,7 +322,7 @@ final class Session implements McpClientTransport {
           && reply.tooLarge()) {
         throw failed(reply);
       }
-      if (answer == null && events.lastId() != null) {
+      if (answer == null && events.lastId() != null && statelessHeaders == null) {
         answer = resume(request, events, isCall && order.write());
       }
       if (answer == null) {
@@ -372,12 +450,16 @@ final class Session implements McpClientTransport {
       Thread.startVirtualThread(
           new FutureTask<@Nullable JSONRPCResponse>(() -> awaitAnswer(leg, null)));
     }
+    return greeting(hello.id(), version);
+  }
+
+  private static JSONRPCResponse greeting(Object id, String version) {
     var needed =
         Map.of(
             "protocolVersion", version,
             "capabilities", Map.of("tools", Map.of()),
             "serverInfo", Map.of("name", "server", "version", "1"));
-    return new JSONRPCResponse(hello.jsonrpc(), hello.id(), needed, null);
+    return new JSONRPCResponse(McpSchema.JSONRPC_VERSION, id, needed, null);
   }
 
   private IOException failed(RequestEnding ending) {
@@ -388,7 +470,13 @@ final class Session implements McpClientTransport {
   }
 
   private SessionRequest post(JSONRPCMessage message, boolean isCall, SseReader events) {
-    ToolRequest request = request("POST", McpJson.encode(message), isCall);
+    var headers = new LinkedHashMap<String, String>();
+    Map<String, String> ofCall = statelessHeaders;
+    if (ofCall != null && message instanceof JSONRPCRequest asked) {
+      headers.putAll(StatelessMcp.headers(asked.method()));
+      headers.putAll(isCall ? ofCall : Map.of());
+    }
+    ToolRequest request = request("POST", McpJson.encode(message), isCall, headers);
     if (isCall) {
       called = true;
     }
@@ -401,7 +489,7 @@ final class Session implements McpClientTransport {
   }
 
   private SessionRequest get(SseReader events, long timeoutAt) {
-    ToolRequest request = request("GET", new byte[0], false);
+    ToolRequest request = request("GET", new byte[0]);
     if (events.lastId() != null) {
       request.headers().put("Last-Event-ID", events.lastId());
     }
@@ -420,11 +508,16 @@ final class Session implements McpClientTransport {
         });
   }
 
-  private ToolRequest request(String method, byte[] body, boolean isCall) {
+  private ToolRequest request(String method, byte[] body) {
+    return request(method, body, false, Map.of());
+  }
+
+  private ToolRequest request(String method, byte[] body, boolean isCall, Map<String, String> own) {
     var headers = new LinkedHashMap<>(order.request().headers());
     headers.put("Accept", "application/json, text/event-stream");
     headers.put("Content-Type", "application/json");
     headers.putAll(sessionHeaders);
+    headers.putAll(own);
     if (!isCall) {
       // A server that deduplicates would replay this request's reply in place of the call's.
       headers.remove("Idempotency-Key");
