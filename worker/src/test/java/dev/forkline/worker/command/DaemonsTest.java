@@ -21,8 +21,9 @@ class DaemonsTest {
   void itIsAwaitedAndThenReapedWhateverItsEnvironment(String env) throws Exception {
     long began = ProcessEntry.now();
     // The daemon says its id once its parent has gone. Both run until their input ends.
-    String text = "setsid -f %s /bin/sh -c 'read -r _; echo $$; read -r _'; echo; sleep 600";
-    Process script = Orphans.start(new ProcessBuilder("setsid", "sh", "-c", text.formatted(env)));
+    String text =
+        "setsid -f %s /bin/sh -c 'read -r _; echo $$; read -r _'; echo; sleep 600".formatted(env);
+    Process script = Orphans.start(new ProcessBuilder("setsid", "sh", "-c", text));
     ProcessTree tree = ProcessTree.of(ProcessEntry.Identity.of(script));
     try {
       script.inputReader().readLine();
