@@ -7,7 +7,12 @@ import dev.forkline.runbook.Tool;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Admits calls to tools. One serves all the shards of a node, from their several threads. */
+/**
+ * Admits calls to tools. One serves all the shards of a node, from their several threads.
+ *
+ * <p>A call is {@link #confirmed} if its step's turn has come and it cannot do without it. Any
+ * other is {@link #extra}.
+ */
 public interface CallGate {
   /**
    * Asks for a confirmed call, which is never refused. If the permit is not granted at once, it
@@ -15,10 +20,15 @@ public interface CallGate {
    */
   Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now);
 
-  /** Asks for a guessed or hedged call. It is granted now, or not at all. */
-  @Nullable Permit speculative(Target target, Bid bid, long now);
+  /**
+   * Asks for a call that the serial run would not make now. It is granted at once or not at all,
+   * and never from the reserve, or from what a confirmed call waits for.
+   */
+  @Nullable Permit extra(Target target, Bid bid, long now);
 
-  /** Whether the last guess was refused only because idle nodes hold the room, for a moment. */
+  /**
+   * Whether the last extra call was refused only because idle nodes hold the room, for a moment.
+   */
   default boolean expectsRoom(Target target) {
     return false;
   }
@@ -32,15 +42,13 @@ public interface CallGate {
     return true;
   }
 
-  /** Whether any node has had a speculative call of this tool open since then. */
+  /** Whether any node has had an extra call of this tool open since then. */
   default boolean hadGuessesSince(Target target, long time) {
     return false;
   }
 
-  /**
-   * Whether guesses may have caused or lengthened the wait of a call that has queued since then.
-   */
-  default boolean queuesBehindGuesses(Target target, long queuedAt) {
+  /** The same, of any tool that shares a declared limit with this one. */
+  default boolean sharedItsLimitWithExtraCalls(Target target, long since) {
     return false;
   }
 
@@ -115,20 +123,51 @@ public interface CallGate {
     }
   }
 
+  /** Why an extra call is made. */
+  enum Purpose {
+    /**
+     * A read that needs no guess, before its turn. It wastes nothing, so neither the budget nor the
+     * switch for guessing applies, and its permit is not settled.
+     */
+    EARLY,
+
+    /** Any call whose reply may prove to be of no use. */
+    GUESS,
+
+    HEDGE,
+
+    /** Its workflow has yet to be submitted, so any other bid outranks it. */
+    PREPARATION
+  }
+
   /**
-   * What a speculative call is worth.
+   * What an extra call is worth.
    *
    * @param odds that its result will be committed
    * @param savedMillis the wait that it is expected to save, with the odds counted in
-   * @param prepared whether its workflow has yet to be submitted, so that any other bid outranks it
    */
-  record Bid(double odds, double savedMillis, boolean hedge, boolean prepared) {
+  record Bid(double odds, double savedMillis, Purpose purpose) {
+    /** It outranks every guess. */
+    public static final Bid EARLY = new Bid(1, Double.MAX_VALUE, Purpose.EARLY);
+
     public static Bid ofPreparation(double odds) {
-      return new Bid(odds, 0, false, true);
+      return new Bid(odds, 0, Purpose.PREPARATION);
     }
 
     public Bid(double odds, double savedMillis, boolean hedge) {
-      this(odds, savedMillis, hedge, false);
+      this(odds, savedMillis, hedge ? Purpose.HEDGE : Purpose.GUESS);
+    }
+
+    public boolean early() {
+      return purpose == Purpose.EARLY;
+    }
+
+    public boolean hedge() {
+      return purpose == Purpose.HEDGE;
+    }
+
+    public boolean prepared() {
+      return purpose == Purpose.PREPARATION;
     }
 
     /** For a needed call that {@linkplain Permit#lostAt seems lost}. It outranks all others. */
@@ -145,7 +184,7 @@ public interface CallGate {
      * rest that cost anything. Savings are rough: each supposes that all the other bids win.
      */
     public double worth() {
-      return Math.cbrt(savedMillis) / (hedge ? 1 : 1.01 - odds);
+      return Math.cbrt(savedMillis) / (hedge() ? 1 : 1.01 - odds);
     }
   }
 

@@ -32,7 +32,7 @@ final class CallPermit implements CallGate.Permit {
   /** Null for an adopted call, and for a guess with the guard switched off. */
   @Nullable WasteBudget budget;
 
-  /** Null unless it is speculative. */
+  /** Null unless it is extra. */
   CallGate.@Nullable Bid bid;
 
   long grantedAt;
@@ -46,6 +46,10 @@ final class CallPermit implements CallGate.Permit {
   CallPermit(ToolGate gate, long number) {
     this.gate = gate;
     this.number = number;
+  }
+
+  boolean mayBeWasted() {
+    return bid != null && !bid.early();
   }
 
   @Override

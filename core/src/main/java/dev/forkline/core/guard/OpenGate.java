@@ -25,7 +25,7 @@ public final class OpenGate implements CallGate {
   }
 
   @Override
-  public Permit speculative(Target target, Bid bid, long now) {
+  public Permit extra(Target target, Bid bid, long now) {
     return GRANTED;
   }
 

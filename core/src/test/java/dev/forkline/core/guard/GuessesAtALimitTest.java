@@ -45,7 +45,10 @@ class GuessesAtALimitTest {
     site.run(1_000);
 
     assertThat(queued.waited()).isEqualTo(1_000);
-    assertThat(site.leaderOf(shard).guard.queuesBehindGuesses(site.target(queued), queued.askedAt))
+    assertThat(
+            site.leaderOf(shard)
+                .guard
+                .sharedItsLimitWithExtraCalls(site.target(queued), queued.askedAt - 1_000))
         .isEqualTo(guessed);
   }
 

@@ -378,7 +378,7 @@ final class Site implements Catalog, LeaseProtocol.Cluster {
   boolean guess(int shard, CallGate.Bid bid, boolean needed) {
     var call = new Call(shard, "checkout");
     Node node = leaders.get(call.shard);
-    CallGate.Permit permit = node == null ? null : node.guard.speculative(target(call), bid, now);
+    CallGate.Permit permit = node == null ? null : node.guard.extra(target(call), bid, now);
     if (permit != null) {
       call.permit = permit;
       send(call);

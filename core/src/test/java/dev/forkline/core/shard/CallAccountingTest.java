@@ -71,7 +71,7 @@ class CallAccountingTest {
   }
 
   @Test
-  void plannerSeesEachEarlyResultAndFailure() {
+  void plannerSeesEachEarlyResultButNoFailure() {
     guessTwice();
     Outlook outlook = requireNonNull(story.stage.outlook);
     ToWorker.Read cart = story.readsOf("second").getFirst();
@@ -90,7 +90,7 @@ class CallAccountingTest {
     story.guess("a", "second", "{'sure':true}");
     ToWorker.Read sure = story.readsOf("second").getLast();
     story.end(sure, new Outcome.Rejected("400", false));
-    assertThat(requireNonNull(outlook.call(sure.version())).hasFailed()).isTrue();
+    assertThat(requireNonNull(outlook.call(sure.version())).hasFailed()).isFalse();
   }
 
   @Test

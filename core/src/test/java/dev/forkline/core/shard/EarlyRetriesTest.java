@@ -8,20 +8,18 @@ import org.junit.jupiter.api.Test;
 
 class EarlyRetriesTest {
   @Test
-  void theyEndWithRetryForAndTheTurnBeginsAfresh() {
+  void thereAreNoneAndTheTurnBeginsAfresh() {
     var story = new Story("steps: [{id: tell, tool: chat}, {id: look, tool: logs}]");
     story.stage.holding = true;
     story.submit("a");
     story.stage.sure = true;
 
-    int sentInTime = 0;
     for (int second = 0; second < 40; second++) {
       story.pass(1_000);
       story.guess("a", "look", "{}");
       story.end(story.reads.getLast(), new Outcome.Unknown("503", 0));
-      sentInTime = second <= 6 ? story.reads.size() : sentInTime;
     }
-    assertThat(story.reads).hasSize(sentInTime).hasSizeGreaterThan(1);
+    assertThat(story.reads).hasSize(1);
 
     story.stage.holding = false;
     story.pass(2_000);

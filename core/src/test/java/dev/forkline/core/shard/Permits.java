@@ -69,7 +69,7 @@ final class Permits implements CallGate {
   }
 
   @Override
-  public boolean queuesBehindGuesses(Target target, long queuedAt) {
+  public boolean sharedItsLimitWithExtraCalls(Target target, long since) {
     return guessed;
   }
 
@@ -79,7 +79,7 @@ final class Permits implements CallGate {
   }
 
   @Override
-  public @Nullable Permit speculative(Target target, Bid bid, long now) {
+  public @Nullable Permit extra(Target target, Bid bid, long now) {
     failIfBroken();
     return refusingGuesses ? null : new Counted(true);
   }

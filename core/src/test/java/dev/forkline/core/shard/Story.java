@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.KeyMessage;
@@ -90,6 +91,9 @@ final class Story {
   final Stage stage;
   final Permits permits = new Permits();
 
+  /** The next leader's. */
+  CallGate gate = permits;
+
   /** How far the cluster's time is past the time of day. */
   long clockLead;
 
@@ -160,7 +164,7 @@ final class Story {
   }
 
   private Leader newLeader() {
-    var node = new NodePorts(stage, stage, stage, permits, stage, time, posted::add);
+    var node = new NodePorts(stage, stage, stage, gate, stage, time, posted::add);
     node =
         node.sharingThrough(sharedReads)
             .suspecting(quarantine)

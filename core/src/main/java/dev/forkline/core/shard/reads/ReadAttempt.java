@@ -8,9 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One try at a read, on one worker. */
 final class ReadAttempt {
-  /** Why it was made. */
+  /** Why it was made. To the gate, all that this leader makes but the first are extra calls. */
   enum Kind {
+    /** In its step's turn. */
     CONFIRMED,
+
+    /** Before that turn, on real results alone. */
+    EARLY,
+
     GUESS,
     HEDGE,
     ADOPTED
@@ -79,6 +84,11 @@ final class ReadAttempt {
 
   boolean isAtTool() {
     return repliedAt == 0 && !lost;
+  }
+
+  /** Whether it is known to have left before its step's turn. */
+  boolean leftEarly() {
+    return guessed || kind == Kind.EARLY;
   }
 
   boolean wasCrowdedOut() {

@@ -82,7 +82,10 @@ public final class ReadCall implements Outlook.Call {
     room = new CallRoom(reads.room(step), version.args());
     retries =
         new ReadRetries(
-            reads, limits, since -> context.node.gate().queuesBehindGuesses(target(), since));
+            reads,
+            limits,
+            since -> context.node.gate().sharedItsLimitWithExtraCalls(target(), since),
+            this::hasTimeToAskAgain);
     speculation = new ReadSpeculation(this, attempts, reads, context);
     unsendable = reads.droppedArgument(step, tool, version);
     holder = presentHolder();
@@ -106,7 +109,6 @@ public final class ReadCall implements Outlook.Call {
     if (!inTurn) {
       inTurn = true;
       attempts.requireFreshFrom(freshFrom);
-      attempts.all().stream().filter(it -> !attempts.isFresh(it)).forEach(reads::noteWaste);
       dropStaleJobs();
       retries.takeTurn(endsBy, context.now());
       if (attempts.awaited() == 0) {
@@ -213,7 +215,10 @@ public final class ReadCall implements Outlook.Call {
         item, version.tool(), notBefore, attempts.tries(), context.hasFormat(Formats.FIFTH));
   }
 
-  /** Makes sure that a confirmed attempt is open, queued or due. */
+  /**
+   * In its turn, makes sure that an attempt is open, queued or due. Before that, starts one if the
+   * gate has room for an extra call.
+   */
   void require() {
     judgeSuspect();
     if (retired
@@ -228,7 +233,7 @@ public final class ReadCall implements Outlook.Call {
     long now = context.now();
     ReadPauses.Hold hold = hold(true);
     retries.waitUntil(hold.until());
-    if (!reads.maySend(version) || yieldsToTheTurn()) {
+    if (!reads.maySend(version)) {
       retries.stopAwaitingPool(now);
       leaveQueue();
       return;
@@ -255,11 +260,6 @@ public final class ReadCall implements Outlook.Call {
       queueOrSend();
       sharing.standBy();
     }
-  }
-
-  /** An early retry could hang again, in the place that an earlier step's retry needs. */
-  private boolean yieldsToTheTurn() {
-    return !inTurn && retries.hasFailed() && reads.isOverdueInTurnAt(tool);
   }
 
   /** Fails it if it must not be sent, or not before its time is over. Returns whether it did. */
@@ -327,8 +327,12 @@ public final class ReadCall implements Outlook.Call {
       return;
     }
     retries.stopAwaitingPool(now);
+    if (!inTurn) {
+      speculation.startEarly();
+      return;
+    }
     if (ticket == null) {
-      if (!room.admits(inTurn)) {
+      if (!room.admits(true)) {
         return;
       }
       ticket = reads.queue().join(target(), reads.startedAt(), () -> guarded(this::require));
@@ -343,14 +347,9 @@ public final class ReadCall implements Outlook.Call {
         retries.waitUntil(now + Backoff.RECHECK_MILLIS);
         reads.wakeAt(retries.retryAt());
       }
-    } else if (inTurn
-        && overdue != null
+    } else if (overdue != null
         && attempts.isFresh(overdue)
-        && retries.hasRunOutBehind(
-            overdue,
-            ticket.lacksOnlyAPlace(),
-            hasTimeToAskAgain() && reads.hasAnEarlyReadAt(tool),
-            now)) {
+        && retries.hasRunOutBehind(overdue, ticket.lacksOnlyAPlace(), now)) {
       end(ReadResult.of(overdue, null, gaveUp(limits.timeoutReason())));
       reads.wake();
     }
@@ -481,9 +480,6 @@ public final class ReadCall implements Outlook.Call {
       }
       attempt.overdue = true;
       retries.abandon(attempt);
-      if (inTurn) {
-        reads.noteOverdueInTurn(step);
-      }
     }
   }
 
@@ -499,9 +495,6 @@ public final class ReadCall implements Outlook.Call {
     if (result == null) {
       if (sharer != null) {
         sharer.onFailed(attempt);
-      }
-      if (!inTurn && !(outcome instanceof Outcome.NotSent)) {
-        reads.noteWaste(attempt);
       }
       attempts.remove(attempt);
       attempt.settle(false, context.now());
@@ -533,7 +526,7 @@ public final class ReadCall implements Outlook.Call {
       }
       case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
       // It may have met another workflow's call, which is over by its turn.
-      case Outcome.Rejected _ when attempt.guessed && hasTimeToAskAgain() -> awaitsTurn = true;
+      case Outcome.Rejected _ when attempt.leftEarly() && hasTimeToAskAgain() -> awaitsTurn = true;
       case Outcome.Rejected(String reason, _) when retries.hasAbandonedOneAtTool() ->
           onFailed(attempt, reason, null);
       case Outcome.Rejected(_, boolean conflict) when mayBeForACopy(attempt, conflict) ->
@@ -602,13 +595,21 @@ public final class ReadCall implements Outlook.Call {
     }
   }
 
-  /** The budget is the serial run's: no guess, and no call ahead of its turn, is charged to it. */
+  /**
+   * Only the serial run's attempts can be the last. An early one stands in for its first only if
+   * the step has no time for another.
+   */
   private void onFailed(ReadAttempt failed, String reason, @Nullable Pause pause) {
     long now = context.now();
+    boolean early = failed.kind == ReadAttempt.Kind.EARLY;
     if (!inTurn) {
-      awaitsTurn |= !retries.failedEarly(failed, reason, pause, now);
-    } else if (failed.kind != ReadAttempt.Kind.CONFIRMED || failed.lost || open() > 0) {
       retries.noteFailure(reason);
+      awaitsTurn = true;
+    } else if (!(early || failed.kind == ReadAttempt.Kind.CONFIRMED) || failed.lost || open() > 0) {
+      retries.noteFailure(reason);
+    } else if (early && hasTimeToAskAgain()) {
+      retries.noteFailure(reason);
+      retries.waitedInVain(Math.max(reads.turnAt(), now - failed.tookMillis), now);
     } else if (!retries.failedInTurn(
         failed, reason, pause, () -> hold(true).until(), spareMillis(), now)) {
       end(ReadResult.of(failed, null, gaveUp(pause == null ? reason : pause.reason())));
@@ -656,7 +657,7 @@ public final class ReadCall implements Outlook.Call {
   }
 
   private Origin originOf(ReadAttempt refused) {
-    if (refused.guessed || (refused.kind == ReadAttempt.Kind.HEDGE && isPressed())) {
+    if (refused.leftEarly() || (refused.kind == ReadAttempt.Kind.HEDGE && isPressed())) {
       return Origin.EXTRA;
     }
     return refused.wasCrowdedOut() || refused.overdue || retired ? Origin.UNSURE : Origin.SERIAL;
@@ -794,11 +795,6 @@ public final class ReadCall implements Outlook.Call {
   @Override
   public int open() {
     return attempts.awaited() + (sharer != null && sharer.isJoined() ? 1 : 0);
-  }
-
-  /** Whether an attempt ahead of its turn has a place at its tool, awaited or not. */
-  boolean holdsAPlaceEarly() {
-    return !inTurn && (attempts.awaited() > 0 || retries.hasAbandonedOneAtTool());
   }
 
   int ownOpen() {

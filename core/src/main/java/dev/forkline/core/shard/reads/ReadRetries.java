@@ -3,6 +3,7 @@ package dev.forkline.core.shard.reads;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.guard.servers.ServerGate;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.shard.term.Alarms;
@@ -11,6 +12,7 @@ import dev.forkline.core.shard.term.Pause;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Progress;
 import dev.forkline.runbook.CallLimits;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,9 @@ final class ReadRetries {
   /** How often a read that has timed out looks whether it may go again. */
   private static final long LOOK_AGAIN_MILLIS = 2000;
 
+  /** What a node knows of the others' extra calls can be this old. */
+  private static final long NEWS_MILLIS = 1000;
+
   /** So many orders in a row have each had twice the time of the last, before any is charged. */
   static final int MOST_DOUBLINGS = 4;
 
@@ -30,8 +35,11 @@ final class ReadRetries {
   private final CallLimits limits;
   private final ReadBudget budget;
 
-  /** Whether guesses may be what a call waits for that has queued since that time. */
-  private final LongPredicate queuesBehindGuesses;
+  /** Whether an extra call has been open under its limit since that time. */
+  private final LongPredicate hadExtraCallsSince;
+
+  /** Whether its step can afford a wait that is not charged. */
+  private final BooleanSupplier hasTime;
 
   /** The waits in its turn that no serial run would have had. */
   private long excusedMillis;
@@ -47,7 +55,6 @@ final class ReadRetries {
   private long sparedMillis;
 
   private int lateOrders;
-  private long failingSince = Alarms.NEVER;
   private int failures;
   private @Nullable String setback;
 
@@ -62,14 +69,16 @@ final class ReadRetries {
   /** Whether its queued attempt was last seen to lack only a place. */
   private boolean hasToken;
 
-  /** Whether a later step of its workflow was last seen to hold a place that it waits for. */
-  private boolean behindAnEarlyRead;
-
   /** Until then, the gate takes that attempt only if the tool is answering. */
   private long restedAt;
 
-  ReadRetries(WorkflowReads reads, CallLimits limits, LongPredicate queuesBehindGuesses) {
-    this.queuesBehindGuesses = queuesBehindGuesses;
+  ReadRetries(
+      WorkflowReads reads,
+      CallLimits limits,
+      LongPredicate hadExtraCallsSince,
+      BooleanSupplier hasTime) {
+    this.hadExtraCallsSince = hadExtraCallsSince;
+    this.hasTime = hasTime;
     this.reads = reads;
     this.limits = limits;
     budget = new ReadBudget(limits.retryForMillis());
@@ -104,7 +113,7 @@ final class ReadRetries {
     retryAt = Math.max(time, retryAt);
   }
 
-  /** An attempt in the step's turn has failed that the serial run would not have made. */
+  /** An attempt has failed. By itself, that is not charged. */
   void noteFailure(String reason) {
     failures++;
     setback = reason;
@@ -118,7 +127,7 @@ final class ReadRetries {
     excuse(now, retryAt);
   }
 
-  /** Another workflow's call has taken the step's turn since then, and brought nothing. */
+  /** A shared or early call has taken the step's turn since then, and brought nothing. */
   void waitedInVain(long since, long now) {
     budget.chargeCall(since, now);
     excuse(since, now);
@@ -126,17 +135,6 @@ final class ReadRetries {
 
   private void excuse(long since, long now) {
     excusedMillis += Math.max(0, now - Math.max(since, turnAt));
-  }
-
-  /**
-   * An attempt ahead of the step's turn has failed, which is never the last. Returns whether
-   * another may precede that turn.
-   */
-  boolean failedEarly(ReadAttempt failed, String reason, @Nullable Pause pause, long now) {
-    noteFailure(reason);
-    waitUntil(backOff(failed, pause, now));
-    failingSince = Math.min(failingSince, failed.sentAt);
-    return retryAt - failingSince <= limits.retryForMillis();
   }
 
   /**
@@ -238,18 +236,16 @@ final class ReadRetries {
     hasToken = false;
   }
 
-  /** The serial run would have had that place, so the wait counts only from now. */
-  private void excuseAnEarlyRead(long now) {
-    if (behindAnEarlyRead && queuedAt != Alarms.NEVER) {
+  /** The serial run would have had an extra call's place, so the wait counts only from now. */
+  private void excuseExtraCalls(long now) {
+    if (isBehindAnExtraCall()) {
       excuse(queuedAt, now);
       queuedAt = now;
     }
   }
 
   void leftQueue(long now) {
-    excuseAnEarlyRead(now);
-    behindAnEarlyRead = false;
-    if (queuedAt < now && !isBehindItself() && isBehindGuesses()) {
+    if (queuedAt < now && !isBehindItself() && mayHaveQueuedForExtraCalls()) {
       excuse(queuedAt, now);
     } else if (!limits.excusesQueueing() || isBehindItself()) {
       budget.chargeWait(queuedAt, now);
@@ -273,7 +269,7 @@ final class ReadRetries {
   void onEnded(ReadAttempt attempt, Outcome outcome, long now) {
     lateOrders = outcome instanceof Outcome.NotSent ? lateOrders : 0;
     if (attempt.equals(abandoned)) {
-      excuseAnEarlyRead(now);
+      excuseExtraCalls(now);
       if (!mayAwaitAToken()) {
         budget.chargeWait(queuedAt, now);
       }
@@ -283,9 +279,9 @@ final class ReadRetries {
 
   private boolean isBehindItself() {
     return queuedAt != Alarms.NEVER
-        && !behindAnEarlyRead
         && hasAbandonedOneAtTool()
-        && !mayAwaitAToken();
+        && !mayAwaitAToken()
+        && !isBehindAnExtraCall();
   }
 
   /**
@@ -296,18 +292,23 @@ final class ReadRetries {
     return limits.tool().maxRate() > 0 && limits.tool().maxConcurrency() != 1 && !hasToken;
   }
 
-  private boolean isBehindGuesses() {
-    return queuedAt != Alarms.NEVER && queuesBehindGuesses.test(queuedAt);
+  private boolean isBehindAnExtraCall() {
+    return queuedAt != Alarms.NEVER
+        && hasTime.getAsBoolean()
+        && hadExtraCallsSince.test(queuedAt - NEWS_MILLIS);
+  }
+
+  /** Those that have ended may have spent tokens, or left a queue behind. */
+  private boolean mayHaveQueuedForExtraCalls() {
+    return hadExtraCallsSince.test(queuedAt - ServerGate.AFTERMATH_MILLIS);
   }
 
   /**
    * Whether its time has run out in the queue, behind the attempt that it replaces. To wait on
    * would undo the step's time-out. If not, it is woken when that may be so.
    */
-  boolean hasRunOutBehind(
-      ReadAttempt overdue, boolean lacksOnlyAPlace, boolean besideAnEarlyRead, long now) {
-    excuseAnEarlyRead(now);
-    behindAnEarlyRead = besideAnEarlyRead;
+  boolean hasRunOutBehind(ReadAttempt overdue, boolean lacksOnlyAPlace, long now) {
+    excuseExtraCalls(now);
     hasToken = lacksOnlyAPlace;
     if (!budget.hasStarted()) {
       // That attempt was not the serial run's, whose own would have taken as long.
@@ -318,7 +319,7 @@ final class ReadRetries {
     if (now >= endsAt && isBehindItself()) {
       return true;
     }
-    if (mayAwaitAToken()) {
+    if (mayAwaitAToken() || isBehindAnExtraCall()) {
       reads.wakeAt(now + LOOK_AGAIN_MILLIS);
     }
     // Its worker may yet tell a new leader that it has the attempt.

@@ -3,11 +3,12 @@ package dev.forkline.core.shard.reads;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.speculation.Planner.HedgeWatcher;
 import org.jspecify.annotations.Nullable;
 
-/** Starts the attempts that one read could do without: guesses and hedges. */
+/** Starts the attempts that one read could do without: early ones, guesses and hedges. */
 final class ReadSpeculation {
   /** How soon, and how often, a guess asks again while the gate fetches room from other nodes. */
   private static final long ROOM_MILLIS = 25;
@@ -19,12 +20,31 @@ final class ReadSpeculation {
   private final WorkflowReads reads;
   private final Context context;
   private int asksForRoom;
+  private long firstRefusedAt = Alarms.NEVER;
 
   ReadSpeculation(ReadCall call, ReadAttempts attempts, WorkflowReads reads, Context context) {
     this.call = call;
     this.attempts = attempts;
     this.reads = reads;
     this.context = context;
+  }
+
+  /**
+   * Starts an attempt that needs no guess, if the gate has room. It is of use until its turn, so it
+   * asks again, ever less often.
+   */
+  void startEarly() {
+    long now = context.now();
+    if (reads.wasJustRefused(call.version()) || !call.hasRoomToSpeculate()) {
+      return;
+    }
+    CallGate.Permit permit = context.node.gate().extra(call.target(), CallGate.Bid.EARLY, now);
+    if (permit == null || call.send(ReadAttempt.Kind.EARLY, false, permit) == null) {
+      reads.noteRefused(call.version());
+      firstRefusedAt = Math.min(firstRefusedAt, now);
+      reads.wakeAt(now + Math.max(ROOM_MILLIS, (now - firstRefusedAt) / 2));
+    }
+    call.account();
   }
 
   /** Starts one now, if it is of use and the gate has room. */
@@ -57,7 +77,7 @@ final class ReadSpeculation {
       return;
     }
     CallGate.Target target = call.target();
-    CallGate.Permit permit = context.node.gate().speculative(target, bid, context.now());
+    CallGate.Permit permit = context.node.gate().extra(target, bid, context.now());
     if (permit != null) {
       send(bid.hedge() ? ReadAttempt.Kind.HEDGE : ReadAttempt.Kind.GUESS, guessed, permit, watcher);
     } else if (asksForRoom < MAX_ASKS_FOR_ROOM && context.node.gate().expectsRoom(target)) {

@@ -35,7 +35,6 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolAddress;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.UnusedArgs;
 import dev.forkline.runbook.expression.Dialect;
@@ -70,7 +69,6 @@ public final class WorkflowReads {
   private final NavigableMap<Integer, StepRoom> rooms = new TreeMap<>();
   private final List<Phase.Discarded> discarded = new ArrayList<>(0);
   private final Map<Integer, Integer> spareAttempts = new TreeMap<>();
-  private final Map<Integer, Integer> wastedEarly = new TreeMap<>();
   private final OffThreadEvals offThreadEvals;
   public final ReadPauses pauses = new ReadPauses();
 
@@ -84,7 +82,8 @@ public final class WorkflowReads {
 
   private final EarlierLeaders earlierLeaders;
   private long lostWorkerAt;
-  private int overdueStep = -1;
+  private int refusedStep = -1;
+  private long refusedAt;
   private @Nullable PausedVersions paused;
   private ReadsOwner owner;
   private Prefix prefix;
@@ -336,9 +335,10 @@ public final class WorkflowReads {
    */
   private void sendLate(ReadAttempt attempt, ToWorker.Read order, Tool tool) {
     boolean confirmed = attempt.kind == ReadAttempt.Kind.CONFIRMED;
+    boolean sure = confirmed || attempt.kind == ReadAttempt.Kind.EARLY;
     if (attempts.isOpen(attempt.id)
         && usesLatest(order.version())
-        && (confirmed || mayGuess(tool))
+        && (sure || mayGuess(tool))
         && !attempt.call.isPaused(confirmed)) {
       send(attempt, order, tool);
     } else {
@@ -575,42 +575,16 @@ public final class WorkflowReads {
     return Math.max(lostWorkerAt, earlierLeaders.lastCalled(tool, prefix));
   }
 
-  /** An attempt from before its step's turn has come to nothing. Guesses have their own bounds. */
-  void noteWaste(ReadAttempt early) {
-    if (!early.guessed) {
-      wastedEarly.merge(early.call.version().step(), 1, Integer::sum);
-    }
+  void noteRefused(Version early) {
+    refusedStep = early.step();
+    refusedAt = context.now();
   }
 
-  int wastedEarly(int step) {
-    return wastedEarly.getOrDefault(step, 0);
-  }
-
-  /** Whether a later step holds a place under this tool's limit, or under its server's. */
-  boolean hasAnEarlyReadAt(Tool tool) {
-    return calls.values().stream()
-        .filter(ReadCall::holdsAPlaceEarly)
-        .map(ReadCall::tool)
-        .anyMatch(sharesPlacesWith(tool));
-  }
-
-  void noteOverdueInTurn(Step step) {
-    overdueStep = step.index();
-  }
-
-  /** Whether the step whose turn it is has left an attempt behind under this tool's limit. */
-  boolean isOverdueInTurnAt(Tool tool) {
-    return overdueStep >= prefix.length()
-        && context.node.gate().countsExactly(tool)
-        && sharesPlacesWith(tool).test(prefix.tool(prefix.runbook().steps().get(overdueStep)));
-  }
-
-  private Predicate<Tool> sharesPlacesWith(Tool tool) {
-    String server = ToolAddress.of(tool).server();
-    boolean serverHasALimit = context.node.catalog().serverLimits().containsKey(server);
-    return other ->
-        other.name().equals(tool.name())
-            || (serverHasALimit && ToolAddress.of(other).server().equals(server));
+  /**
+   * Once the gate has refused one early item of a list, the same plan asks for none of the rest.
+   */
+  boolean wasJustRefused(Version early) {
+    return refusedStep == early.step() && refusedAt == context.now();
   }
 
   boolean hasDeadline() {

@@ -9,7 +9,6 @@ import dev.forkline.core.protocol.Version;
 import dev.forkline.core.shard.planning.RationedLookahead;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.progress.ProgressLog;
-import dev.forkline.core.shard.reads.EarlyReads;
 import dev.forkline.core.shard.reads.ReadCall;
 import dev.forkline.core.shard.reads.ReadsOwner;
 import dev.forkline.core.shard.reads.WorkflowReads;
@@ -303,7 +302,7 @@ public final class Run implements ReadsOwner, TurnHost {
       }
       planned = true;
       Planner.Plan plan = lookahead().plan(context.now());
-      EarlyReads.harmless(plan.wants(), reads, prefix, context).forEach(reads::start);
+      plan.wants().forEach(reads::start);
       if (turn != null && isReading() && !prefix.submission().dryRun()) {
         warming.prepare(prefix);
       }

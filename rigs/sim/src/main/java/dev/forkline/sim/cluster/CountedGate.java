@@ -51,14 +51,14 @@ final class CountedGate implements CallGate {
   }
 
   @Override
-  public @Nullable Permit speculative(Target target, Bid bid, long now) {
-    Permit permit = world.strikes(Fault.GUESS_SHED) ? null : gate.speculative(target, bid, now);
+  public @Nullable Permit extra(Target target, Bid bid, long now) {
+    Permit permit = world.strikes(Fault.GUESS_SHED) ? null : gate.extra(target, bid, now);
     if (permit == null) {
       shed.add(target);
       return null;
     }
     onSpeculation.run();
-    var counted = new Counted(target.tool().name(), permit, true);
+    var counted = new Counted(target.tool().name(), permit, !bid.early());
     counted.hedged = bid.hedge() ? target : null;
     return counted;
   }
@@ -74,8 +74,8 @@ final class CountedGate implements CallGate {
   }
 
   @Override
-  public boolean queuesBehindGuesses(Target target, long queuedAt) {
-    return gate.queuesBehindGuesses(target, queuedAt);
+  public boolean sharedItsLimitWithExtraCalls(Target target, long since) {
+    return gate.sharedItsLimitWithExtraCalls(target, since);
   }
 
   @Override

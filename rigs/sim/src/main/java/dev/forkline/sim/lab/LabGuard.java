@@ -73,8 +73,8 @@ final class LabGuard implements CallGate, LeaseProtocol.Cluster {
   }
 
   @Override
-  public @Nullable Permit speculative(Target target, Bid bid, long now) {
-    return guard.speculative(target, bid, now);
+  public @Nullable Permit extra(Target target, Bid bid, long now) {
+    return guard.extra(target, bid, now);
   }
 
   @Override
@@ -93,8 +93,8 @@ final class LabGuard implements CallGate, LeaseProtocol.Cluster {
   }
 
   @Override
-  public boolean queuesBehindGuesses(Target target, long queuedAt) {
-    return guard.queuesBehindGuesses(target, queuedAt);
+  public boolean sharedItsLimitWithExtraCalls(Target target, long since) {
+    return guard.sharedItsLimitWithExtraCalls(target, since);
   }
 
   @Override
