@@ -3,6 +3,7 @@ package dev.forkline.runbook;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,8 @@ public final class NewerSyntax {
   private static final String FIFTH_TOOL = TOOL + " uncached ignore_spare_args command pool";
   private static final String FIFTH_STEP = STEP + " at_once together";
 
+  private static final Pattern HASH = Pattern.compile("\\bhash\\s*\\.\\s*sha256\\s*\\(");
+
   private NewerSyntax() {}
 
   /** The name of a field that is newer than format 3, or that holds something newer. */
@@ -36,7 +39,8 @@ public final class NewerSyntax {
     return (document.has("steps")
             ? all(inRunbook(document, STEP), valuesInRunbook(document))
             : all(inTool(document, TOOL), valuesInTool(document)))
-        .findFirst();
+        .findFirst()
+        .or(() -> sinceFifthFormat(definition));
   }
 
   /** The name of a field that a node of format 4 could not load either. */
@@ -50,7 +54,14 @@ public final class NewerSyntax {
   public static Optional<String> sinceFifthFormat(Json definition) {
     JsonNode document = definition.tree();
     return (document.has("steps") ? inRunbook(document, FIFTH_STEP) : inTool(document, FIFTH_TOOL))
-        .findFirst();
+        .findFirst()
+        .or(() -> Optional.of("hash.sha256").filter(_ -> callsHash(document)));
+  }
+
+  private static boolean callsHash(JsonNode value) {
+    return value.isTextual()
+        ? HASH.matcher(value.asText()).find()
+        : value.valueStream().anyMatch(NewerSyntax::callsHash);
   }
 
   private static Stream<String> inTool(JsonNode tool, String fields) {

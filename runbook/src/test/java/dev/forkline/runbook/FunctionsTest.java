@@ -58,6 +58,7 @@ class FunctionsTest {
       json.decode($.embedded).id -> 9007199254740993
       json.decodeLines($.lines).map(x, x.n) + json.decodeLines('') -> [1,2]
       json.decode(base64.decode('WzFd')) -> [1]
+      hash.sha256('abc') -> "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"
       json.encode({'b': [1.5], 'a': null}) -> "{\\"a\\":null,\\"b\\":[1.5]}"
       """)
   void givesTheValue(String expression, String expected) {

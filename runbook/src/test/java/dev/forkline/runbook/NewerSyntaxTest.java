@@ -43,6 +43,7 @@ class NewerSyntaxTest {
       {'steps': [{'id': 'a', 'hint': {}}]} -> hint
       {'steps': [{'id': 'a', 'include': 'other'}]} -> include
       {'steps': [{'id': 'a', 'repeat': 2, 'steps': []}]} -> repeat
+      {'body': {'keys': ['${{ hash.sha256(args.key) }}']}} -> hash.sha256
       {'pool': 'p', 'command': 'c', 'share_for': 'fresh', 'ignore_spare_args': true} -> ``
       {'steps': [{'together': [{'id': 'a'}]}, {'at_once': 2}], 'prepare': 'all'} -> ``
       """)

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.google.common.hash.Hashing;
 import dev.cel.common.internal.DateTimeHelpers;
 import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
@@ -47,6 +48,13 @@ final class Conversions {
       case Object number when Numbers.isNumber(number) -> Numbers.text(number);
       default -> throw Functions.misfit("string");
     };
+  }
+
+  static String sha256(Object value) {
+    if (value instanceof String || value instanceof CelByteString) {
+      return Hashing.sha256().hashBytes(toBytes(value).toByteArray()).toString();
+    }
+    throw Functions.misfit("hash.sha256");
   }
 
   static CelByteString toBytes(Object value) {

@@ -128,6 +128,7 @@ final class Functions {
     declared("json.decodeLines", ListType.create(DYN), DYN, Conversions::decodeLines);
     unary(BODY_LINES, Conversions::decodeBodyLines);
     declared("json.encode", STRING, DYN, Conversions::encode);
+    declared("hash.sha256", STRING, DYN, Conversions::sha256);
     binary("floor", Times::floor);
     DECLARATIONS.add(
         newFunctionDeclaration(
