@@ -4,6 +4,7 @@ name: memory-leak
 description: Pages for a service that is running out of memory, and then says which pod has grown most, and where it runs.
 inputs:
   service: string
+  namespace: {type: string, default: '', description: "The service's Kubernetes namespace, which the series must have too."}
   channel: {type: string, default: "#incidents"}
 labels:
   service: ${{ input.service }}
@@ -14,22 +15,22 @@ steps:
     tool: pagerduty
     args:
       action: trigger
-      key: memory/${{ input.service }}
+      key: "memory/${{ input.namespace == '' ? '' : input.namespace + '/' }}${{ input.service }}"
       summary: ${{ input.service }} is running out of memory
       source: ${{ input.service }}
   - id: pod
     tool: prometheus
     args:
-      query: topk(1, deriv(pod:memory:bytes{service=${{ strings.quote(input.service) }}}[6h]))
+      query: topk(1, deriv(pod:memory:bytes{namespace=${{ strings.quote(input.namespace) }},service=${{ strings.quote(input.service) }}}[6h]))
     # A short range mostly names the same pod, and far sooner. The next query starts on that.
     hint:
       tool: prometheus
       args:
-        query: topk(1, deriv(pod:memory:bytes{service=${{ strings.quote(input.service) }}}[15m]))
+        query: topk(1, deriv(pod:memory:bytes{namespace=${{ strings.quote(input.namespace) }},service=${{ strings.quote(input.service) }}}[15m]))
   - id: node
     tool: prometheus
     args:
-      query: kube_pod_info{pod=${{ strings.quote(steps.pod[0].metric.pod) }}}
+      query: kube_pod_info{namespace=${{ strings.quote(input.namespace) }},pod=${{ strings.quote(steps.pod[0].metric.pod) }}}
   - id: tell
     tool: slack
     args:

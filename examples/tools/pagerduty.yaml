@@ -10,7 +10,8 @@ path: /v2/enqueue
 body:
   routing_key: ${{ secrets.PAGERDUTY_ROUTING_KEY }}
   event_action: ${{ args.action }}
-  dedup_key: ${{ args.key }}
+  # PagerDuty takes 255 characters. Two keys that were only cut could merge two alerts.
+  dedup_key: "${{ size(args.key) > 255 ? args.key.substring(0, 40) + '/' + hash.sha256(args.key) : args.key }}"
   payload:
     summary: "${{ size(args.summary) > 1024 ? args.summary.substring(0, 1024) : args.summary }}"
     source: ${{ args.source }}

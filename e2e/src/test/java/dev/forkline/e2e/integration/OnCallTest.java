@@ -111,6 +111,22 @@ class OnCallTest {
   }
 
   @Test
+  void longKeysStayApartAndLargeDetailsAreCut() throws Exception {
+    machine.write(
+        "definitions/wake.yaml",
+        "{kind: runbook, name: wake, steps: [{id: wake, tool: pagerduty, args: {action: trigger,"
+            + " summary: Down, source: cart, key: '${{ input.key }}', details: '${{ input }}'}}]}");
+    site.apply("default");
+
+    for (String id : List.of("long-a", "long-b")) {
+      String input =
+          "{'key': '%s', 'log': '%s'}".formatted("k".repeat(300) + id, "x".repeat(520_000));
+      assertStatus(site.run(id, "wake", input), "completed");
+    }
+    assertThat(STAND_INS.pages).filteredOn(key -> key.startsWith("kkk")).hasSize(2);
+  }
+
+  @Test
   void longLogLinesAreCut() throws Exception {
     STAND_INS.logPadding = " x".repeat(20_000);
     try {

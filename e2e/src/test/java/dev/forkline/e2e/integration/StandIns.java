@@ -61,7 +61,7 @@ final class StandIns {
     if (fault == 429) {
       return new Answer(429, "");
     }
-    if (!is(call, "POST", "/v2/enqueue") || !isValid(event)) {
+    if (!is(call, "POST", "/v2/enqueue") || call.body().length() > 512_000 || !isValid(event)) {
       return Answer.json(400, "{'status': 'invalid event', 'message': 'Event object is invalid'}");
     }
     if (event.path("event_action").asText().equals("resolve")) {
