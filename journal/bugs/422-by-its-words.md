@@ -3,6 +3,6 @@
 - **Found by.** Reading, during [the work that is set aside](../set-aside/README.md). No run showed a wrong answer.
 - **Cause.** After a person's word, a 422 to a write with a secret in its bytes puts it back in doubt. `WriteMachine` looked for `HTTP 422` at the start of the error, and the worker spelt that by itself. A reworded error would have failed a write that its tool may have applied.
 - **Fix.** Both take the words from `Outcome.naming`, which says that they are part of the protocol.
-- **Since format 6** the worker marks the status in `Outcome.Rejected`. A pool may keep a worker of 0.3, so `OlderTexts` still reads the words where the mark is missing.
+- **Not chosen.** A mark in `Outcome.Rejected`, as in that work. A pool's link stays in format 4, so the words must be read in any case.
 - **Test.** No behaviour changed, so none failed before. `RestoredSecretTest` gives the leader the released words.
 - **Cost.** None.

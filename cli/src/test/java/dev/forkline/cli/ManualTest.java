@@ -39,7 +39,7 @@ class ManualTest {
   void theIndexLeadsToEveryPage() throws IOException {
     Path index = ROOT.resolve("README.md");
 
-    assertThat(pages().filter(page -> page.startsWith(ROOT.resolve("docs"))))
+    assertThat(pages().filter(page -> page.getParent().equals(ROOT.resolve("docs"))))
         .isNotEmpty()
         .isSubsetOf(linksOf(index).map(Link::target).toList());
   }

@@ -165,8 +165,8 @@ class MixedReleasesTest {
             "{\"undo\": true}",
             Api.DEFAULT + "/workflows/one/signals/a",
             "{}",
-            "/v1/tokens",
-            "{\"name\": \"ci\", \"role\": \"signal\", \"namespace\": \"default\"}")
+            Api.DEFAULT + "/tokens",
+            "{\"name\": \"ci\", \"role\": \"signal\"}")
         .forEach((path, body) -> api.once(path, it -> it.POST(ofString(body))).is(503));
     api.once(Api.DEFAULT + "/workflows/one/cancel", it -> it.POST(ofString("why: because")))
         .is(200);
