@@ -11,6 +11,10 @@
  * recovery.Past does. A poll may then skip a term too, as it does when a majority is empty. A running
  * follower that lacks a committed entry may also delete its log, to make room for a snapshot.
  *
+ * With WIPE, any number of three may lose everything after a commit. One that is empty takes no bound
+ * while a majority is, until an operator consents. That begins a new Era, which is the term ERA here.
+ * Only a leader of that era may lack a committed entry, so its term tells it of the loss.
+ *
  * With MARK, one replica raises a mark that no restart or loss touches, and may take that for its
  * bound. This checks when the mark must rise. Whether it can be believed is mark.pml's question.
  *
@@ -35,13 +39,18 @@
 #define MARK
 #endif
 
+#if defined(BUG_RESUME_UNASKED) || defined(BUG_OWE_LESS_UNASKED) || defined(BUG_CONSENT_KEEPS_THE_ERA)
+#define WIPE
+#endif
+
 #ifndef N
 #define N 3
 #endif
-#if N <= 3 && !defined(FAREWELL) && !defined(MARK)
+#if N <= 3 && !defined(FAREWELL) && !defined(MARK) && !defined(WIPE)
 #define POLL_IN_STEPS
 #endif
 #define TERMS 2
+#define ERA (TERMS + 1)
 #ifndef ENTRIES
 #define ENTRIES 1 /* or 2, for a longer search */
 #endif
@@ -93,8 +102,31 @@ byte restarts;
 #define COUNT_RESTART skip
 #define MAY_STAND(r) true
 #endif
+#ifdef WIPE
+byte wiped; /* those that have held no entry since */
+bit consented;
+#define EMPTY(r) (trust[r] != WHOLE && disk[r].log == 0 -> BIT(r) : 0)
+#define EMPTIES (EMPTY(0) | EMPTY(1) | EMPTY(2))
+#define AWAITS_CONSENT(r) ((wiped & BIT(r)) && MAJORITY(EMPTIES))
+#define LAST_TERM (TERMS + consented)
+#else
+#define AWAITS_CONSENT(r) false
+#define LAST_TERM TERMS
+#endif
+#ifdef BUG_RESUME_UNASKED
+#define MAY_BIND(r) true
+#else
+#define MAY_BIND(r) !AWAITS_CONSENT(r)
+#endif
+#ifdef BUG_OWE_LESS_UNASKED
+#define MAY_OWE_LESS(r) true
+#else
+#define MAY_OWE_LESS(r) !AWAITS_CONSENT(r)
+#endif
 #ifdef SET_ASIDE
 byte held[N];
+#endif
+#if defined(SET_ASIDE) || defined(WIPE)
 #define MAY_LOSE(r) false
 #else
 #define MAY_LOSE(r) (SIZE(short_of_data | BIT(r)) <= N / 2)
@@ -287,7 +319,7 @@ proctype replica(byte me) {
   byte set;
 end:
   do
-  :: d_step { MAY_STAND(me) && role[me] != LEADER && disk[me].term < TERMS &&
+  :: d_step { MAY_STAND(me) && role[me] != LEADER && disk[me].term < LAST_TERM &&
               VOTES(me, disk[me].term + 1, disk[me].log) ->
        stand_down(me); disk[me].term++; disk[me].voted = true; role[me] = CANDIDATE;
 #ifndef BUG_STAND_BEFORE_THE_MARK
@@ -298,17 +330,17 @@ end:
        told = floor[me]; see_told(me); holding(me) }
   :: d_step { role[me] == ELECTED && unconfirmed[me] == 0 ->
        assert(!(ledTerms & BIT(disk[me].term)));
-       assert(disk[me].term < committedIn || STARTS(disk[me].log, committed));
+       assert(disk[me].term == ERA || disk[me].term < committedIn || STARTS(disk[me].log, committed));
        ledTerms = ledTerms | BIT(disk[me].term); role[me] = LEADER }
   :: d_step { role[me] == LEADER && LENGTH(disk[me].log) < ENTRIES ->
        disk[me].log = disk[me].log + disk[me].term * (disk[me].log == 0 -> 1 : 4); backers[me] = 0 }
   :: d_step { role[me] == LEADER && backers[me] == ALL && LAST(disk[me].log) / 4 == disk[me].term ->
-       assert(STARTS(disk[me].log, committed) || STARTS(committed, disk[me].log));
+       assert(disk[me].term == ERA || STARTS(disk[me].log, committed) || STARTS(committed, disk[me].log));
 #ifndef BUG_COMMIT_BEFORE_THE_MARK
        raise(me); /* A leader sends entries that its own disk lacks, so it could not do this sooner. */
 #endif
        if
-       :: LENGTH(disk[me].log) > LENGTH(committed) ->
+       :: disk[me].term != ERA && LENGTH(disk[me].log) > LENGTH(committed) ->
           committed = disk[me].log; committedIn = disk[me].term
        :: else
        fi }
@@ -330,9 +362,23 @@ end:
        owed[me] = MAX(owed[me], LAST(disk[me].log)); trust[me] = BOUND; disk[me].log = 0 }
 #endif
 
+#ifdef WIPE
+  :: d_step { UNSTARTED(me) && committed != 0 && !consented ->
+       wiped = wiped | BIT(me); lose(me); disk[me].log = 0; disk[me].term = 0; forget_answers(me) }
+  /* Each replica takes the order by itself, or never gets it. */
+  :: d_step { AWAITS_CONSENT(me) && (trust[me] == SUSPECT || MOST < owed[me]) && MOST != 0 ->
+       consented = true; owed[me] = MOST;
+       for (other : 0 .. N - 1) { floor[me] = MAX(floor[me], MAX(disk[other].term, floor[other])) }
+       other = 0;
+#ifndef BUG_CONSENT_KEEPS_THE_ERA
+       floor[me] = MAX(floor[me], TERMS);
+#endif
+       bind(me) }
+#endif
+
 #if N <= 3
   /* What it owed may never have committed, and be gone. Then nobody could get its vote. */
-  :: d_step { trust[me] == BOUND && MOST < owed[me] && MAY_OWE(me, MOST) ->
+  :: d_step { trust[me] == BOUND && MOST < owed[me] && MAY_OWE(me, MOST) && MAY_OWE_LESS(me) ->
        owed[me] = MOST;
        for (other : 0 .. N - 1) {
          floor[me] = MAX(floor[me], MAX(disk[other].term, (trust[other] == SUSPECT -> 0 : floor[other])))
@@ -354,7 +400,7 @@ end:
          led = led || ((heard & BIT(other)) && role[other] == LEADER && disk[other].term == floor[me])
        }
        if
-       :: ENOUGH(me) || (!MAJORITY(ALL & ~heard) && LED) -> bind(me)
+       :: (ENOUGH(me) || (!MAJORITY(ALL & ~heard) && LED)) && MAY_BIND(me) -> bind(me)
        :: else -> forget_answers(me)
        fi;
        set = 0; other = 0; heard = 0; led = false } }
@@ -414,6 +460,9 @@ end:
               disk[from].term >= disk[to].term && FOLLOWS(to, disk[from].term) ->
        told = disk[from].term; see_told(to); stand_down(to);
        disk[to].log = (STARTS(disk[to].log, disk[from].log) -> disk[to].log : disk[from].log);
+#ifdef WIPE
+       wiped = wiped & ~BIT(to);
+#endif
 #ifndef BUG_ACKNOWLEDGE_BEFORE_THE_MARK
        raise(to);
 #endif
