@@ -298,6 +298,10 @@ public final class Cluster implements AutoCloseable {
       throws Setback, InterruptedException {
     URI node = nodes.get(index);
     Request request = errand.request;
+    // What must not be repeated cannot be taken elsewhere once it has been sent.
+    if (!request.repeatable() && nodes.size() > 1 && health.provesStalled(index)) {
+      throw new Setback(node + ": no answer in time", 0, new TimeoutException());
+    }
     HttpRequest message = message(node, errand);
     var attempt =
         new Attempt(

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 final class Health {
   private static final long ASK_EVERY_MILLIS = 500;
   private static final long LATE_MILLIS = 600;
+  private static final long LOOK_EVERY_MILLIS = 50;
   private static final Duration ANSWER_TIME = Duration.ofSeconds(2);
 
   private static final class Node {
@@ -53,7 +54,7 @@ final class Health {
    * end, and no other node would do better.
    */
   synchronized boolean hasStalled(int index) {
-    long now = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - origin);
+    long now = now();
     Node node = nodes.get(index);
     ask(node, now);
     long lateFrom = node.silentSince + LATE_MILLIS;
@@ -62,6 +63,23 @@ final class Health {
     }
     nodes.forEach(other -> ask(other, now));
     return nodes.stream().anyMatch(other -> other.answeredFor >= lateFrom);
+  }
+
+  /** Like {@link #hasStalled}, but waits until the node has answered or is late. */
+  synchronized boolean provesStalled(int index) throws InterruptedException {
+    Node node = nodes.get(index);
+    long askedAt = now();
+    while (!hasStalled(index)) {
+      if (!node.asking || now() - askedAt > ANSWER_TIME.toMillis()) {
+        return false;
+      }
+      wait(LOOK_EVERY_MILLIS);
+    }
+    return true;
+  }
+
+  private long now() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - origin);
   }
 
   private void ask(Node node, long now) {
@@ -84,5 +102,6 @@ final class Health {
     if (answered) {
       node.answeredFor = node.askedAt;
     }
+    notifyAll();
   }
 }

@@ -70,6 +70,16 @@ class ClusterTest {
   }
 
   @Test
+  void requestThatMustNotBeRepeatedIsNotSentToAPausedNode() throws Exception {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
+        var cluster =
+            cluster(URI.create("http://127.0.0.1:" + paused.getLocalPort()), node("b", 200))) {
+      assertThat(cluster.send(Request.to("tokens").post(empty)).path("detail").asText())
+          .isEqualTo("from b");
+    }
+  }
+
+  @Test
   void answerOfASickNodeCountsAndTheNextRequestGoesElsewhere() throws Exception {
     try (var cluster = cluster(node(SICK, 200), node("b", 200))) {
       assertThat(cluster.send(Request.to("tokens").post(empty)).path("detail").asText())
