@@ -1190,7 +1190,7 @@ paths:
       tags: [cluster]
       x-role: cluster admin
       description: |
-        Whatever only the missing replicas held is lost.
+        Whatever only the missing replicas held is lost. If a majority of a group is empty, the cluster is then treated as restored.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/GoOn"}}}
       responses:
@@ -2040,6 +2040,7 @@ components:
         cluster_id: {type: string}
         format: {type: integer, description: The format of what the cluster stores and sends.}
         upgrade_waits_for: {type: string, description: What keeps the cluster from this release's format.}
+        restore_waits_for: {type: string, description: What an operator has yet to do while a restore holds every write.}
         growth: {$ref: "#/components/schemas/Growth"}
         growth_due: {type: string, description: "Why more shards would help, and the command."}
         balanced: {type: boolean, description: "Every shard has a leader, and no leader or replica is due to move."}
@@ -2129,3 +2130,4 @@ components:
       required: [groups]
       properties:
         groups: {type: object, additionalProperties: {type: string}, description: "For each group that waited, `resumed`, or why it could not go on."}
+        restore_waits_for: {type: string, description: What an operator has yet to do while a restore holds every write.}

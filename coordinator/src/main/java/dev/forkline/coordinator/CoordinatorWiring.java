@@ -452,6 +452,7 @@ final class CoordinatorWiring {
   private void take(Metadata copy) {
     Halt.onFailure("joining the cluster", () -> OlderSeeds.requireUpgraded(copy)).run();
     format.reached(copy.format());
+    shards.expect(copy);
     if (copy.format() >= Formats.FIFTH) {
       shards.workers().keepKeysIn(data.digestKeys());
     }

@@ -37,8 +37,14 @@ public record GroupStatus(
   public static final String START_OR_RECOVER =
       "Start any coordinator that is down. If you cannot, see \"forkline recover\".";
 
+  /** What a replica waits for while it is one of a majority that has lost its data. */
+  public static final String CONSENT = "consent to a loss, since most of its replicas are empty";
+
   /** {@link #waitingFor}, with what to do if the group may be unable to go on by itself. */
   public String waitWithAdvice() {
+    if (CONSENT.equals(waitingFor)) {
+      return CONSENT + ". Bring a lost disk back, or run \"forkline recover --accept-loss\".";
+    }
     return waitingFor + (role == Role.RECOVERING && leader == null ? ". " + START_OR_RECOVER : "");
   }
 }

@@ -1,6 +1,7 @@
 package dev.forkline.replication;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Knows of a group's members from outside its files. These may date from before the group grew or
@@ -38,6 +39,14 @@ public interface Witnesses {
   /** Whether a node can be reached by other means than its replicas. Must not block. */
   default boolean hears(String node) {
     return true;
+  }
+
+  /**
+   * The latest {@link Era} whose loss the group's user has dealt with, which the replicas that are
+   * left may never have seen. It is empty while that cannot be known. Must not block.
+   */
+  default OptionalLong lastEra(int group) {
+    return OptionalLong.of(0);
   }
 
   /** What is known of a group, apart from this node's files. */

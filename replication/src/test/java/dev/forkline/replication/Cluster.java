@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +63,8 @@ final class Cluster implements AutoCloseable {
   private final Map<String, Integer> ports = new ConcurrentHashMap<>();
   private final Map<String, LocalHost> hosts = new ConcurrentSkipListMap<>();
   private final Map<String, Ledger> ledgers = new ConcurrentSkipListMap<>();
+
+  volatile OptionalLong lastEra = OptionalLong.of(0);
 
   Cluster(Path root) {
     this.root = root;
@@ -128,8 +131,13 @@ final class Cluster implements AutoCloseable {
       }
 
       @Override
+      public OptionalLong lastEra(int group) {
+        return lastEra;
+      }
+
+      @Override
       public boolean hears(String other) {
-        return !unheard.contains(other);
+        return hosts.containsKey(other) && !unheard.contains(other);
       }
     };
   }
@@ -371,6 +379,14 @@ final class Cluster implements AutoCloseable {
     for (String node : nodes) {
       await(node + " to be ready", () -> status(node).ready());
     }
+  }
+
+  /** Waits until these empty replicas ask for an operator's consent, and gives it. */
+  void consent(String... empty) throws Exception {
+    for (String node : empty) {
+      awaitWaiting(node, GroupStatus.CONSENT);
+    }
+    await("the order", () -> succeeds(ledger(empty[0]).log.forceResume()));
   }
 
   void awaitWaiting(String node, String reason) throws Exception {

@@ -34,6 +34,7 @@ class GrownGroupTest extends ClusterStory {
     cluster.wipe("c");
 
     cluster.start("a", "b", "c");
+    cluster.consent("b", "c");
 
     cluster.assertNothingLost("a", "b", "c");
   }

@@ -39,6 +39,7 @@ class LogTest extends ClusterStory {
     Hosts.found(cluster.dir("a"), GROUP, cluster.members("a", "b", "c"), backup);
     cluster.acknowledged.add("from the backup");
     cluster.start("a", "b", "c");
+    cluster.consent("b", "c"); // They cannot tell this from the loss of their disks.
     cluster.assertNothingLost("a", "b", "c");
   }
 

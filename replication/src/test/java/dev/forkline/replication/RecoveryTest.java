@@ -230,6 +230,7 @@ class RecoveryTest extends ClusterStory {
     cluster.wipe("b");
 
     cluster.start("a", "b", "c");
+    cluster.consent("a", "b");
 
     cluster.assertNothingLost("a", "b", "c");
     assertThat(cluster.status("c").term()).isGreaterThan(lost);

@@ -5,6 +5,7 @@ import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.catalog.Restoration;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
@@ -14,12 +15,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Shows the cluster, changes its members, backs it up, and gets it out of a recovery. */
 public final class ClusterRoutes {
   private static final ApiAnswer OK = ApiAnswer.ok(Map.of("status", "ok"));
 
   private ClusterRoutes() {}
+
+  private record WentOn(Map<Integer, String> groups, @Nullable String restoreWaitsFor) {}
 
   private record LeadsView(String status, int shards, List<Integer> leads) {}
 
@@ -96,7 +100,8 @@ public final class ClusterRoutes {
     apiRequest
         .changes()
         .note("let " + resumed + " recovering groups go on without their missing replicas");
-    return ApiAnswer.ok(Map.of("groups", new TreeMap<>(groups)));
+    String nextSteps = Restoration.nextSteps(apiRequest.coordinator().catalog().state());
+    return ApiAnswer.ok(new WentOn(new TreeMap<>(groups), nextSteps));
   }
 
   public static ApiAnswer backUp(ApiRequest apiRequest) {

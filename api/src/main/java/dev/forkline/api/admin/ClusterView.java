@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.catalog.Restoration;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.growing.GrowthReport;
 import dev.forkline.coordinator.health.Ailment;
@@ -21,6 +22,7 @@ record ClusterView(
     @Nullable String clusterId,
     int format,
     @Nullable String upgradeWaitsFor,
+    @Nullable String restoreWaitsFor,
     boolean balanced,
     @Nullable GrowthReport growth,
     @Nullable String growthDue,
@@ -110,6 +112,7 @@ record ClusterView(
         status.clusterId(),
         node.catalog().format(),
         node.whyNotUpgraded(),
+        Restoration.nextSteps(node.catalog().state()),
         status.balanced(),
         node.growth().join().orElse(null),
         GrowthAdvice.on(status),

@@ -14,7 +14,8 @@ import picocli.CommandLine.Option;
     description = {
       "Let shards that wait for a lost replica go on without it.",
       "If the missing node can be started, start it instead.",
-      "Nothing is lost if the running nodes only crashed or lost power. If one has an old, empty or damaged disk, the steps that it shared with the missing node alone are lost, and a write among them can be repeated."
+      "Nothing is lost if the running nodes only crashed or lost power. If one has an old, empty or damaged disk, the steps that it shared with the missing node alone are lost, and a write among them can be repeated.",
+      "If most replicas of a group are empty, the cluster goes on as if restored from a backup: writes are held, and tokens wait for `token keep`."
     })
 public final class RecoverCommand extends ClientCommand {
   @Option(names = "--accept-loss", required = true, description = "Say that you accept this.")
@@ -36,6 +37,7 @@ public final class RecoverCommand extends ClientCommand {
           if (groups.isEmpty()) {
             terminal.line("No shard was waiting.");
           }
+          StatusCommand.restoreNote(result).ifPresent(terminal::line);
         });
     boolean all = groups.valueStream().map(JsonNode::asText).allMatch("resumed"::equals);
     return all ? Exit.OK : Exit.REFUSED;

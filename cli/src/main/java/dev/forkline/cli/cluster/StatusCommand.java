@@ -8,6 +8,7 @@ import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.PoolRows;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Request;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -65,6 +66,12 @@ public final class StatusCommand extends ClientCommand {
     if (status.hasNonNull("upgrade_waits_for")) {
       terminal.line("An upgrade is under way. " + status.path("upgrade_waits_for").asText());
     }
+    restoreNote(status).ifPresent(terminal::line);
+    if (status.findValuesAsText("waiting_for").stream()
+        .anyMatch(it -> it.contains("--accept-loss"))) {
+      terminal.line(
+          "Most replicas of a group below are empty, so what the cluster did last may be lost. If you can, start those coordinators with their disks. If not, run `forkline recover --accept-loss`: the cluster is then treated as restored, with every write held.");
+    }
     long trusted = workers.findValuesAsText("token_name").stream().filter("root"::equals).count();
     if (trusted > 0) {
       terminal.line(
@@ -107,6 +114,12 @@ public final class StatusCommand extends ClientCommand {
     if (!status.path("pools").isEmpty()) {
       describePools(status.path("pools"));
     }
+  }
+
+  /** For any answer that may have {@code restore_waits_for}. */
+  static Optional<String> restoreNote(JsonNode answer) {
+    return Optional.ofNullable(answer.path("restore_waits_for").textValue())
+        .map(steps -> "The cluster is treated as restored, and holds every write. " + steps);
   }
 
   private void describePools(JsonNode pools) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param audit oldest first
  * @param servers null if no server has ever had a limit
  * @param removals null if no namespace has ever been closed
- * @param restore null unless the cluster was founded from a backup
+ * @param restore null unless the cluster was founded from a backup, or has lost a group's majority
  */
 public record CatalogState(
     long revision,

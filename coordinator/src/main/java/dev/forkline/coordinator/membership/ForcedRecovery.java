@@ -15,6 +15,7 @@ import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.Log;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -70,19 +71,26 @@ public final class ForcedRecovery {
 
   /**
    * One round may be too few. An empty node makes its replicas only once it has this word, and a
-   * restarted one knows the shards only once the metadata group has resumed.
+   * restarted one knows the shards only once the metadata group has resumed. A group that has lost
+   * a majority has a leader only once the cluster is treated as restored, and the operator's next
+   * steps must follow that.
    */
   private CompletableFuture<Map<Integer, String>> resume(Map<Integer, String> soFar, long until) {
     boolean knowsAll = topology.get() != null;
+    int resumedBefore = Collections.frequency(soFar.values(), RESUMED);
     return askAll(soFar)
         .thenCompose(
-            all ->
-                ((knowsAll && all.values().stream().allMatch(RESUMED::equals))
-                        || ClusterClock.monotonicMillis() > until)
-                    ? completedFuture(all)
-                    : completedFuture(all)
-                        .thenComposeAsync(
-                            _ -> resume(all, until), delayedExecutor(PAUSE_MILLIS, MILLISECONDS)));
+            all -> {
+              long now = ClusterClock.monotonicMillis();
+              int resumed = Collections.frequency(all.values(), RESUMED);
+              long due = resumed > resumedBefore ? now + JOIN_MILLIS : until;
+              boolean led = all.keySet().stream().allMatch(group -> peers.leader(group) != null);
+              return (knowsAll && resumed == all.size() && led) || now > due
+                  ? completedFuture(all)
+                  : completedFuture(all)
+                      .thenComposeAsync(
+                          _ -> resume(all, due), delayedExecutor(PAUSE_MILLIS, MILLISECONDS));
+            });
   }
 
   CompletableFuture<Map<Integer, String>> askAll(Map<Integer, String> soFar) {

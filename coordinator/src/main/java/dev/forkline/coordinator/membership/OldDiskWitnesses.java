@@ -3,6 +3,7 @@ package dev.forkline.coordinator.membership;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.peers.PeerQuestion;
@@ -13,6 +14,7 @@ import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.Witnesses;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Names the nodes that would know if a replica which seems to be alone has an old disk.
@@ -116,6 +118,16 @@ public final class OldDiskWitnesses implements Witnesses {
   @Override
   public boolean hears(String node) {
     return mesh.live().contains(node);
+  }
+
+  /** The metadata group's own note is in the log that it goes on from. */
+  @Override
+  public OptionalLong lastEra(int group) {
+    if (group == Topology.METADATA) {
+      return OptionalLong.of(0);
+    }
+    Metadata copy = metadata.isCurrent() ? metadata.get() : null;
+    return copy == null ? OptionalLong.empty() : OptionalLong.of(copy.eras().shards());
   }
 
   private Answer ofShard(int shard) {

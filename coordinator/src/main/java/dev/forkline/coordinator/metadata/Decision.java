@@ -15,6 +15,7 @@ import dev.forkline.core.growth.Growth;
 import dev.forkline.core.state.Restore;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,13 @@ record Decision(@Nullable Update update, Verdict verdict) {
               growth != null && growth.firstAttempt() == first
                   ? topology.with(growth.abandoned(why, clock.now()))
                   : topology);
+      case Proposal.TreatAsRestored(var eras) ->
+          new Decision(
+              now.eras().cover(eras)
+                  ? null
+                  : new Update.TreatedAsRestored(
+                      now.eras().and(eras), UUID.randomUUID().toString(), clock.now()),
+              new Verdict.Accepted(now.catalog().revision(), false));
       case Proposal.RaiseFormat(int format) ->
           new Decision(
               format > now.format() ? Update.FormatRaised.to(format) : null,

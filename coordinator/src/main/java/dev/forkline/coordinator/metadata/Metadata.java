@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.coordinator.catalog.Restoration;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param lineage a digest of the updates that led here; null before the third format. A group that
  *     has lost entries uses their versions again, but not their lineages.
  * @param fresh set if it was founded with no data, in the fourth format or later
+ * @param laterEras null until a group has lost a majority
  */
 public record Metadata(
     long version,
@@ -28,12 +30,13 @@ public record Metadata(
     CatalogState catalog,
     @Since(Formats.SECOND) @NamesFormat @Nullable Integer raisedFormat,
     @Since(Formats.THIRD) @Nullable String lineage,
-    @Since(Formats.FOURTH) @Nullable Boolean fresh) {
+    @Since(Formats.FOURTH) @Nullable Boolean fresh,
+    @Since(Formats.SIXTH) @Nullable Eras laterEras) {
 
   /** Of a cluster that this release founds. */
   public static Metadata founding(Topology topology, CatalogState catalog) {
     Boolean fresh = catalog.restore() == null ? true : null;
-    return new Metadata(1, topology, catalog, Formats.NEWEST, topology.clusterId(), fresh);
+    return new Metadata(1, topology, catalog, Formats.NEWEST, topology.clusterId(), fresh, null);
   }
 
   /** The newest of the {@link Formats} that every node reads. */
@@ -41,10 +44,20 @@ public record Metadata(
     return raisedFormat == null ? Formats.FIRST : raisedFormat;
   }
 
+  public Eras eras() {
+    return laterEras == null ? Eras.FIRST : laterEras;
+  }
+
   /** The same with other namespaces. From the second format on, they are stored and sent apart. */
   public Metadata withNamespaces(Map<String, Namespace> namespaces) {
     return new Metadata(
-        version, topology, catalog.withNamespaces(namespaces), raisedFormat, lineage, fresh);
+        version,
+        topology,
+        catalog.withNamespaces(namespaces),
+        raisedFormat,
+        lineage,
+        fresh,
+        laterEras);
   }
 
   /** Applies an update to metadata that is null before the founding. */
@@ -70,6 +83,8 @@ public record Metadata(
               catalog.restoredBy(requireNonNull(catalog.restore()).dated(at)),
               raisedFormat,
               "restored@" + at);
+      case Update.TreatedAsRestored(var eras, var id, long at) ->
+          next(topology, Restoration.afterALoss(catalog, id, at), raisedFormat, id).in(eras);
       case Update.Several(var updates) -> {
         Metadata after = this;
         for (byte[] each : updates) {
@@ -89,7 +104,12 @@ public record Metadata(
         contents,
         format,
         traced ? Token.hash(lineage + "/" + change) : null,
-        fresh);
+        fresh,
+        laterEras);
+  }
+
+  private Metadata in(Eras eras) {
+    return new Metadata(version, topology, catalog, raisedFormat, lineage, fresh, eras);
   }
 
   static long versionOf(@Nullable Metadata metadata) {

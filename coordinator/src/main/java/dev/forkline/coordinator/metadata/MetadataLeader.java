@@ -127,7 +127,7 @@ final class MetadataLeader {
     }
     var question = new Parked(sync, knows(sync), rounds, ClusterClock.monotonicMillis(), answer);
     leases.acknowledged(sync.coordinator(), question.known() ? sync.version() : 0);
-    if (sync.version() < Metadata.versionOf(state) && !isTooOld(state)) {
+    if (sync.version() < Metadata.versionOf(state) && !isWithheld()) {
       answer(question);
     } else {
       parked.removeIf(other -> other.answer().isDone());
@@ -158,10 +158,9 @@ final class MetadataLeader {
     if (appending || over || state == null || queue.isEmpty()) {
       return;
     }
-    if (isTooOld(state)) {
-      var raise = new Proposal.RaiseFormat(Formats.NEWEST);
-      queue.addFirst(
-          new Queued(now -> Decision.on(raise, now, seeds, clock), new CompletableFuture<>()));
+    if (isWithheld()) {
+      putFirst(new Proposal.TreatAsRestored(Eras.neededBy(Topology.METADATA, term)));
+      putFirst(new Proposal.RaiseFormat(Formats.NEWEST));
     }
     var decided = new ArrayList<Spreading>();
     var updates = new ArrayList<Update>();
@@ -195,9 +194,19 @@ final class MetadataLeader {
         });
   }
 
-  /** No node gets a copy of such metadata, so none serves or leads until its format has risen. */
-  private static boolean isTooOld(@Nullable Metadata metadata) {
-    return metadata != null && metadata.format() < Formats.OLDEST_LINKED;
+  private void putFirst(Proposal proposal) {
+    queue.addFirst(
+        new Queued(now -> Decision.on(proposal, now, seeds, clock), new CompletableFuture<>()));
+  }
+
+  /**
+   * Whether the metadata is too old, or may have lost entries. No node gets a copy of it, so none
+   * serves or leads, until it has the newest format and any restore that it needs.
+   */
+  private boolean isWithheld() {
+    return state != null
+        && (state.format() < Formats.OLDEST_LINKED
+            || !state.eras().cover(Eras.neededBy(Topology.METADATA, term)));
   }
 
   private static byte[] entryOf(List<byte[]> updates) {
@@ -253,7 +262,7 @@ final class MetadataLeader {
     // began after its question shows that there was none, and so that it may be set back.
     List<Parked> due =
         parked.stream()
-            .filter(asked -> !isTooOld(state) && (asked.known() || asked.round() < rounds))
+            .filter(asked -> !isWithheld() && (asked.known() || asked.round() < rounds))
             .toList();
     parked.removeAll(due);
     due.forEach(this::answer);

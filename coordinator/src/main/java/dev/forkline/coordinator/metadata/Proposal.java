@@ -34,4 +34,8 @@ public sealed interface Proposal {
   /** Calls off the order that began with this attempt, unless it has ended. */
   @Since(Formats.FOURTH)
   record AbandonGrowth(long firstAttempt, String why) implements Proposal {}
+
+  /** From a leader that may lack entries. It does nothing if the cluster has reached these eras. */
+  @Since(Formats.SIXTH)
+  record TreatAsRestored(Eras needed) implements Proposal {}
 }

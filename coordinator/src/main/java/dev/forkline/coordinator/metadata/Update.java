@@ -32,6 +32,10 @@ sealed interface Update {
   @Since(Formats.THIRD)
   record RestoreDated(long at) implements Update {}
 
+  /** A group goes on without a majority's data. No other restore has this {@code id}. */
+  @Since(Formats.SIXTH)
+  record TreatedAsRestored(Eras eras, String id, long at) implements Update {}
+
   /** Encoded updates that share one round of the log. Each makes a version of its own. */
   @Since(Formats.SECOND)
   record Several(List<byte[]> updates) implements Update {}

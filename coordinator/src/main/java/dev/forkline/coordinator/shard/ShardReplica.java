@@ -57,8 +57,12 @@ final class ShardReplica implements Machine {
     } catch (StoreFailedException closed) {
       bytes = 0;
     }
+    String obstacle = shards.restoreGate().obstacle(log.group(), electedIn);
     return new NodeStatus.Replica(
-        log.status(), bytes, current == null ? null : current.work(), crashes.recent());
+        log.status(),
+        bytes,
+        current == null ? null : current.work(),
+        obstacle == null ? crashes.recent() : obstacle);
   }
 
   boolean isReady() {
@@ -71,10 +75,22 @@ final class ShardReplica implements Machine {
   }
 
   synchronized void leadIfElected() {
-    if (awaitsNode() && shards.canLead() && shards.hasEnoughCopies(log)) {
+    if (awaitsNode()
+        && shards.canLead()
+        && shards.hasEnoughCopies(log)
+        && shards.restoreGate().opensFor(log.group(), electedIn)) {
       StewardShell next = shards.newSteward(this, log, electedIn, store);
       steward = next;
       next.heed();
+    }
+  }
+
+  /** Ends its leader at once, and has another begin from the store. */
+  synchronized void startOver() {
+    long led = electedIn;
+    if (steward != null) {
+      deposed();
+      log.renewTerm(led);
     }
   }
 

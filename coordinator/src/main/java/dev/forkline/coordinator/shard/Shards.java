@@ -3,6 +3,7 @@ package dev.forkline.coordinator.shard;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.peers.LinkedFutures;
 import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.PeerTopic;
@@ -66,6 +67,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private final Heirs heirs = new Heirs();
   private final LeaderThreads threads;
   private final SideThreads side;
+  private final RestoreGate restoreGate;
   private final StoreReaders readers = new StoreReaders();
   private final OlderKeysAtHand olderKeys =
       new OlderKeysAtHand(this::caughtUp, readers.forPieces(""));
@@ -87,6 +89,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     this.threads = threads;
     this.stores = stores;
     node = services.apply(new WorkerPool(this, peers, tokens));
+    restoreGate = new RestoreGate(node.metadata());
     side =
         new SideThreads(
             Math.max(1, Runtime.getRuntime().availableProcessors() / 2), node.admission()::used);
@@ -322,6 +325,17 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     side.close();
     threads.close();
     readers.close();
+  }
+
+  /** Call this before anything else on this node sees the copy. */
+  public void expect(Metadata copy) {
+    if (restoreGate.changesWith(copy)) {
+      replicas.values().forEach(ShardReplica::startOver);
+    }
+  }
+
+  RestoreGate restoreGate() {
+    return restoreGate;
   }
 
   boolean canLead() {

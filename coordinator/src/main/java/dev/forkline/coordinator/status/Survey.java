@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,9 @@ public final class Survey {
       }
     }
     var described = new TreeMap<Integer, ClusterStatus.Group>();
-    groups.forEach((group, replicas) -> described.put(group, group(topology, group, replicas)));
+    groups.forEach(
+        (group, replicas) ->
+            described.put(group, group(topology, group, replicas, accounts.keySet())));
     List<String> removed =
         topology == null
             ? List.of()
@@ -76,7 +79,10 @@ public final class Survey {
   }
 
   private static ClusterStatus.Group group(
-      @Nullable Topology topology, int group, Map<String, NodeStatus.Replica> replicas) {
+      @Nullable Topology topology,
+      int group,
+      Map<String, NodeStatus.Replica> replicas,
+      Set<String> answering) {
     List<String> members =
         topology != null
             ? topology.group(group).members()
@@ -99,7 +105,12 @@ public final class Survey {
             .flatMap(l -> l.getValue().log().lag().values().stream())
             .reduce(0L, Math::max),
         leader.map(l -> l.getValue().work()).map(NodeStatus.Work::workflows).orElse(0),
-        trouble(members, replicas, leader.isPresent()));
+        replicas.isEmpty()
+                && answering.containsAll(members)
+                && topology != null
+                && topology.isInUse(group)
+            ? "a restore from a backup, since every replica is empty"
+            : trouble(members, replicas, leader.isPresent()));
   }
 
   private static @Nullable String trouble(
@@ -107,7 +118,9 @@ public final class Survey {
     // A replica that has not started names no members, and may be the only one.
     var asked = new ArrayList<>(members.isEmpty() ? replicas.keySet() : members);
     // The others only wait for the leader that a recovering replica cannot vote for.
-    asked.sort(Comparator.comparing(id -> !isRecovering(replicas.get(id))));
+    asked.sort(
+        Comparator.comparing((String id) -> !awaitsConsent(replicas.get(id)))
+            .thenComparing(id -> !isRecovering(replicas.get(id))));
     for (String member : asked) {
       NodeStatus.Replica replica = replicas.get(member);
       if (replica != null && replica.failure() != null) {
@@ -122,6 +135,10 @@ public final class Survey {
       return "no replica answers on " + String.join(", ", absent);
     }
     return led ? null : "an election";
+  }
+
+  private static boolean awaitsConsent(NodeStatus.@Nullable Replica replica) {
+    return replica != null && GroupStatus.CONSENT.equals(replica.log().waitingFor());
   }
 
   private static boolean isRecovering(NodeStatus.@Nullable Replica replica) {

@@ -37,7 +37,8 @@ public final class Hosts {
   }
 
   /**
-   * As {@link #found(Path, int, List)}, with a first state.
+   * As {@link #found(Path, int, List)}, with a first state. Give that to a majority, since the
+   * others would look like a lost one.
    *
    * @param snapshot a directory that {@link Machine#snapshot} filled, whose files are linked, and
    *     so must be on the same file system

@@ -1,5 +1,7 @@
 package dev.forkline.replication.host;
 
+import dev.forkline.replication.Era;
+import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.Witnesses;
 import dev.forkline.replication.disk.Mark;
@@ -42,6 +44,12 @@ final class ReplicaRecovery {
   private volatile RecoveryPoll lastPoll = new RecoveryPoll(List.of());
   private volatile @Nullable String awaitedBystander;
   private volatile Past past = Past.NONE;
+  private volatile boolean awaitsConsent;
+
+  /** What a mark or a farewell has shown. It holds for as long as the replica is suspect. */
+  private volatile Trust.@Nullable Bound marked;
+
+  private volatile Trust.@Nullable Bound farewell;
 
   ReplicaRecovery(GroupCalls peers, Witnesses witnesses, Mark mark) {
     this.mark = mark;
@@ -118,6 +126,13 @@ final class ReplicaRecovery {
     }
     RecoveryPoll earlier = lastPoll.answers().isEmpty() ? ask(own.get()) : lastPoll;
     lastPoll = ask(own.get());
+    // No leader is elected without a vote of that majority, so the others need not hold back.
+    boolean blank = past.leavesBlank(lastPoll.answers().getFirst().last());
+    awaitsConsent = blank && lastPoll.hasLostAMajority(_ -> false);
+    if (blank && mayHaveLostAMajority(lastPoll)) {
+      return;
+    }
+    takeProof();
     RecoveryPoll steady = lastPoll.steadySince(earlier);
     Optional<Trust.Bound> bound = steady.bound().filter(found -> past.allows(found.owed()));
     if (bound.isEmpty() || !steady.mayHaveSplit()) {
@@ -128,6 +143,11 @@ final class ReplicaRecovery {
     }
   }
 
+  /** A node that runs and gives no standing may be an empty one that has only just started. */
+  private boolean mayHaveLostAMajority(RecoveryPoll poll) {
+    return poll.hasLostAMajority(witnesses::hears);
+  }
+
   private boolean isStillTheGroup(RecoveryPoll poll) throws InterruptedException {
     var others = Bystanders.of(poll, peers, witnesses);
     hearOf(others.ahead());
@@ -135,15 +155,26 @@ final class ReplicaRecovery {
     return others.ahead().isEmpty() && others.waitingFor() == null;
   }
 
-  private void showMark(Standing own) throws InterruptedException {
+  private void showMark(Standing own) throws IOException, InterruptedException {
     marks
         .prove(own, othersThan(own), id -> !witnesses.hasLeft(peers.group(), id))
-        .ifPresent(this::continueMark);
+        .ifPresent(bound -> marked = bound);
+    takeProofUnlessBlank(own);
   }
 
-  private synchronized void continueMark(Trust.Bound bound) {
-    if (suspect()) {
-      trust.set(bound);
+  /** A blank replica must first learn whether it is one of a majority. */
+  private void takeProofUnlessBlank(Standing own) throws IOException {
+    if (!past.leavesBlank(own.last())) {
+      takeProof();
+    }
+  }
+
+  /** Once the replica has taken part again, both proofs are out of date. */
+  private synchronized void takeProof() throws IOException {
+    if (suspect() && marked != null) {
+      trust.set(marked);
+    } else if (suspect() && farewell != null) {
+      polled(farewell);
     }
   }
 
@@ -153,13 +184,6 @@ final class ReplicaRecovery {
       mark.startFrom(bound);
     }
     trust.updateAndGet(now -> now.polled(bound));
-  }
-
-  /** Once the replica has taken part again, its farewell is out of date. */
-  private synchronized void tookFarewell(Trust.Bound bound) throws IOException {
-    if (suspect()) {
-      polled(bound);
-    }
   }
 
   /** The answers on which a bound may be forced. */
@@ -172,10 +196,12 @@ final class ReplicaRecovery {
   }
 
   /** Gives this replica, and each other that is recovering, the same forced bound. */
-  void force(RecoveryPoll poll, Trust.Bound bound) throws IOException {
-    if (poll.answers().stream().anyMatch(Standing::leads) && poll.bound().isPresent()) {
+  void force(RecoveryPoll poll, Trust.Bound found) throws IOException {
+    boolean lost = mayHaveLostAMajority(poll);
+    if (!lost && poll.answers().stream().anyMatch(Standing::leads) && poll.bound().isPresent()) {
       return; // The group is not waiting, so nothing needs to be written off.
     }
+    Trust.Bound bound = lost ? inANewEra(found) : found;
     checkMayForce(bound);
     for (Standing answer : poll.answers().subList(1, poll.answers().size())) {
       Member member = heardOf.get(answer.id());
@@ -184,6 +210,14 @@ final class ReplicaRecovery {
       }
     }
     resume(new Message.Resume(incarnation, bound));
+  }
+
+  private Trust.Bound inANewEra(Trust.Bound bound) throws IOException {
+    long last =
+        witnesses
+            .lastEra(peers.group())
+            .orElseThrow(() -> new IOException("it waits for the metadata group"));
+    return new Trust.Bound(Era.firstTerm(Math.max(last, Era.of(bound.term())) + 1), bound.owed());
   }
 
   /** Ignores an order for an earlier incarnation, and one that writes off nothing more. */
@@ -202,6 +236,9 @@ final class ReplicaRecovery {
 
   String waitingFor() {
     RecoveryPoll poll = lastPoll;
+    if (awaitsConsent && Era.of(floor()) <= Era.of(poll.lastEntry().term())) {
+      return GroupStatus.CONSENT;
+    }
     if (trust.get() instanceof Trust.Bound bound) {
       boolean offered = poll.answers().stream().anyMatch(a -> a.last().reaches(bound.owed()));
       String from =
@@ -232,21 +269,21 @@ final class ReplicaRecovery {
   private RecoveryPoll ask(Standing own) throws IOException, InterruptedException {
     var answers = new ArrayList<>(List.of(own));
     var copies = new HashMap<String, Farewell>();
-    for (Message.Reply reply : peers.callAll(othersThan(own), new Message.Probe(own, false))) {
+    // An empty node that this one took in would not know that the group has had entries.
+    Standing shown = past.leavesBlank(own.last()) ? own.withoutMembers() : own;
+    for (Message.Reply reply : peers.callAll(othersThan(own), new Message.Probe(shown, false))) {
       switch (reply) {
         case Message.Report(Standing standing) -> count(standing, answers);
-        case Message.ReportWithFarewell(Standing standing, Farewell farewell) -> {
+        case Message.ReportWithFarewell(Standing standing, Farewell kept) -> {
           count(standing, answers);
-          copies.put(standing.id(), farewell);
+          copies.put(standing.id(), kept);
         }
         case Message.Absent(List<Member> members) -> hearOf(members);
         default -> {}
       }
     }
-    Optional<Trust.Bound> farewell = Farewell.bound(copies, own);
-    if (farewell.isPresent()) {
-      tookFarewell(farewell.get());
-    }
+    Farewell.bound(copies, own).ifPresent(bound -> farewell = bound);
+    takeProofUnlessBlank(own);
     var poll = new RecoveryPoll(answers);
     hearOf(poll.roster().all());
     return poll;

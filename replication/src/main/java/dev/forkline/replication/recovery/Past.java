@@ -25,6 +25,14 @@ public record Past(Position joined, Position held) {
     return !best.equals(Position.EMPTY) || equals(NONE);
   }
 
+  /**
+   * Whether a replica whose log ends there came empty to a group that had entries, and has no note
+   * of which it once held.
+   */
+  public boolean leavesBlank(Position last) {
+    return last.equals(Position.EMPTY) && !joined.equals(Position.EMPTY) && !hasSetAside();
+  }
+
   public boolean hasSetAside() {
     return !held.equals(Position.EMPTY);
   }

@@ -41,6 +41,23 @@ public record RecoveryPoll(List<Standing> answers) {
         : Optional.empty();
   }
 
+  /**
+   * Whether a majority has lost a log that the group once had. What they alone held is then gone,
+   * and nothing can tell if there was any. A founder that was still alone is no such majority.
+   *
+   * @param mayBeEmpty those of the silent that are to count as empty
+   */
+  public boolean hasLostAMajority(Predicate<String> mayBeEmpty) {
+    Predicate<String> empty = id -> isEmpty(id) || (silent().contains(id) && mayBeEmpty.test(id));
+    return !best().last().equals(Position.EMPTY)
+        && roster().anyMajority(empty)
+        && roster().all().stream().map(Member::id).filter(empty).count() > 1;
+  }
+
+  private boolean isEmpty(String id) {
+    return answered(id, a -> !a.whole() && a.last().equals(Position.EMPTY));
+  }
+
   /** Whether one of these members may have gone on without another, whose log cannot show it. */
   public boolean mayHaveSplit() {
     return !witnessed() && roster().all().stream().map(Member::id).anyMatch(roster()::outlives);
@@ -71,6 +88,11 @@ public record RecoveryPoll(List<Standing> answers) {
     return best().roster();
   }
 
+  /** Where the most complete log ends. */
+  public Position lastEntry() {
+    return best().last();
+  }
+
   public List<String> silent() {
     return roster().all().stream().map(Member::id).filter(id -> !answered(id, _ -> true)).toList();
   }
@@ -93,9 +115,7 @@ public record RecoveryPoll(List<Standing> answers) {
   /** A majority that was wiped may have had terms that nobody remembers, but its workers do. */
   private long lostTerms() {
     Position last = best().last();
-    boolean wiped =
-        roster()
-            .anyMajority(id -> answered(id, a -> !a.whole() && a.last().equals(Position.EMPTY)));
+    boolean wiped = roster().anyMajority(this::isEmpty);
     return wiped && !last.equals(Position.EMPTY) ? last.term() + FORCED_TERM_GAP : 0;
   }
 

@@ -23,4 +23,9 @@ public record Standing(
   public boolean introduces(String node) {
     return roster.includes(id) && roster.includes(node);
   }
+
+  /** The same from a replica that {@link #introduces} nobody. */
+  public Standing withoutMembers() {
+    return new Standing(id, incarnation, whole, leads, term, last, Roster.UNKNOWN);
+  }
 }

@@ -1,0 +1,54 @@
+# A lost majority waits for consent
+
+## The problem
+
+Two of three coordinators came back empty, as the manual advised after a lost site. The survivor had been out of touch for some seconds. Every replica
+answered the poll, so the groups resumed. One firing paged twice, a held tool was written to, a revoked token worked, and `status` exited with 0.
+
+Waiting is the easy half. The hard half is that the cluster must be treated as restored *before* the group serves, whatever crashes between the consent and that.
+The consent reaches replicas in memory, while the restore is an entry of another group's log.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| `recover` proposes the restore, and then forces the groups. | Not built. The metadata group may be the one that waits, and it would serve between the two. |
+| A note on the disk of each replica that is forced. | Not built. The next leader is the survivor, which may be whole and gets no order. A note must also outlast the loss of its disk. |
+| A field in the log's first entry after the consent. | Not built. Ratis writes that entry itself. |
+| The term carries it. | Chosen. Terms are already durable, ordered, and known to every later leader. |
+
+Consent lifts the empty replicas' floor to the next **era**, a span of 10^9 terms. Every quorum needs one of them, so every later leader is in that era.
+The metadata stores the last era that it has been treated as restored for, and a leader of a later one does not serve. No message of the replicas has changed.
+
+## Wrong guesses
+
+- **A number for each shard.** A child of a growth skips to its parent's term, and would pass for a new loss. Each of 24 shards would also restore the cluster in turn.
+  One number for all shards is enough, if an era is chosen above it after the loss. So a shard is forced only once its node has current metadata.
+- **The survivor's era plus one.** A survivor that missed a whole era would choose one that has been dealt with.
+- **Every replica holds back.** Then a first founding would wait, if two founders restarted before the first entry. Only a replica that came empty to a group with entries does.
+  For that to be known, such a replica no longer introduces the group to other empty nodes.
+- **Marks and farewells need no change.** On the same machines, two wiped replicas could each prove what they owed, and go on. That loses nothing, but whether a group asked
+  for consent then turned on whether `/dev/shm` had survived. An empty replica now keeps its proof until a poll shows no empty majority.
+  It still uses the proof if the other is down, since it cannot know what that one's disk holds.
+
+A running cluster's restore can now change. Leaders read it as they load their writes, so a node ends all its leaders before it takes such a copy of the metadata.
+
+## The model
+
+`recovery.pml -DWIPE` came first: 319,166 states, no error. Its three `BUG_` variants fail. One showed that the rule must also stop a replica that is already bound from lowering its bound.
+The model's first run failed for a wipe before any commit, where a term is led twice. It now wipes only after one.
+
+## Not covered
+
+- One empty replica beside one that is silent is still `recover`'s older case, with no restore. A node that runs and gives no answer counts as empty.
+- A majority of *old* disks cannot be told from a crash.
+- Workers run on, so a write of a healthy shard may still be open when the restore puts it in doubt. The manual says to hold first.
+
+## Checks that the rule outdated
+
+| Was | Now |
+| --- | --- |
+| The cases `operations/reply-of-a-lost-term` and `operations/worker-keeps-a-lost-term` | `LostMajorityTest.workersTakeCallsAgainAndNoReplyOfALostTermIsUsed`, with both triggers at once |
+| The case `storage/copy-ahead-of-the-group` | `LostMajorityTest.aCoordinatorWhoseCopyWasAheadIsBoundByWhatFollows` |
+| `LogTest.aGroupFoundedFromASnapshotGivesItToEveryMember`, which gives a snapshot to one founder of three, as `restore` never does | The same, with the consent |
+| `RecoveryTest.aGroupThatResumesFromItsOnlySurvivorUsesNoTermAgain`, `GrownGroupTest.theFounderRefillsTwoThatWereWiped` | The same, with the consent |
