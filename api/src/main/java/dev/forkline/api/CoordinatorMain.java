@@ -3,6 +3,7 @@ package dev.forkline.api;
 import dev.forkline.coordinator.process.Halt;
 import dev.forkline.transport.config.LogFile;
 import dev.forkline.transport.config.NodeConfig;
+import dev.forkline.transport.stall.StallWatchdog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ public final class CoordinatorMain {
   /** Runs the node until the process is told to stop. It never returns normally. */
   public static void run(NodeConfig config) throws IOException, InterruptedException {
     ApiNode node = ApiNode.start(config);
+    StallWatchdog.start();
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     Thread.currentThread().join();
   }

@@ -1,5 +1,7 @@
 package dev.forkline.e2e;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -85,6 +87,17 @@ class ArchitectureTest {
         .callMethod(Math.class, "random")
         .orShould()
         .callConstructor(Random.class)
+        .check(PRODUCT);
+  }
+
+  /** One that waits for a carrier can hold up every thread that loads a class. */
+  @Test
+  void replicasAndLeadersUseNoVirtualThreads() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("dev.forkline.replication..", "dev.forkline.coordinator..")
+        .should()
+        .accessTargetWhere(target(nameMatching("ofVirtual|.*VirtualThread.*")))
         .check(PRODUCT);
   }
 

@@ -3,6 +3,7 @@ package dev.forkline.worker;
 import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.config.LogFile;
 import dev.forkline.transport.config.NodeConfig;
+import dev.forkline.transport.stall.StallWatchdog;
 import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -82,6 +83,7 @@ public final class WorkerMain {
             .mapToObj(i -> count == 1 ? config.id() : config.id() + "." + i)
             .map(name -> Worker.start(name, config, secrets))
             .toList();
+    StallWatchdog.start();
     if (duties.health() != null) {
       new HealthCheck(workers).serve(duties.health());
     }

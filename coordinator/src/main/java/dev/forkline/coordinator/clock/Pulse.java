@@ -2,6 +2,7 @@ package dev.forkline.coordinator.clock;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.forkline.transport.stall.StallWatchdog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ public final class Pulse implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("pulse").daemon().factory());
   private final List<Runnable> jobs = new CopyOnWriteArrayList<>();
+  private final StallWatchdog.Beat watched = StallWatchdog.watch("the pulse");
   private long count;
 
   /** How many pulses a calm node has in this time. */
@@ -59,10 +61,12 @@ public final class Pulse implements AutoCloseable {
       }
     }
     count++;
+    watched.beat();
   }
 
   @Override
   public void close() {
+    watched.close();
     thread.close();
   }
 }

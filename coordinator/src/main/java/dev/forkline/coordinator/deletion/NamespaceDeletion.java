@@ -72,7 +72,7 @@ public final class NamespaceDeletion {
                     store ->
                         Shards.unlessGrown(
                             occupant(store, search.namespace()), store, search.shards()),
-                    Thread::startVirtualThread));
+                    Thread.ofPlatform().daemon().name("deletion")::start));
   }
 
   /** Live rows come first, since a workflow can end with a write open, but not the reverse. */

@@ -60,7 +60,9 @@ public final class Nursery {
   public void check() {
     Topology topology = metadata.topology();
     if (topology != null && topology.hasGrowthToTend() && working.isDone()) {
-      working = CompletableFuture.runAsync(this::tend, Thread::startVirtualThread);
+      working =
+          CompletableFuture.runAsync(
+              this::tend, Thread.ofPlatform().daemon().name("nursery")::start);
     }
   }
 

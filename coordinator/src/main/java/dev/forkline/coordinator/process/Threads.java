@@ -1,5 +1,7 @@
 package dev.forkline.coordinator.process;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -7,6 +9,14 @@ import java.util.concurrent.ThreadPoolExecutor;
 /** Makes the node's thread pools. */
 public final class Threads {
   private Threads() {}
+
+  /**
+   * Starts each task at once, on an idle thread or a new one. For work that is bounded elsewhere.
+   */
+  public static Executor onDemand(String name) {
+    return Executors.newCachedThreadPool(
+        Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+  }
 
   /** Once closed, the pool drops new tasks, since late callbacks are normal while a node stops. */
   public static ScheduledExecutorService pool(String name, int size) {

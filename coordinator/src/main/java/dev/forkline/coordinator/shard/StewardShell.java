@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.process.Threads;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
@@ -40,13 +41,14 @@ final class StewardShell implements StewardPorts {
   private static final long RESEND_MILLIS = 3_000;
   private static final long PAUSE_MILLIS = 100;
   private static final long PAUSE_AFTER_BUG_MILLIS = 1_000;
+  private static final Executor THREADS = Threads.onDemand("steward");
 
   private final ShardReplica replica;
   private final Log log;
   private final long term;
   private final NodeServices node;
   private final Steward steward;
-  private final Executor inTurn = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
+  private final Executor inTurn = MoreExecutors.newSequentialExecutor(THREADS);
   private volatile boolean over;
 
   StewardShell(ShardReplica replica, Log log, long term, Store store, NodeServices node) {

@@ -20,7 +20,7 @@ public final class Scrub implements AutoCloseable {
   private static final RateLimiter PACE = RateLimiter.create(32 << 20);
 
   private final ReplicaSnapshots snapshots;
-  private final Thread thread = Thread.ofVirtual().name("scrub").unstarted(this::run);
+  private final Thread thread = Thread.ofPlatform().daemon().name("scrub").unstarted(this::run);
   private volatile @Nullable CorruptSnapshotException damage;
 
   private Scrub(ReplicaSnapshots snapshots) {

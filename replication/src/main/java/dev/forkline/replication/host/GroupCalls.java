@@ -121,7 +121,7 @@ final class GroupCalls {
    */
   private <T> Future<T> begin(Member to, Callable<T> call) {
     var task = new FutureTask<>(() -> inTurn(to, call));
-    Thread.startVirtualThread(task);
+    Thread.ofPlatform().daemon().name("replication-call").start(task);
     return task;
   }
 

@@ -97,7 +97,7 @@ final class MarkExchange {
   void checkIn(Standing own, List<Member> due, MarkStamp stamp) {
     for (Member peer : due) {
       lastTried.put(peer.id(), stamp.nanos());
-      Thread.startVirtualThread(() -> checkIn(own, peer, stamp));
+      Thread.ofPlatform().daemon().name("check-in").start(() -> checkIn(own, peer, stamp));
     }
   }
 

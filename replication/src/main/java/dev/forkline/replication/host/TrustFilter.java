@@ -163,7 +163,7 @@ final class TrustFilter {
     List<Member> due = recovery.marks().due(others);
     // Entries wait for the disk under the lock, and the caller must not.
     if (!due.isEmpty() && checkingIn.compareAndSet(false, true)) {
-      Thread.startVirtualThread(() -> checkIn(due));
+      Thread.ofPlatform().daemon().name("check-in").start(() -> checkIn(due));
     }
   }
 

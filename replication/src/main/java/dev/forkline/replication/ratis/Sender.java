@@ -161,7 +161,10 @@ final class Sender extends LogAppenderBase {
       unpin();
     }
     if (isLeaving()) {
-      Thread.startVirtualThread(this::tellItHasLeft); // Ratis interrupts this one.
+      Thread.ofPlatform()
+          .daemon()
+          .name("has-left")
+          .start(this::tellItHasLeft); // Ratis interrupts this one.
     }
   }
 

@@ -27,7 +27,7 @@ final class VoteRound {
   /** Takes the time-out that Ratis has drawn, and gives the one that it is to use. */
   TimeDuration stretch(TimeDuration usual, CheckedSupplier<Boolean, IOException> stands) {
     long due = System.nanoTime() + usual.toLong(NANOSECONDS);
-    Thread.startVirtualThread(() -> watch(due, stands));
+    Thread.ofPlatform().daemon().name("vote-round").start(() -> watch(due, stands));
     return usual.add(Owner.LONGEST_ANSWER_MILLIS, MILLISECONDS);
   }
 

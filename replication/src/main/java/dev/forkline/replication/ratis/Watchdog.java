@@ -10,17 +10,20 @@ public final class Watchdog implements AutoCloseable {
 
   Watchdog(int ticks, Duration tick, Runnable action) {
     thread =
-        Thread.startVirtualThread(
-            () -> {
-              try {
-                for (int i = 0; i < ticks; i++) {
-                  Thread.sleep(tick);
-                }
-                action.run();
-              } catch (InterruptedException closed) {
-                Thread.currentThread().interrupt();
-              }
-            });
+        Thread.ofPlatform()
+            .daemon()
+            .name("stop-watchdog")
+            .start(
+                () -> {
+                  try {
+                    for (int i = 0; i < ticks; i++) {
+                      Thread.sleep(tick);
+                    }
+                    action.run();
+                  } catch (InterruptedException closed) {
+                    Thread.currentThread().interrupt();
+                  }
+                });
   }
 
   @Override
