@@ -11,6 +11,6 @@ We did not take every such key for free. A backup from clocks that ran fast give
 
 **Test.** `StretchedTimesTest.aReceiptFromALeadThatWasEndedSwallowsNoPage`, seen failing, and `nobodyIsAskedIfAWholeWindowHasPassedBeforeOrSince`. The tester's case now passes, with one replica and with three.
 
-**What is left.** If nobody uses such a key until the time has caught up, it holds once more for its window. The manual's steps now leave only those that are kept longer, as after a resolve. `StretchedTimesTest.norOnceTheTimeHasCaughtUpWithIt` is marked.
+**The second fix.** A key that nobody used until the time had caught up held once more. Now a new leader [logs new dates](../two-bounds-of-a-window.md#receipts-from-before-the-time-was-set-back) for such receipts. `StretchedTimesTest.norOnceTheTimeHasCaughtUpWithIt` tests it.
 
 **Cost.** One doubt for each key that neither rule frees.

@@ -17,4 +17,7 @@ A lone coordinator was stopped for 1.8 s as 20 writes arrived, ten times, with a
 | Log the success, and mend its date before the key's shard hears | 0 | It holds no step up. But a leader that is deposed for its pause can log the first date and not the second. |
 | Keep the success out of the log until it is dated | 0 | Chosen. To the rest of the leader it is only a slower network, and a next leader asks afresh. |
 
-**What is left.** The window still runs from when the worker has read the reply, and a delay that both reports suffer, as a large reply's on a slow line, is not seen. Either only lengthens it, so a page just after the true window is skipped. `LateReportTest.alsoWhileEveryReportIsHeldUpOnASlowLine` is marked. The paused worker has no test, since it cannot tell its pause from a slow tool.
+## The second fix
+
+That left the time until a paused worker reads its reply, and a delay that both reports suffer. A resend to a tool that deduplicates had the same effect.
+[Two bounds](../two-bounds-of-a-window.md) replaced `LateSuccess`, and ended all three. `LateReportTest` and three planted bugs test them.

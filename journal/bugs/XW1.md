@@ -7,4 +7,4 @@ Found by the tester of the fixes of writes. It came from our fix of [VO1](VO1.md
 - **Fix.** A runbook with a keyed write whose tool the third dialect could change keeps the second, whatever its own keys read.
 - **Test.** `KeysOfAnUpgradeTest.soDoesAWriteWhoseReply…`, seen failing.
 - **Cost.** As VO1's.
-- **Left.** A workflow keeps its dialect if a tool gains such a loop while it is open. That edit changes the key's text for others too. `aSharedWriteHasOneDialectThoughItsToolGainsALoopMeanwhile` is marked. It shows the dialect, and the second page is only reasoned.
+- **The second fix.** A workflow kept the third dialect if its tool gained such a loop while it was open. Now a keyed write's order always names the second. `aSharedWriteHasOneDialectThoughItsToolGainsALoopMeanwhile` tests it.

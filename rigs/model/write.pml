@@ -4,10 +4,18 @@
  * A message that has been sent stays deliverable for ever, so loss, delay, doubling and reordering
  * are all covered. Each attempt has a worker of its own, which may die, or pause with the write in
  * hand. A person who resolves tells the truth and does not force. With DEDUPLICATES, the tool's
- * window is taken to outlast the attempts released within it.
+ * window is taken to outlast the attempts released within it, and a person may once ask for a new key.
  */
+#ifdef BUG_NEW_KEY_LIVE_SENDER
+#define DEDUPLICATES
+#endif
 #ifndef TRIES
 #define TRIES 3
+#endif
+#ifdef BUG_NEW_KEY_LIVE_SENDER
+#define MAY_RENEW true
+#else
+#define MAY_RENEW (!mem.senders)
 #endif
 #define BIT(n) (1 << (n))
 
@@ -18,7 +26,7 @@ mtype:stage = { DUE, RELEASED, IN_DOUBT, APPLIED, FAILED, WITHDRAWN };
 #define UNKNOWN 3
 #define NOT_SENT 4
 
-typedef Write { mtype:stage stage = DUE; byte attempts, senders, heard; bit maybe, doubted, halted }
+typedef Write { mtype:stage stage = DUE; byte attempts, senders, heard, oldKey; bit maybe, doubted, halted }
 Write mem, disk; /* the leader's memory, and the log */
 
 mtype:desk = { UNHEARD, IN_HAND, ENDED, DEAD };
@@ -27,8 +35,11 @@ byte reports[TRIES];        /* outcomes that the worker has sent */
 byte releases, acks, late;  /* sets of attempts: dispatched, acknowledged, past their deadline */
 byte atTool;                /* requests that the tool may yet apply */
 byte effects;
+byte usedKeys;              /* the keys under which the tool has applied it */
 bit cancelAnswered, troubled;
 
+/* The first oldKey attempts have the old key, once there is a new one. */
+#define KEY(a) (disk.oldKey > 0 && a >= disk.oldKey -> 2 : 1)
 #define UNSURE (mem.maybe || mem.senders)
 #define SETTLED(w) (w.stage == APPLIED || w.stage == FAILED || w.stage == WITHDRAWN)
 #if defined(DEDUPLICATES) || defined(BUG_RESEND)
@@ -39,7 +50,7 @@ bit cancelAnswered, troubled;
 
 inline copy(to, from) {
   to.stage = from.stage; to.attempts = from.attempts; to.senders = from.senders;
-  to.heard = from.heard;
+  to.heard = from.heard; to.oldKey = from.oldKey;
   to.maybe = from.maybe; to.doubted = from.doubted; to.halted = from.halted
 }
 
@@ -82,7 +93,10 @@ inline report(a, outcome) { desk[a] = ENDED; reports[a] = reports[a] | BIT(outco
 
 inline apply() {
 #ifdef DEDUPLICATES
-  effects = 1
+  if
+  :: usedKeys & KEY(a)
+  :: else -> usedKeys = usedKeys | KEY(a); effects++
+  fi
 #else
   effects++; assert(effects <= 1)
 #endif
@@ -144,6 +158,11 @@ end:
 #endif
   :: atomic { mem.stage == IN_DOUBT && effects == 0 && !atTool && STOPPED ->
        mem.senders = 0; mem.maybe = 0; mem.doubted = 0; sendAgain() }
+#ifdef DEDUPLICATES
+  /* A new key. A cancelled write sends nothing, so it needs none. */
+  :: atomic { mem.stage == IN_DOUBT && !mem.halted && !mem.oldKey && effects == 0 && !atTool && MAY_RENEW ->
+       mem.oldKey = mem.attempts; mem.senders = 0; mem.maybe = 0; mem.doubted = 0; mem.stage = DUE }
+#endif
   :: atomic { /* A batch commits, and what waited for it leaves. */
        assert(!cancelAnswered || mem.attempts == disk.attempts);
        copy(disk, mem);

@@ -30,9 +30,10 @@ export function stepEntry(namespace, step, late = []) {
 }
 
 /** @param {Resolution} resolution */
-function whoResolved({ index, by, at, outcome, forced }) {
+function whoResolved({ index, by, at, outcome, forced, new_key }) {
   const what = index === undefined ? "it" : `the item at index ${index}`;
-  return `${by} resolved ${what} as ${outcome.replace("_", " ")}${forced ? ", by force," : ""} on ${dateAndClock(at)}.`;
+  const how = forced ? ", by force," : new_key ? ", with a new key," : "";
+  return `${by} resolved ${what} as ${outcome.replace("_", " ")}${how} on ${dateAndClock(at)}.`;
 }
 
 /** @param {string} namespace @param {Step} step @param {LateResolution[]} late */

@@ -127,6 +127,7 @@ interface Resolution {
   at: string;
   outcome: "applied" | "not_applied";
   forced: boolean;
+  new_key?: true;
 }
 
 interface Step {

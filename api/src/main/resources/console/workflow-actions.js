@@ -90,6 +90,7 @@ export function resolveButtons(visit, workflow, doubt) {
 
   function notApplied() {
     const force = h("input", { type: "checkbox" });
+    const newKey = h("input", { type: "checkbox" });
     const rest = h("input", { type: "checkbox" });
     const hasRest = restored && !carried && !shared_from && !workflow.ended_at && !workflow.cancelled;
     const verb = halted ? "Record as not applied" : "Send again";
@@ -103,6 +104,9 @@ export function resolveButtons(visit, workflow, doubt) {
         ),
         !sender_stopped &&
           h("label", "choice", force, "Go ahead even if its worker might still send the first attempt"),
+        sender_stopped &&
+          !halted &&
+          h("label", "choice", newKey, "Use a new Idempotency-Key, since the tool repeats a stored error"),
         hasRest && h("label", "choice", rest, "The old cluster got no further: send the later writes without asking"),
       ],
       verb,
@@ -116,6 +120,7 @@ export function resolveButtons(visit, workflow, doubt) {
           attempt,
           outcome: "not_applied",
           force: force.checked,
+          new_key: newKey.checked || undefined,
           send_rest: rest.checked || undefined,
         });
         const stop = !halted && !shared_from && !workflow.ended_at && (whyStopped(after) || whyStopped(before));

@@ -68,6 +68,7 @@ class ClientCommandsTest {
       """;
 
   private static final List<String> pages = new CopyOnWriteArrayList<>();
+  private static final List<String> keysOfAnew = new CopyOnWriteArrayList<>();
   @TempDir static Path directory;
   private static HttpServer tools;
 
@@ -107,6 +108,9 @@ class ClientCommandsTest {
       String who = Json.parse(body).tree().path("who").asText();
       if (!who.isEmpty()) {
         pages.add(who);
+      }
+      if ("anew".equals(exchange.getRequestHeaders().getFirst("Forkline-Workflow"))) {
+        keysOfAnew.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
       }
       exchange.sendResponseHeaders(who.equals("lost") ? 500 : who.equals("nobody") ? 404 : 200, 0);
       exchange.getResponseBody().write(body);
@@ -218,6 +222,22 @@ class ClientCommandsTest {
     assertThat(client("resolve", "again", "--not-applied").exits(Exit.REFUSED).err())
         .contains("--attempt 2");
     client("resolve", "again", "--applied", "--attempt", 2).exits(0);
+  }
+
+  @Test
+  void writeIsSentAgainUnderANewKey() {
+    client("run", "twice", "--id", "anew").exits(Exit.NEEDS_PERSON);
+    for (String step : new String[] {"first", "second"}) {
+      client("approve", "anew", "--step", step).exits(0);
+      client("run", "twice", "--id", "anew").exits(Exit.NEEDS_PERSON);
+    }
+    assertThat(client("resolve", "anew", "--applied", "--new-key").err()).contains("Give either");
+
+    client("resolve", "anew", "--not-applied", "--new-key").exits(0);
+
+    client("run", "twice", "--id", "anew").exits(Exit.NEEDS_PERSON);
+    assertThat(keysOfAnew).hasSize(2).doesNotHaveDuplicates();
+    client("resolve", "anew", "--applied", "--attempt", 2).exits(0);
   }
 
   @Test

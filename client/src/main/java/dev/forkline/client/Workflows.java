@@ -131,6 +131,14 @@ public final class Workflows {
     return act(id, "resolve", verdict(doubt, "not_applied").put("force", force));
   }
 
+  /**
+   * Has it sent again under a new {@code Idempotency-Key}, for a tool that repeats a stored error.
+   * That is refused unless the doubt has {@code sender_stopped}.
+   */
+  public JsonNode resolveWithNewKey(String id, JsonNode doubt) throws InterruptedException {
+    return act(id, "resolve", verdict(doubt, "not_applied").put("new_key", true));
+  }
+
   /** Settles a doubt with a whole request, which may hold {@code send_rest}. */
   public JsonNode resolve(String id, ObjectNode verdict) throws InterruptedException {
     return act(id, "resolve", verdict);

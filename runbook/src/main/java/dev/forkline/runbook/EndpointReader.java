@@ -231,6 +231,11 @@ final class EndpointReader {
       int status = each.integer(400, 499, 0);
       if (status == 408 || status == 429) {
         each.reject(status + " asks for another try, so it cannot end a list.", "Remove it.");
+      } else if (status == 499) {
+        // Stored tools may have it.
+        var _ =
+            each.flaw(
+                "499 says that a request was cut short, so it cannot end a list.", "Remove it.");
       } else if (each.present()) {
         statuses.add(status);
       }

@@ -59,6 +59,7 @@ class HttpCallsTest extends Rig {
     "408, Unknown, Unknown",
     "409, Rejected, Rejected",
     "429, NotApplied, NotApplied",
+    "499, Unknown, Unknown",
     "500, Unknown, Unknown",
     "503, Unknown, Unknown"
   })
@@ -70,6 +71,33 @@ class HttpCallsTest extends Rig {
     assertThat(leader.read(tool("read"), "{}").getClass().getSimpleName()).isEqualTo(ofRead);
     assertThat(leader.write(tool("write"), "{}").getClass().getSimpleName()).isEqualTo(ofWrite);
     assertThat(server.seen).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "202, '', x-amzn-waf-action: challenge",
+    "200, {}, CF-Mitigated: Challenge",
+    "202, '', Content-Type: text/html; charset=UTF-8",
+    "200, ' ', Content-Type: application/xhtml+xml"
+  })
+  void aFirewallsChallengeIsNoAnswer(int status, String body, String header) throws Exception {
+    server.script = request -> request.reply(status, body, header);
+
+    assertThat(leader.write(tool("write"), "{}")).isInstanceOf(Outcome.Unknown.class);
+    for (String field : List.of("output: body", "pages: {max: 2}", "retry_for: 1s")) {
+      assertThat(leader.read(tool("read", field), "{}"))
+          .asString()
+          .contains("Rejected", "firewall");
+    }
+    assertThat(leader.write(tool("write", "replies: text"), "{}"))
+        .isInstanceOf(Outcome.Succeeded.class);
+  }
+
+  @Test
+  void aChallengeWithAnErrorsStatusKeepsThatStatus() throws Exception {
+    server.script = request -> request.reply(405, "", "x-amzn-waf-action: captcha");
+
+    assertThat(leader.write(tool("write"), "{}")).isInstanceOf(Outcome.Rejected.class);
   }
 
   @Test

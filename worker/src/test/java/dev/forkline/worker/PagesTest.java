@@ -249,6 +249,19 @@ class PagesTest extends Rig {
   }
 
   @Test
+  void aPageThatIsCutShortEndsNoListWhateverAStoredToolSays() throws Exception {
+    server.script =
+        request ->
+            request.reply(
+                server.seen.size() == 1 ? 200 : 499, "[1]", "Link: </tool?p=2>; rel=next");
+    String source = tool("read", "pages: {max: 5, end: 404}").toString();
+
+    assertThat(leader.read(Json.parse(source.replace(":404", ":499")), "{}"))
+        .asString()
+        .contains("Rejected", "cannot end a list");
+  }
+
+  @Test
   void aPageIsSignedAfterItsPause() throws Exception {
     putSecret("KEY", "a-secret-key");
     server.script =

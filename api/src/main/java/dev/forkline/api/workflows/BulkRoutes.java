@@ -77,11 +77,13 @@ public final class BulkRoutes {
           "outcome",
           "output",
           "force",
-          "send_rest");
+          "send_rest",
+          "new_key");
       return ApiAnswer.ok(BulkPreview.ofResolve(apiRequest, body));
     }
     var settlement =
-        Settlement.read(body.only("workflows", "outcome", "output", "force", "send_rest"));
+        Settlement.read(
+            body.only("workflows", "outcome", "output", "force", "send_rest", "new_key"));
     List<Request.Resolve> requests =
         read(apiRequest, body, (key, item) -> settlement.of(key, item, apiRequest));
     var resolution = new BulkResolution(apiRequest, settlement);

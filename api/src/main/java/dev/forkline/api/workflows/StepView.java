@@ -24,6 +24,7 @@ record StepView(
       Instant at,
       Settlement.Outcome outcome,
       boolean forced,
+      @Nullable Boolean newKey,
       @Nullable List<ResolvedItem> items) {
     static Resolved of(Resolution word) {
       return new Resolved(
@@ -31,19 +32,26 @@ record StepView(
           Instant.ofEpochMilli(word.at()),
           outcomeOf(word.applied()),
           word.forced(),
+          word.newKey(),
           word.items() == null ? null : word.items().stream().map(ResolvedItem::of).toList());
     }
   }
 
   record ResolvedItem(
-      int index, String by, Instant at, Settlement.Outcome outcome, boolean forced) {
+      int index,
+      String by,
+      Instant at,
+      Settlement.Outcome outcome,
+      boolean forced,
+      @Nullable Boolean newKey) {
     static ResolvedItem of(Resolution.Item word) {
       return new ResolvedItem(
           word.index(),
           word.by(),
           Instant.ofEpochMilli(word.at()),
           outcomeOf(word.applied()),
-          word.forced());
+          word.forced(),
+          word.newKey());
     }
   }
 

@@ -140,7 +140,7 @@ public final class WorkflowRoutes {
     RequestFields body =
         apiRequest
             .body("output", Limits.MAX_OUTPUT_BYTES)
-            .only("step", "index", "attempt", "outcome", "output", "force", "send_rest");
+            .only("step", "index", "attempt", "outcome", "output", "force", "send_rest", "new_key");
     Settlement settlement = Settlement.read(body);
     Request.Resolve word = settlement.of(key(apiRequest), body, apiRequest);
     OutputTrial trial = OutputTrial.of(settlement, apiRequest);

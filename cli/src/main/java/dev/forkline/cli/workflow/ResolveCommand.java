@@ -49,6 +49,12 @@ public final class ResolveCommand extends WorkflowCommand {
   boolean force;
 
   @Option(
+      names = "--new-key",
+      description =
+          "With --not-applied: send it under a new Idempotency-Key, for a tool that repeats a stored error.")
+  boolean newKey;
+
+  @Option(
       names = "--send-rest",
       description =
           "After a restore: the old cluster made none of its later writes. Send them without asking.")
@@ -74,8 +80,8 @@ public final class ResolveCommand extends WorkflowCommand {
   @Override
   protected int run(Cluster cluster) throws InterruptedException {
     bulk.check(id, terminal);
-    if (applied == notApplied || (notApplied && output != null)) {
-      throw terminal.misuse("Give either --applied [--output JSON] or --not-applied.");
+    if (applied == notApplied || (notApplied && output != null) || (applied && newKey)) {
+      throw terminal.misuse("Give either --applied [--output JSON] or --not-applied [--new-key].");
     }
     ObjectNode verdict =
         applied
@@ -84,6 +90,9 @@ public final class ResolveCommand extends WorkflowCommand {
                 .set("output", CommandInputs.json("--output", requireNonNullElse(output, "null")))
             : object().put("outcome", "not_applied");
     verdict.put("force", force);
+    if (newKey) {
+      verdict.put("new_key", true);
+    }
     if (sendRest) {
       verdict.put("send_rest", true);
     }

@@ -151,6 +151,20 @@ class OnCallTest extends Stage {
   }
 
   @Test
+  void writeIsSentAgainUnderANewKey() throws Exception {
+    paging(502);
+    run("w", "wake", "{}");
+    visit("workflows/w");
+
+    browser.click("It did not…");
+    browser.find("dialog label.choice").click();
+    browser.confirm("Send again");
+
+    seesExactly(STATUS, "Completed");
+    assertThat(workflows.await("w").at("/steps/0/resolved/new_key").asBoolean()).isTrue();
+  }
+
+  @Test
   void cancelledDoubtIsSettledWithoutSendingAgain() throws Exception {
     paging(502);
     run("w", "wake", "{}");

@@ -133,6 +133,20 @@ abstract class InterveningStories extends Story {
   }
 
   @Test
+  void aPersonMayHaveAWriteSentUnderANewKey() {
+    Tool tool = write().answers(Reply.status(500), Reply.status(500), ok("41"));
+    Workflow workflow = call(tool);
+    workflow.resolve("outcome: 'applied', output: 1, new_key: true").isProblem(400);
+    workflow.resolve("outcome: 'not_applied', new_key: false").is(200);
+    workflow.resolve("outcome: 'not_applied', new_key: true").is(200);
+
+    assertAt(workflow.ends("completed"), "/steps/0/resolved/new_key", "true");
+    var keys = tool.calls().stream().map(Call::key).toList();
+    assertThat(keys).hasSize(3);
+    assertThat(keys.get(1)).isEqualTo(keys.get(0)).isNotEqualTo(keys.get(2));
+  }
+
+  @Test
   void onlyTheDoubtThatExistsCanBeResolved() {
     String request = "{step: '%s', attempt: 1, outcome: 'applied', output: 1}";
     Workflow ended = call(write());

@@ -106,19 +106,19 @@ abstract class RetryStories extends Story {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"time-out", "hang-up", "408", "500", "503"})
+  @ValueSource(strings = {"time-out", "hang-up", "408", "499", "500", "503"})
   void aReadWhoseOutcomeIsUnknownIsRetried(String mishap) {
     assertResent(tool(READ, mishap, DONE), 2);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"time-out", "hang-up", "408", "500", "503", "302"})
+  @ValueSource(strings = {"time-out", "hang-up", "408", "499", "500", "503", "302"})
   void aWriteThatItsToolDeduplicatesIsResentWithTheSameKeyAndBytes(String mishap) {
     assertResent(tool(DEDUPLICATING, mishap, Reply.status(409), Reply.status(409), DONE), 4);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"time-out", "hang-up", "408", "500", "503", "302", "307"})
+  @ValueSource(strings = {"time-out", "hang-up", "408", "499", "500", "503", "302", "307"})
   void anyOtherWriteWhoseOutcomeIsUnknownIsInDoubt(String mishap) {
     Tool tool = tool(WRITE, mishap, DONE);
     Workflow workflow = call(tool);

@@ -1,10 +1,14 @@
 package dev.forkline.runbook.tool;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +24,35 @@ public record MediaType(String name, String parameters) {
   private static final Pattern CHARSET =
       Pattern.compile("(?i);\\s*charset\\s*=\\s*[\"']?([^\\s\"';,]+)");
 
+  private static final Pattern XML_ENCODING =
+      Pattern.compile("<\\?xml\\s[^>]*?encoding\\s*+=\\s*+[\"']([A-Za-z][\\w.-]*+)");
+
+  private static final String XML_OPENING = "<?xml";
+  private static final int XML_DECLARATION_BYTES = 256;
+
   public static MediaType of(@Nullable String header) {
     String text = header == null ? "" : header;
     int end = text.contains(";") ? text.indexOf(';') : text.length();
     return new MediaType(
         text.substring(0, end).strip().toLowerCase(Locale.ROOT), text.substring(end));
+  }
+
+  /** With the charset that an XML document names in its first line, unless this names one. */
+  MediaType orAsXmlDeclares(byte[] body) {
+    if (body.length < 2
+        || (body[0] != '<' && body[1] != '<')
+        || CHARSET.matcher(parameters).find()) {
+      return this;
+    }
+    int length = Math.min(body.length, XML_DECLARATION_BYTES);
+    var named = XML_ENCODING.matcher(new String(body, 0, length, ISO_8859_1));
+    Charset declared = named.lookingAt() ? Charset.forName(named.group(1), null) : null;
+    // Some libraries declare the UTF-16 of their strings, and send UTF-8.
+    return Stream.of(declared, UTF_16LE, UTF_16BE)
+        .filter(it -> it != null && new String(body, 0, length, it).startsWith(XML_OPENING))
+        .findFirst()
+        .map(it -> new MediaType(name, parameters + ";charset=" + it.name()))
+        .orElse(this);
   }
 
   boolean isHtml() {

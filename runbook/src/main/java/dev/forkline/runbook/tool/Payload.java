@@ -19,6 +19,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,19 @@ public sealed interface Payload {
     return new Unreadable(why, !tool.endpoint().textReplies());
   }
 
+  /** For a 2xx that a firewall's header marks as its challenge, whatever the body. Or else null. */
+  static @Nullable Payload ofChallenge(
+      Tool tool, int status, Function<String, @Nullable String> headers) {
+    String mark =
+        status / 100 == 2 && !tool.endpoint().textReplies() ? Challenges.markIn(headers) : null;
+    return mark == null
+        ? null
+        : new Unreadable(
+            "the reply is a firewall's challenge, as its header %s says. Let the workers through"
+                .formatted(mark),
+            true);
+  }
+
   /** Reads a body from which any content coding has been taken off. */
   static Payload of(Tool tool, Dialect dialect, int status, MediaType type, byte[] body) {
     boolean asText = tool.endpoint().textReplies();
@@ -73,6 +87,12 @@ public sealed interface Payload {
         // A log may hold any bytes, and one stray byte must not hide the rest.
         return new Value(quoted(new String(utf8, UTF_8)));
       }
+      if (status / 100 == 2 && type.isHtml() && firstOf(utf8) == 0) {
+        return new Unreadable(
+            "the reply is an empty HTML page, as a firewall sends it."
+                + " If the tool itself answers so, give it replies: text",
+            true);
+      }
       if (utf8.length == 0) {
         return new Value(Json.NULL);
       }
@@ -80,7 +100,7 @@ public sealed interface Payload {
       boolean lines = dialect != Dialect.ORIGINAL && isLines(type);
       Json json = (plain || lines) && !opensStructure(utf8) ? null : parsed(utf8);
       if (json != null) {
-        return new Value(json);
+        return new Value(isTextThatSpellsJson(type, utf8) ? quoted(decode(utf8, UTF_8)) : json);
       }
       String text = decode(utf8, UTF_8);
       // With an error's status, a page does not pass for an answer. A read may want any plain text.
@@ -146,6 +166,12 @@ public sealed interface Payload {
     return opensStructure(utf8) && JsonScan.shapeOf(utf8) == JsonScan.Shape.CUT_OFF;
   }
 
+  /** Of a body that parses. A file that holds the version 1.10 does not hold the number 1.1. */
+  private static boolean isTextThatSpellsJson(MediaType type, byte[] utf8) {
+    boolean bare = !opensStructure(utf8) && firstOf(utf8) != '"';
+    return bare && !type.name().isEmpty() && !type.isJson() && !isLines(type);
+  }
+
   private static boolean isPlain(MediaType type) {
     return type.name().equals("text/plain");
   }
@@ -178,7 +204,8 @@ public sealed interface Payload {
   }
 
   /** A byte order mark overrides the declared charset, and is dropped. */
-  private static byte[] inUtf8(MediaType type, byte[] body) {
+  private static byte[] inUtf8(MediaType header, byte[] body) {
+    MediaType type = header.orAsXmlDeclares(body);
     Charset marked = markedCharset(body);
     if (marked != null) {
       return recoded(Arrays.copyOfRange(body, marked.equals(UTF_8) ? 3 : 2, body.length), marked);
@@ -192,7 +219,7 @@ public sealed interface Payload {
       return inUtf8(type, body);
     } catch (IllegalArgumentException strayByte) {
       Charset marked = markedCharset(body);
-      Charset declared = requireNonNullElse(type.knownCharset(), UTF_8);
+      Charset declared = requireNonNullElse(type.orAsXmlDeclares(body).knownCharset(), UTF_8);
       // In a text with no zero, what looks like the mark of UTF-16 is itself stray.
       String text =
           marked != null && Bytes.contains(body, (byte) 0)
@@ -240,12 +267,18 @@ public sealed interface Payload {
   }
 
   private static boolean opensStructure(byte[] utf8) {
+    byte first = firstOf(utf8);
+    return first == '{' || first == '[';
+  }
+
+  /** Its first byte that is not blank, or 0. */
+  private static byte firstOf(byte[] utf8) {
     for (byte each : utf8) {
       if (each < 0 || each > ' ') {
-        return each == '{' || each == '[';
+        return each;
       }
     }
-    return false;
+    return 0;
   }
 
   private static @Nullable Json parsed(byte[] utf8) {

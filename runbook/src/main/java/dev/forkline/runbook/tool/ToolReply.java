@@ -11,6 +11,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record ToolReply(
     int status, Function<String, @Nullable String> headers, Payload body, byte[] bytes) {
+  /**
+   * Whether this 4xx says that the request was cut short, and not that it was refused. Gateways
+   * give 499 for gRPC's {@code CANCELLED}, which can follow an effect.
+   */
+  public static boolean isCutShort(int status) {
+    return status == 408 || status == 499;
+  }
+
   public boolean isSuccess() {
     return status / 100 == 2;
   }

@@ -63,6 +63,12 @@ class ReplyReaderTest {
       ''            | text/html                | [1]          | [1]
       ''            | application/json         | 1.10         | 1.10
       ''            |                          | 7            | 7
+      ''            | application/vnd.a+json   | null         | null
+      ''            | application/octet-stream | 1.10         | "1.10"
+      output: body  | text/csv                 | 4021e17      | "4021e17"
+      ''            | text/html                | true         | "true"
+      ''            | application/xml          | ' null'      | " null"
+      ''            | application/octet-stream | "a"          | "a"
       output: body  |                          | ok           | "ok"
       output: body  | text/html                | ok           | "ok"
       output: body  |                          | [INFO] up    | "[INFO] up"
@@ -119,6 +125,24 @@ class ReplyReaderTest {
     assertThat(output("", type, (mark + "é").getBytes(charset)).value()).isEqualTo(json("'é'"));
     assertThat(output("", type, (mark + "[\"é\"]").getBytes(charset)).value())
         .isEqualTo(json("['é']"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ISO-8859-1, ISO-8859-1, application/xml",
+    "ISO-8859-15, iso-8859-15, text/xml; x=y",
+    "windows-1252, windows-1252, ",
+    "UTF-16LE, UTF-16, application/xml",
+    "UTF-16BE, UTF-16, application/xml",
+    "UTF-8, utf-16, application/xml",
+    "UTF-8, unheard-of, application/xml",
+    "UTF-8, ISO-8859-1, application/xml; charset=utf-8"
+  })
+  void xmlMayNameItsOwnEncoding(Charset charset, String declared, @Nullable String type) {
+    String xml = "<?xml version='1.0' encoding='%s'?><site>Zürich</site>".formatted(declared);
+    for (String fields : new String[] {"output: body", "replies: text"}) {
+      assertThat(output(fields, type, xml.getBytes(charset)).value()).hasToString('"' + xml + '"');
+    }
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.forkline.worker.http;
 
+import dev.forkline.runbook.tool.ToolReply;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,7 +46,7 @@ public sealed interface RequestEnding {
 
     /** Whether the same request may fare better later. */
     public boolean isPassingTrouble() {
-      return status >= 500 || status == 408 || status == 429;
+      return status >= 500 || ToolReply.isCutShort(status) || status == 429;
     }
 
     /** Null if it is absent. Different values of a repeated one are joined with commas. */
