@@ -7,3 +7,4 @@ Found by a model that read public reports and the services' own documents.
 | AWS's 400 `ThrottlingException` failed a read. | A tool with `aws` takes AWS's throttling codes like a 429. | `JobExamplesTest` |
 | PagerDuty refused an event of over 512 KB. | The example cuts large details. | |
 | Slack's documented refusals became doubts. | The example knows all that Slack lists. Any other error is still unknown. | `error-triage.test.yaml` |
+| XML that named its encoding only in its first line failed a read. | That counts where no byte order mark or `charset` does. | `ReplyReaderTest` |

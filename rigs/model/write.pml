@@ -8,6 +8,7 @@
  */
 #ifdef BUG_NEW_KEY_LIVE_SENDER
 #define DEDUPLICATES
+#define TRIES 2
 #endif
 #ifndef TRIES
 #define TRIES 3
@@ -95,7 +96,7 @@ inline apply() {
 #ifdef DEDUPLICATES
   if
   :: usedKeys & KEY(a)
-  :: else -> usedKeys = usedKeys | KEY(a); effects++
+  :: else -> usedKeys = usedKeys | KEY(a); effects++; assert(effects <= 1)
   fi
 #else
   effects++; assert(effects <= 1)

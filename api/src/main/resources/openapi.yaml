@@ -1563,6 +1563,7 @@ components:
             at: {$ref: "#/components/schemas/Time"}
             outcome: {enum: [applied, not_applied]}
             forced: {type: boolean}
+            new_key: {const: true, description: It was sent again under a new Idempotency-Key.}
             items:
               description: Of a for_each, every item that was resolved. The fields above are the first one's.
               type: array
@@ -1575,6 +1576,7 @@ components:
                   at: {$ref: "#/components/schemas/Time"}
                   outcome: {enum: [applied, not_applied]}
                   forced: {type: boolean}
+                  new_key: {const: true, description: It was sent again under a new Idempotency-Key.}
     Resolve:
       type: object
       required: [step, attempt, outcome]
@@ -1586,6 +1588,7 @@ components:
         outcome: {enum: [applied, not_applied]}
         output: {description: "With `applied`: what to commit as the tool's reply.", default: null}
         force: {type: boolean, description: "With `not_applied`, even if the sender might still send. With `applied`, even if the output does not fit what reads it later."}
+        new_key: {type: boolean, description: "With `not_applied`: its later attempts have one new Idempotency-Key. It gets 409 unless the doubt has `sender_stopped`, even with `force`."}
         send_rest: {type: boolean, description: "After a restore: the old cluster made none of this workflow's later writes, so they are sent without asking."}
     Decision:
       type: object
@@ -1688,6 +1691,7 @@ components:
         outcome: {enum: [applied, not_applied]}
         output: {default: null}
         force: {type: boolean, description: "With `not_applied`, even if a worker might still send it. With `applied`, even if the output does not fit what reads it later."}
+        new_key: {type: boolean, description: "With `not_applied`: its later attempts have one new Idempotency-Key. It gets 409 unless the doubt has `sender_stopped`, even with `force`."}
         send_rest: {type: boolean, description: "After a restore: the old cluster made none of this workflow's later writes, so they are sent without asking."}
     BulkItem:
       type: object

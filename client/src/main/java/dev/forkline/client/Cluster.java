@@ -281,7 +281,7 @@ public final class Cluster implements AutoCloseable {
       throw new Setback(
           reason, seconds.matches("[0-9]{1,6}") ? 1000 * Long.parseLong(seconds) : 0, null);
     }
-    if (status / 100 == 3 || (status / 100 == 4 && status != 408)) {
+    if (status / 100 == 3 || (status / 100 == 4 && status != 408 && status != 499)) {
       if (errand.mayHaveChanged()) {
         // This may be the earlier try's own work, or be over by the time that that one is served.
         throw new Unavailable(
