@@ -7,7 +7,7 @@ Found by `forkline sim --from 500000000 --seeds 1000000` at 37486c42. `forkline 
 - **Showed.** Four workflows' pages never left, long after the last fault.
 - **Cause.** A read was about to fail, and asked for room for its `on_failure`, as [HE7](HE7.md)'s fix has it do. Its tool was changed meanwhile, and the step completed. The room was granted and kept, and the workflow's own next write waited behind it. A real node needs large notices and writes, and a full room.
 - **Fix.** A workflow that goes on past a step gives that room back.
-- **Test.** `SimulationTest.aStepThatIsMendedWhileItsNoticeWaitsGivesThatRoomBack` runs the seed, which failed before. A story for it never got the read sent again, and was dropped.
+- **Test.** `LogRoomTest.aStepThatIsMendedWhileItsNoticeWaitsGivesThatRoomBack`. It replaced the seed, which tells another story since the simulator draws undos and locks.
 - **Cost.** None.
 - **Wrong guess.** The gate's hold-back after 429s. That seed has no gate.
 
@@ -31,4 +31,4 @@ The rule that retries end with `retry_for` does not count a hedge's failure. It 
 - **Cause.** The product is wrong. A worker hands over a dropped read only as a place at its tool, with no step or arguments, so the new leader cannot tell whose pause it hears.
 - **In this seed** the order also waited 9 s for room, and a real worker would not have sent it. But a dropped read that is already at its tool takes the same path.
 - **Not mended.** A fix needs the read's version in `OpenRead` or `ReadDropped`, which changes the protocol. To make the simulated worker heed `Discard` would only hide the seed.
-- **Test.** `SimulationTest.aNewLeaderKeepsTheRetryAfterOfAReadThatTheLastOneDropped`, marked.
+- **Test.** `HeldPauseTest.aNewLeaderKeepsTheRetryAfterOfAReadThatTheLastOneDropped`, marked.

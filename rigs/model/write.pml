@@ -4,8 +4,8 @@
  * A message that has been sent stays deliverable for ever, so loss, delay, doubling and reordering
  * are all covered. Each attempt has a worker of its own, which may die, or pause with the write in
  * hand. A person who resolves tells the truth and does not force. With DEDUPLICATES, the tool's
- * window is taken to outlast the attempts released within it. With SETTLES, the tool has a check,
- * which may miss a write that was applied, but never finds one that was not.
+ * window is taken to outlast the attempts released within it, and a person may once ask for a new key.
+ * With SETTLES, the tool has a check, which may miss a write that was applied, but never finds one that was not.
  */
 #if defined(SETTLES) || defined(BUG_RESEND_WHAT_IS_NOT_FOUND) || defined(BUG_FIND_ANOTHER_WRITE) || defined(BUG_CANCEL_ENDS_THE_CHECK)
 #define UNTOLD (mem.stage == IN_DOUBT -> IN_DOUBT : CHECKING)
@@ -13,8 +13,17 @@
 #else
 #define UNTOLD IN_DOUBT
 #endif
+#ifdef BUG_NEW_KEY_LIVE_SENDER
+#define DEDUPLICATES
+#define TRIES 2
+#endif
 #ifndef TRIES
 #define TRIES 3
+#endif
+#ifdef BUG_NEW_KEY_LIVE_SENDER
+#define MAY_RENEW true
+#else
+#define MAY_RENEW (!mem.senders)
 #endif
 #define BIT(n) (1 << (n))
 
@@ -25,7 +34,7 @@ mtype:stage = { DUE, RELEASED, IN_DOUBT, APPLIED, FAILED, WITHDRAWN, CHECKING };
 #define UNKNOWN 3
 #define NOT_SENT 4
 
-typedef Write { mtype:stage stage = DUE; byte attempts, senders, heard; bit maybe, doubted, halted }
+typedef Write { mtype:stage stage = DUE; byte attempts, senders, heard, oldKey; bit maybe, doubted, halted }
 Write mem, disk; /* the leader's memory, and the log */
 
 mtype:desk = { UNHEARD, IN_HAND, ENDED, DEAD };
@@ -34,8 +43,11 @@ byte reports[TRIES];        /* outcomes that the worker has sent */
 byte releases, acks, late;  /* sets of attempts: dispatched, acknowledged, past their deadline */
 byte atTool;                /* requests that the tool may yet apply */
 byte effects;
+byte usedKeys;              /* the keys under which the tool has applied it */
 bit cancelAnswered, troubled;
 
+/* The first oldKey attempts have the old key, once there is a new one. */
+#define KEY(a) (disk.oldKey > 0 && a >= disk.oldKey -> 2 : 1)
 #define UNSURE (mem.maybe || mem.senders)
 #define SETTLED(w) (w.stage == APPLIED || w.stage == FAILED || w.stage == WITHDRAWN)
 #if defined(DEDUPLICATES) || defined(BUG_RESEND)
@@ -46,7 +58,7 @@ bit cancelAnswered, troubled;
 
 inline copy(to, from) {
   to.stage = from.stage; to.attempts = from.attempts; to.senders = from.senders;
-  to.heard = from.heard;
+  to.heard = from.heard; to.oldKey = from.oldKey;
   to.maybe = from.maybe; to.doubted = from.doubted; to.halted = from.halted
 }
 
@@ -89,7 +101,10 @@ inline report(a, outcome) { desk[a] = ENDED; reports[a] = reports[a] | BIT(outco
 
 inline apply() {
 #ifdef DEDUPLICATES
-  effects = 1
+  if
+  :: usedKeys & KEY(a)
+  :: else -> usedKeys = usedKeys | KEY(a); effects++; assert(effects <= 1)
+  fi
 #else
   effects++; assert(effects <= 1)
 #endif
@@ -165,6 +180,11 @@ end:
 #endif
   :: atomic { mem.stage == IN_DOUBT && effects == 0 && !atTool && STOPPED ->
        mem.senders = 0; mem.maybe = 0; mem.doubted = 0; sendAgain() }
+#ifdef DEDUPLICATES
+  /* A new key. A cancelled write sends nothing, so it needs none. */
+  :: atomic { mem.stage == IN_DOUBT && !mem.halted && !mem.oldKey && effects == 0 && !atTool && MAY_RENEW ->
+       mem.oldKey = mem.attempts; mem.senders = 0; mem.maybe = 0; mem.doubted = 0; mem.stage = DUE }
+#endif
   :: atomic { /* A batch commits, and what waited for it leaves. */
        assert(!cancelAnswered || mem.attempts == disk.attempts);
        copy(disk, mem);

@@ -1278,7 +1278,7 @@ paths:
       tags: [cluster]
       x-role: cluster admin
       description: |
-        Whatever only the missing replicas held is lost.
+        Whatever only the missing replicas held is lost. If a majority of a group is empty, the cluster is then treated as restored.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/GoOn"}}}
       responses:
@@ -1695,6 +1695,7 @@ components:
             at: {$ref: "#/components/schemas/Time"}
             outcome: {enum: [applied, not_applied]}
             forced: {type: boolean}
+            new_key: {const: true, description: It was sent again under a new Idempotency-Key.}
             items:
               description: Of a for_each, every item that was resolved. The fields above are the first one's.
               type: array
@@ -1707,6 +1708,7 @@ components:
                   at: {$ref: "#/components/schemas/Time"}
                   outcome: {enum: [applied, not_applied]}
                   forced: {type: boolean}
+                  new_key: {const: true, description: It was sent again under a new Idempotency-Key.}
     Cancel:
       type: object
       additionalProperties: false
@@ -1723,6 +1725,7 @@ components:
         outcome: {enum: [applied, not_applied]}
         output: {description: "With `applied`: what to commit as the tool's reply.", default: null}
         force: {type: boolean, description: "With `not_applied`, even if the sender might still send. With `applied`, even if the output does not fit what reads it later."}
+        new_key: {type: boolean, description: "With `not_applied`: its later attempts have one new Idempotency-Key. It gets 409 unless the doubt has `sender_stopped`, even with `force`."}
         send_rest: {type: boolean, description: "After a restore: the old cluster made none of this workflow's later writes, so they are sent without asking."}
     Decision:
       type: object
@@ -1830,6 +1833,7 @@ components:
         outcome: {enum: [applied, not_applied]}
         output: {default: null}
         force: {type: boolean, description: "With `not_applied`, even if a worker might still send it. With `applied`, even if the output does not fit what reads it later."}
+        new_key: {type: boolean, description: "With `not_applied`: its later attempts have one new Idempotency-Key. It gets 409 unless the doubt has `sender_stopped`, even with `force`."}
         send_rest: {type: boolean, description: "After a restore: the old cluster made none of this workflow's later writes, so they are sent without asking."}
     BulkItem:
       type: object
@@ -2239,6 +2243,7 @@ components:
         cluster_id: {type: string}
         format: {type: integer, description: The format of what the cluster stores and sends.}
         upgrade_waits_for: {type: string, description: What keeps the cluster from this release's format.}
+        restore_waits_for: {type: string, description: What an operator has yet to do while a restore holds every write.}
         growth: {$ref: "#/components/schemas/Growth"}
         growth_due: {type: string, description: "Why more shards would help, and the command."}
         balanced: {type: boolean, description: "Every shard has a leader, and no leader or replica is due to move."}
@@ -2329,3 +2334,4 @@ components:
       required: [groups]
       properties:
         groups: {type: object, additionalProperties: {type: string}, description: "For each group that waited, `resumed`, or why it could not go on."}
+        restore_waits_for: {type: string, description: What an operator has yet to do while a restore holds every write.}

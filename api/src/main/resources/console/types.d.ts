@@ -137,6 +137,7 @@ interface Resolution {
   at: string;
   outcome: "applied" | "not_applied";
   forced: boolean;
+  new_key?: true;
 }
 
 interface Step {

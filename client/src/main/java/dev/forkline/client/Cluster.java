@@ -270,7 +270,7 @@ public final class Cluster implements AutoCloseable {
       throw new Setback(
           reason, seconds.matches("[0-9]{1,6}") ? 1000 * Long.parseLong(seconds) : 0, null);
     }
-    if (status / 100 == 3 || (status / 100 == 4 && status != 408)) {
+    if (status / 100 == 3 || (status / 100 == 4 && status != 408 && status != 499)) {
       if (errand.mayHaveChanged()) {
         // This may be the earlier try's own work, or be over by the time that that one is served.
         throw new Unavailable(
@@ -287,6 +287,10 @@ public final class Cluster implements AutoCloseable {
       throws Setback, InterruptedException {
     URI node = nodes.get(index);
     Request request = errand.request;
+    // What must not be repeated cannot be taken elsewhere once it has been sent.
+    if (!request.repeatable() && nodes.size() > 1 && health.provesStalled(index)) {
+      throw new Setback(node + ": no answer in time", 0, new TimeoutException());
+    }
     HttpRequest message = message(node, errand);
     var attempt =
         new Attempt(

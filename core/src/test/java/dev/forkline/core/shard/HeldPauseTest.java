@@ -13,6 +13,7 @@ import dev.forkline.core.worker.WorkerEffect;
 import dev.forkline.core.worker.WorkerEvent;
 import dev.forkline.core.worker.WorkerState;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -470,5 +471,21 @@ class HeldPauseTest {
       atWorker(new WorkerEvent.Ordered("c0", new ToWorker.Read(call, model.version())));
       atWorker(new WorkerEvent.CallEnded(id, outcome));
     }
+  }
+
+  @Test
+  @KnownBug("rare-seeds")
+  void aNewLeaderKeepsTheRetryAfterOfAReadThatTheLastOneDropped() {
+    story = started("{id: slow, tool: owners}, {id: look, tool: logs, retry_for: 1m}");
+    story.guess("a", "look", "{}");
+    CallId dropped = order("look");
+    atWorker(new WorkerEvent.Ordered("c0", new ToWorker.Forget(List.of(dropped))));
+    failOver();
+
+    heard(new WorkerEvent.CallEnded(dropped, refusal(30_000)));
+    long endsAt = story.now() + 30_000;
+    story.reply("slow", "1");
+
+    assertRetriedAt(endsAt);
   }
 }

@@ -190,6 +190,7 @@ class LateReportTest {
   @Test
   void anEarlierFormatHasOnlyTheLaterBound() {
     story.stage.format = Formats.FIFTH;
+    story.batches.clear(); // Its submission came in the newest format.
     toolReplies(Story.success("{}"));
     story.passUnnoticed(2000);
     converse();

@@ -245,4 +245,31 @@ class LogRoomTest {
     assertThat(drainUndos(story)).isOne();
     assertThat(story.status("w0")).isEqualTo(Status.FAILED);
   }
+
+  @Test
+  void aStepThatIsMendedWhileItsNoticeWaitsGivesThatRoomBack() {
+    Story story =
+        crowd(
+            """
+            steps: [{id: look, tool: logs}, {id: nap, wait: 1h}]
+            on_failure: {tool: chat, args: LARGE}
+            """,
+            0);
+    story.stage.args = new ArgsRoom(ROOM_BYTES / 5, ArgsRoom.SMALL_BYTES);
+    story.failOver();
+    var others = story.stage.args.attempts().portion(new ByteBudget.Line("default", "NORMAL"));
+    assertThat(others.growTo(ROOM_BYTES / 5, () -> {})).isTrue();
+    story.ask(submission(0));
+    story.end(story.reads.getLast(), GroupStory.REFUSED);
+
+    story.stage.redefine("logs", "url", "http://127.0.0.1/mended");
+    others.close();
+    story.workAside();
+    story.pass(1000);
+    story.reply("look", "1");
+    story.workAside();
+
+    assertThat(story.status("w0")).isEqualTo(Status.WAITING);
+    assertThat(story.stage.args.heldBytes()).isZero();
+  }
 }

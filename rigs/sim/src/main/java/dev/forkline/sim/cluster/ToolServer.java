@@ -106,7 +106,7 @@ final class ToolServer {
     String key = exchange.call().idempotencyKey();
     if (key == null) {
       // A read sees the world as it was when it arrived, however long its answer takes.
-      var outcome = new Outcome.Succeeded(perform(exchange), null);
+      var outcome = Outcome.Succeeded.with(perform(exchange), false);
       world.after(millis, () -> reply.accept(outcome));
       return;
     }

@@ -152,8 +152,8 @@ final class LabTools {
               200,
               writes,
               requestId));
-      return new Outcome.Succeeded(
-          LabCatalog.json(world.reply(call, answer, requestId, stamp)), null);
+      return Outcome.Succeeded.with(
+          LabCatalog.json(world.reply(call, answer, requestId, stamp)), false);
     };
   }
 
