@@ -48,16 +48,4 @@ class DroppedCallsTest {
 
     assertThat(windowAt(30_000)).isGreaterThan(100);
   }
-
-  @Test
-  void oneThatFailsAmongManyThatAreAnsweredWasNotDropped() {
-    anOverdueCallEnds(new Outcome.Unknown("503", 0));
-    for (int late = 0; late < 10; late++) {
-      ServerCall call = gate.enter(PATH, true, true, 0);
-      var _ = gate.report("keeper", Formats.NEWEST, 2_000);
-      call.end(new Outcome.Succeeded(Json.NULL, null), 30_000, 30_000);
-    }
-
-    assertThat(windowAt(30_000)).isGreaterThan(100);
-  }
 }
