@@ -33,8 +33,8 @@ class HostilePoolTest {
 
   private final Client victims = RIG.namespace();
   private final Client liars = RIG.namespace();
-  @AutoClose private final Impostor honest = join(victims);
-  @AutoClose private final Impostor liar = join(liars);
+  @AutoClose private final Impostor honest = join(victims, Formats.NEWEST);
+  @AutoClose private final Impostor liar = join(liars, Formats.NEWEST);
 
   @Test
   void itCannotAnswerAnotherPoolsCallsUnderTheSameNames() {
@@ -80,13 +80,16 @@ class HostilePoolTest {
 
   /** A step with its own time-out asks at once, and an inquiry that comes first stops the write. */
   @Test
-  void noInquiryOvertakesAWriteThatWaitsToHearItsWorker() {
-    liars.put("/runbooks/r", "steps: [{id: b, tool: act, timeout: 2s}]").expect(200);
-    liars.put("/workflows/w", "{'runbook': 'r'}").expect(201);
+  void noInquiryOvertakesAWriteThatWaitsToHearItsOlderWorker() {
+    Client team = RIG.namespace();
+    try (Impostor older = join(team, Formats.FIFTH)) {
+      team.put("/runbooks/r", "steps: [{id: b, tool: act, timeout: 2s}]").expect(200);
+      team.put("/workflows/w", "{'runbook': 'r'}").expect(201);
 
-    liar.awaitOrder(ToWorker.Inquire.class);
+      older.awaitOrder(ToWorker.Inquire.class);
 
-    assertThat(liar.orders.getFirst()).isInstanceOf(ToWorker.Release.class);
+      assertThat(older.orders.getFirst()).isInstanceOf(ToWorker.Release.class);
+    }
   }
 
   @Test
@@ -162,6 +165,8 @@ class HostilePoolTest {
         new FromWorker.ReadEnded(id, new Outcome.NotApplied("busy", Long.MAX_VALUE, true), -1),
         new FromWorker.ReadEnded(id, REAL, Long.MAX_VALUE),
         new FromWorker.ReadOverdue(id, 1L),
+        new FromWorker.Ready(id),
+        new FromWorker.ReadLeft(id),
         new FromWorker.ReadsDelayed(id.shard(), List.of(id, id)),
         new FromWorker.ReadDropped(id, REAL, 1),
         new FromWorker.Holding(id.shard(), id.term(), List.of(held), List.of(open), List.of()));
@@ -173,6 +178,7 @@ class HostilePoolTest {
         ended(write, new Outcome.NotSent()),
         ended(write, new Outcome.Unknown("lost", Long.MAX_VALUE)),
         ended(write, new Outcome.Rejected("no", true)),
+        new FromWorker.Ready(write.call().id()),
         new FromWorker.WriteOpen(write.call().id(), write.write(), Long.MAX_VALUE));
   }
 
@@ -214,11 +220,11 @@ class HostilePoolTest {
     return new FromWorker.WriteEnded(write.call().id(), write.write(), outcome, 1);
   }
 
-  private static Impostor join(Client team) {
+  private static Impostor join(Client team, int format) {
     String token = team.put("/pools/site", "{}").expect(201).get("token").asText();
     team.put("/tools/look", "{effect: read, pool: site, url: 'http://tool'}").expect(201);
     team.put("/tools/act", "{effect: write, pool: site, url: 'http://tool'}").expect(201);
     team.put("/runbooks/r", "steps: [{id: a, tool: look}, {id: b, tool: act}]").expect(201);
-    return new Impostor(RIG.port, token);
+    return new Impostor(RIG.port, token, format);
   }
 }

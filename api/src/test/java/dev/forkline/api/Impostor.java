@@ -1,9 +1,11 @@
 package dev.forkline.api;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.worker.Downlink;
@@ -34,8 +36,8 @@ final class Impostor implements Link.Handler, AutoCloseable {
   private volatile @Nullable Link link;
   private volatile boolean silent;
 
-  Impostor(int apiPort, String token) {
-    network = new Network(new Peer("w0", NodeRole.WORKER, "", "1"), token, null, 1);
+  Impostor(int apiPort, String token, int format) {
+    network = new Network(new Peer("w0", NodeRole.WORKER, "", "1", format), token, null, 1);
     EventLoop loop = network.bootstrap().config().group().next();
     var config =
         new PoolConfig(
@@ -81,10 +83,20 @@ final class Impostor implements Link.Handler, AutoCloseable {
   @Override
   public void received(Link from, byte[] message) {
     switch (Codec.decode(message, Downlink.class)) {
-      case Downlink.Packed packed -> orders.add(unpacker.unpack(packed));
-      case Downlink.Order(var order) -> orders.add(order);
+      case Downlink.Packed packed -> take(unpacker.unpack(packed));
+      case Downlink.Order(var order) -> take(order);
       case Downlink.Echo(boolean asks) when asks -> beat();
       default -> {}
+    }
+  }
+
+  /** It is ready for any write, and notes only its release. */
+  private void take(ToWorker order) {
+    if (!(order instanceof ToWorker.StageWrite(var staged, _))) {
+      orders.add(requireNonNullElse(order.released(), order));
+    } else if (!silent) {
+      requireNonNull(link)
+          .send(Codec.encode(new Uplink.Report(new FromWorker.Ready(staged.id())), Formats.SIXTH));
     }
   }
 

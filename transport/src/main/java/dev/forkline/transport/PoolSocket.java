@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 public final class PoolSocket {
   public static final String PATH = "/v1/pool-link";
 
-  /** Customers upgrade their workers in their own time, so the link does not follow the cluster. */
+  /**
+   * The least that either end must read. Customers upgrade their workers in their own time, so a
+   * link does not follow its cluster, but has the newest format of its two ends.
+   */
   public static final int FORMAT = Formats.FOURTH;
 
   /** Has the token's {@linkplain WorkerToken#hash hash}, so that a refusal can have a status. */
@@ -53,7 +56,7 @@ public final class PoolSocket {
 
   private static void begin(
       Channel channel, Handshake.Side side, LinkTerms terms, Link.Handler handler) {
-    channel.attr(OpenLink.CLUSTER_FORMAT).set(() -> FORMAT);
+    channel.attr(OpenLink.CLUSTER_FORMAT).set(() -> Formats.NEWEST);
     var stream = new WebSocketStream();
     channel.attr(OpenLink.WINDOW).set(stream.window);
     channel.pipeline().addLast(stream);

@@ -13,7 +13,6 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.core.worker.WorkerEvent;
 import dev.forkline.core.worker.WorkerState;
-import dev.forkline.runbook.Json;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
 import dev.forkline.worker.call.Caller;
@@ -52,9 +51,6 @@ final class OpenCalls {
   /** About what a connection reads before its reply asks for room. */
   private static final int CONNECTION_BYTES = ByteBudget.SMALL_BYTES;
 
-  /** On a line that may be slow, a longer outcome must not delay the answers to inquiries. */
-  private static final int SLOW_LINE_BYTES = 512;
-
   /** For results that pass to a new leader. Their namespaces are no longer known here. */
   private static final ByteBudget.Line HANDED_OVER = new ByteBudget.Line("", "");
 
@@ -67,7 +63,10 @@ final class OpenCalls {
   private final Consumer<WorkerEvent> events;
   private final Map<CallId, OpenCall> calls = new HashMap<>();
   private final Set<Shipment> largeOutcomesOnTheirWay = new HashSet<>();
-  private final WaitingResults smallResults = new WaitingResults();
+  final FoundPlaces places = new FoundPlaces(this::tellLater);
+
+  /** The room of large writes that are staged. */
+  private final Map<CallId, ByteBudget.Reservation> staged = new HashMap<>();
 
   OpenCalls(
       Caller caller,
@@ -84,15 +83,33 @@ final class OpenCalls {
 
   void read(ToolCall call, long deadline, String coordinator) {
     var open = new OpenCall(call, false, coordinator);
+    startWithin(CONNECTIONS, open, () -> startRead(call, open, deadline));
+  }
+
+  void findPlace(ToolCall call, String coordinator) {
+    var open = new OpenCall(call, false, coordinator);
+    places.expect(call.id());
     Runnable start =
         () -> {
-          if (open.room.isUnwanted()) {
-            open.ended(new Outcome.NotSent());
+          if (call.tool().tree().hasNonNull("command")) {
+            startRead(call, open, Long.MAX_VALUE); // It has no place yet, and asks once it has.
           } else {
-            caller.read(call, deadline, open.room, open.stopped, open::askedToWait, open::ended);
+            var _ =
+                places
+                    .ask(call.id(), open.room)
+                    .thenAccept(deadline -> startRead(call, open, deadline));
           }
         };
+    open.isStaged = true;
     startWithin(CONNECTIONS, open, start);
+  }
+
+  private void startRead(ToolCall call, OpenCall open, long deadline) {
+    if (open.room.isUnwanted() || deadline == Long.MIN_VALUE) {
+      open.ended(new Outcome.NotSent());
+    } else {
+      caller.read(call, deadline, open.room, open.stopped, open::askedToWait, open::ended);
+    }
   }
 
   private void startWithin(ByteBudget budget, OpenCall open, Runnable start) {
@@ -156,6 +173,14 @@ final class OpenCalls {
     }
   }
 
+  /** The same for a write that is being staged, until that is discarded. */
+  void keepWhileStaged(CallId write, ByteBudget.Reservation order) {
+    ByteBudget.Reservation replaced = staged.put(write, order);
+    if (replaced != null) {
+      replaced.close();
+    }
+  }
+
   void stopJob(CallId call, Outcome outcome) {
     OpenCall open = calls.get(call);
     if (open != null) {
@@ -164,6 +189,10 @@ final class OpenCalls {
   }
 
   void discard(CallId call) {
+    ByteBudget.Reservation order = staged.remove(call);
+    if (order != null) {
+      order.close();
+    }
     OpenCall open = calls.get(call);
     if (open != null) {
       open.room.giveUp();
@@ -176,7 +205,7 @@ final class OpenCalls {
     }
   }
 
-  /** Sends a report. A write's small outcome passes all reads' results, as a heartbeat does. */
+  /** Sends a report. On a fast link, a write's small outcome passes all reads' results. */
   void report(@Nullable Link link, FromWorker report) {
     switch (report) {
       case FromWorker.ReadEnded ended -> reportRead(link, ended);
@@ -185,14 +214,18 @@ final class OpenCalls {
       default -> {
         if (link != null) {
           link.send(encode(link, report));
+          if (report instanceof FromWorker.WriteEnded ended) {
+            onLeft(link, ended.call());
+          }
         }
       }
     }
   }
 
-  /** The worker's state reports the waits of large results. */
-  void reportDelays() {
-    smallResults.report(clock.getAsLong(), this::report);
+  private void onLeft(@Nullable Link link, CallId call) {
+    if (link != null && link.mayBeSlow() && link.isOpen()) {
+      tellLater(new WorkerEvent.ReportLeft(call));
+    }
   }
 
   private void reportRead(@Nullable Link link, FromWorker.ReadEnded ended) {
@@ -200,11 +233,12 @@ final class OpenCalls {
     boolean large = isLarge(ended.outcome());
     OpenCall open = calls.get(call);
     Runnable waitEnds =
-        large
-            ? () -> tellLater(new WorkerEvent.WaitEnded(call))
-            : link != null && link.mayBeSlow()
-                ? smallResults.add(link, call, open == null ? null : open.tool)
-                : () -> {};
+        () -> {
+          if (large) {
+            tellLater(new WorkerEvent.WaitEnded(call));
+          }
+          onLeft(link, call);
+        };
     int offered = large ? ended.outcome().bytes() : 0;
     Parcel parcel;
     if (open == null || open.leaving != null) {
@@ -236,7 +270,10 @@ final class OpenCalls {
               new ByteBudget.Line(ended.write().workflow().namespace(), ended.write().step(), true),
               isLarge(ended.outcome()) ? ended.outcome().bytes() : 0,
               () -> encode(link, ended),
-              () -> largeOutcomesOnTheirWay.remove(shipment)));
+              () -> {
+                largeOutcomesOnTheirWay.remove(shipment);
+                onLeft(link, ended.call());
+              }));
     } else {
       // The tool has answered, so no time-out is to run.
       OpenCall open = calls.get(ended.call());
@@ -249,8 +286,9 @@ final class OpenCalls {
     loop.execute(() -> events.accept(event));
   }
 
+  /** On a slow line, thousands of small outputs would hold up every heartbeat. */
   private static boolean givesWay(Link link, Outcome outcome) {
-    return link.mayBeSlow() ? outcome.bytes() > SLOW_LINE_BYTES : isLarge(outcome);
+    return link.mayBeSlow() ? outcome.bytes() > 0 : isLarge(outcome);
   }
 
   private static boolean isLarge(Outcome outcome) {
@@ -268,13 +306,14 @@ final class OpenCalls {
 
   private final class OpenCall implements Sending.Watcher {
     final CallId id;
-    final Json tool;
+
     final boolean write;
     final ReplyRoom room;
     final Sending sending;
     final List<ByteBudget.Reservation> heldUntilEnd = new ArrayList<>(1);
     final CompletableFuture<Outcome> stopped = new CompletableFuture<>();
     boolean hasEnded;
+    boolean isStaged;
     @Nullable Future<?> cutting;
     @Nullable CompletableFuture<Boolean> goAhead;
 
@@ -284,7 +323,7 @@ final class OpenCalls {
     /** Each coordinator has lines of its own, so that a slow one holds up no other's replies. */
     OpenCall(ToolCall call, boolean write, String coordinator) {
       id = call.id();
-      tool = call.tool();
+
       this.write = write;
       room =
           new ReplyRoom(
@@ -329,6 +368,9 @@ final class OpenCalls {
 
     private void onEnded(Outcome outcome) {
       hasEnded = true;
+      if (isStaged) {
+        places.ended(id);
+      }
       if (cutting != null) {
         cutting.cancel(false);
       }

@@ -53,7 +53,7 @@ class CommandOutputTest {
     var ended = new CompletableFuture<Outcome>();
 
     try (var commands = new Commands(Map.of("c", command), System.getenv(), "a-token", () -> 0)) {
-      commands.run(order(TOOL, directory, room, 1, ended));
+      commands.run(order(TOOL, directory, room, 1, ended), () -> 1);
       Rig.until(() -> !budget.namespacesWaiting().isEmpty());
       CompletableFuture.delayedExecutor(1_500, MILLISECONDS).execute(others::close);
 

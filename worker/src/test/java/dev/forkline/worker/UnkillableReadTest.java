@@ -74,7 +74,8 @@ class UnkillableReadTest {
       var room = ReplyRoom.unlimited();
       try (var commands =
           new Commands(Map.of("c", command), System.getenv(), "a-token", OneRead::millis)) {
-        commands.run(CommandOutputTest.order(TOOL, directory, room, millis() + 60_000, ended));
+        var order = CommandOutputTest.order(TOOL, directory, room, millis() + 60_000, ended);
+        commands.run(order, order::sendBy);
         System.out.println(ended.get());
       }
       System.exit(0);

@@ -14,6 +14,7 @@ import dev.forkline.coordinator.pools.GatewayMail.Order;
 import dev.forkline.coordinator.pools.GatewayMail.Probe;
 import dev.forkline.coordinator.pools.GatewayMail.Report;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
@@ -115,6 +116,7 @@ final class Gateway implements Link.Handler {
         close(worker, "has fallen silent");
       } else {
         heldBytes += worker.heldBytes();
+        worker.answerForWorker();
       }
     }
     judgedBy = tokens;
@@ -151,9 +153,12 @@ final class Gateway implements Link.Handler {
     PoolLink worker = requireNonNull(byLink.get(link));
     switch (read(worker, bytes, bytes.length)) {
       case Uplink.Heartbeat beat -> onHeartbeat(worker, beat);
+      case Uplink.Report(FromWorker.Ready _), Uplink.Report(FromWorker.ReadLeft _)
+          when trust.catalog().format() < Formats.SIXTH ->
+          close(worker, "speaks of a staged call, though there is none");
       case Uplink.Report(FromWorker.WriteOpen open) ->
-          report(worker.id, open.inFormat(trust.catalog().format()));
-      case Uplink.Report(var report) -> report(worker.id, report);
+          passOn(worker, open.inFormat(trust.catalog().format()));
+      case Uplink.Report(var report) -> passOn(worker, report);
       case Uplink.Fingerprint told when told.digest().length() <= 64 ->
           peers
               .holdersOfCall(told.original().shard(), told.original().term())
@@ -187,7 +192,11 @@ final class Gateway implements Link.Handler {
               addresseesOf(message).stream()
                   .map(to -> peers.ask(to, GatewayMail.LARGE_REPORT, large, LARGE_REPORT_MILLIS))
                   .toList())
-          .whenComplete((_, _) -> portion.close());
+          .whenComplete(
+              (_, _) -> {
+                worker.onPassedOn(message);
+                portion.close();
+              });
     } else {
       portion.close();
     }
@@ -232,7 +241,7 @@ final class Gateway implements Link.Handler {
   }
 
   private void onHeartbeat(PoolLink worker, Uplink.Heartbeat beat) {
-    Member news = worker.onHeartbeat(beat, clock.getAsLong());
+    Member news = worker.onHeartbeat(beat, trust.catalog().format(), clock.getAsLong());
     if (news != null) {
       synchronized (roll) {
         if (worker.equals(byId.get(worker.id))) {
@@ -250,6 +259,11 @@ final class Gateway implements Link.Handler {
       }
     }
     worker.link.close();
+  }
+
+  private void passOn(PoolLink worker, FromWorker report) {
+    report(worker.id, report);
+    worker.onPassedOn(report);
   }
 
   private void report(WorkerId worker, FromWorker report) {

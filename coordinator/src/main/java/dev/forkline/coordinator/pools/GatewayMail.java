@@ -8,6 +8,7 @@ import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What passes between a gateway and the other coordinators. */
 final class GatewayMail {
@@ -17,9 +18,15 @@ final class GatewayMail {
    * @param linkedAt on the worker's clock, which tells the newest of its links
    * @param clockOffset added to the gateway's monotonic clock, it gives a time that the worker's
    *     has passed
+   * @param stages set if it and the cluster know how to stage calls
    */
   @Since(Formats.FOURTH)
-  record Member(WorkerId id, long linkedAt, long clockOffset, boolean draining) {}
+  record Member(
+      WorkerId id,
+      long linkedAt,
+      long clockOffset,
+      boolean draining,
+      @Since(Formats.SIXTH) @Nullable Boolean stages) {}
 
   /**
    * What has changed among a gateway's workers, which may be nothing.

@@ -1,17 +1,10 @@
 package dev.forkline.coordinator.pools;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.forkline.coordinator.clock.Pulse;
-import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
-import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.pools.GatewayMail.Nothing;
 import dev.forkline.coordinator.pools.GatewayMail.Order;
-import dev.forkline.coordinator.pools.GatewayMail.Probe;
 import dev.forkline.coordinator.pools.GatewayMail.Report;
 import dev.forkline.coordinator.workers.PoolReach;
 import dev.forkline.coordinator.workers.WorkerPool;
@@ -20,41 +13,27 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
-import dev.forkline.core.room.ByteBudget;
-import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.OrderPacker;
 import dev.forkline.core.worker.Uplink;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /** Takes this node's orders to the gateways of pools' workers, and their reports to its leaders. */
 final class GatewayRelay implements PoolReach {
   private static final long LARGE_ORDER_MILLIS = 30_000;
 
-  /** Before the leader hears of an order that did not leave, or it would ask again at once. */
-  private static final Executor SOON =
-      CompletableFuture.delayedExecutor(Pulse.MILLIS, MILLISECONDS);
-
-  private record Attempt(WorkerId worker, CallId call) {}
-
-  private final Peers peers;
   private final PoolTrust trust;
   private final PoolRoster roster;
   private final WorkerPool.Listener leaders;
-  private final Map<CallId, CompletableFuture<?>> waiting = new ConcurrentHashMap<>();
-
-  /** The last look at each open write that a gateway has been sent, and may not have sent on. */
-  private final Map<Attempt, BooleanSupplier> passedOn = new ConcurrentHashMap<>();
+  private final GatewayPost post;
+  private final UnstagedCalls unstaged;
 
   GatewayRelay(Peers peers, PoolTrust trust, PoolRoster roster, WorkerPool.Listener leaders) {
-    this.peers = peers;
+    post = new GatewayPost(peers, roster, leaders);
+    unstaged = new UnstagedCalls(post, trust, roster);
     this.trust = trust;
     this.roster = roster;
     this.leaders = leaders;
@@ -75,127 +54,68 @@ final class GatewayRelay implements PoolReach {
   @Override
   public void send(WorkerId worker, ToWorker order, BooleanSupplier mayLeave) {
     switch (order) {
-      case ToWorker.Release release -> release(worker, release, mayLeave);
-      // One that overtook its write would stop that from ever being sent.
-      case ToWorker.Inquire inquiry -> sendBehind(inquiry.call(), worker, inquiry);
-      case ToWorker.Read read when mayBeLarge(read.call()) -> readLarge(worker, read);
+      case ToWorker.Release release -> unstaged.release(worker, release, mayLeave);
+      case ToWorker.Inquire inquiry -> unstaged.sendBehind(inquiry.call(), worker, inquiry);
+      case ToWorker.Read read -> {
+        unstaged.note(worker, read);
+        sendPayload(worker, order);
+      }
+      case ToWorker.StageRead _, ToWorker.StageWrite _ -> sendPayload(worker, order);
+      case ToWorker.GoWrite go -> go(worker, go, mayLeave);
       default -> advise(worker, OrderPacker.packAlone(order));
     }
   }
 
   @Override
   public void advise(WorkerId worker, Downlink message) {
-    String gateway = roster.gatewayOf(worker);
-    if (gateway != null) {
-      peers.send(gateway, GatewayMail.ORDER, new Order(worker, message, 0));
+    post.send(new Order(worker, message, 0));
+  }
+
+  private void go(WorkerId worker, ToWorker.GoWrite go, BooleanSupplier mayLeave) {
+    var order = new Order(worker, OrderPacker.packAlone(go), trust.holdsMark());
+    if (!mayLeave.getAsBoolean() || !post.send(order)) {
+      post.reportUnsent(worker, go.release());
     }
   }
 
-  /**
-   * A site that has been cut off seems linked for some seconds, and a write that was sent to it
-   * then would be in doubt. So each waits here until its worker is heard.
-   */
-  private void release(WorkerId worker, ToWorker.Release release, BooleanSupplier mayLeave) {
-    CallId call = release.call().id();
-    CompletableFuture<?> gone =
-        ask(worker, GatewayMail.PROBE, new Probe(worker), Uplink.POOL_SILENCE_MILLIS)
-            .handle(
-                (_, failure) ->
-                    passOn(worker, release, () -> failure == null && mayLeave.getAsBoolean()))
-            .thenCompose(passed -> passed);
-    waiting.put(call, gone);
-    gone.whenComplete((_, _) -> waiting.remove(call));
-  }
-
-  /** Completes once no later order can overtake it. */
-  private CompletableFuture<Nothing> passOn(
-      WorkerId worker, ToWorker.Release release, BooleanSupplier mayLeave) {
-    String gateway = roster.gatewayOf(worker);
-    var order = new Order(worker, OrderPacker.packAlone(release), trust.holdsMark());
-    if (gateway == null || !mayLeave.getAsBoolean()) {
-      reportSoon(
-          worker,
-          new FromWorker.WriteEnded(
-              release.call().id(), release.write(), new Outcome.NotSent(), 0));
-      return completedFuture(new Nothing());
+  /** A staged write that gets lost needs no report, since its gateway will not speak for it. */
+  private void sendPayload(WorkerId worker, ToWorker message) {
+    var order = new Order(worker, OrderPacker.packAlone(message), 0);
+    ToolCall call = requireNonNull(message.payload());
+    if (!GatewayPost.mayBeLarge(call)) {
+      post.send(order);
+      return;
     }
-    passedOn.put(new Attempt(worker, release.call().id()), mayLeave);
-    if (mayBeLarge(release.call())) {
-      return peers.ask(gateway, GatewayMail.LARGE_ORDER, order, Uplink.POOL_SILENCE_MILLIS);
-    }
-    peers.send(gateway, GatewayMail.ORDER, order);
-    return completedFuture(new Nothing());
-  }
-
-  /** Called at every pulse. A gateway knows of no cancel, so it is told what must not leave. */
-  void check() {
-    passedOn.forEach(
-        (attempt, mayLeave) -> {
-          if (roster.gatewayOf(attempt.worker()) == null) {
-            passedOn.remove(attempt);
-          } else if (!mayLeave.getAsBoolean()) {
-            passedOn.remove(attempt);
-            sendBehind(
-                attempt.call(), attempt.worker(), new ToWorker.Forget(List.of(attempt.call())));
-          }
-        });
-  }
-
-  private void sendBehind(CallId write, WorkerId worker, ToWorker order) {
-    waiting
-        .getOrDefault(write, completedFuture(new Nothing()))
-        .whenComplete((_, _) -> advise(worker, OrderPacker.packAlone(order)));
-  }
-
-  private static boolean mayBeLarge(ToolCall call) {
-    return call.args().size() + call.tool().size() > ByteBudget.SMALL_BYTES / 2;
-  }
-
-  private void readLarge(WorkerId worker, ToWorker.Read read) {
-    var order = new Order(worker, OrderPacker.packAlone(read), 0);
-    CallId call = read.call().id();
-    ask(worker, GatewayMail.LARGE_ORDER, order, LARGE_ORDER_MILLIS)
+    post.ask(worker, GatewayMail.LARGE_ORDER, order, LARGE_ORDER_MILLIS)
         .whenComplete(
             (_, failure) -> {
-              if (failure != null) {
-                reportSoon(worker, new FromWorker.ReadEnded(call, new Outcome.NotSent(), 0));
+              if (failure != null && !(message instanceof ToWorker.StageWrite)) {
+                post.reportSoon(
+                    worker, new FromWorker.ReadEnded(call.id(), new Outcome.NotSent(), 0));
               }
             });
   }
 
-  private <Q> CompletableFuture<Nothing> ask(
-      WorkerId worker, PeerQuestion<Q, Nothing> question, Q content, long millis) {
-    String gateway = roster.gatewayOf(worker);
-    return gateway == null
-        ? failedFuture(new UnavailableException("The worker has no link."))
-        : peers.ask(gateway, question, content, millis);
-  }
-
-  private void reportSoon(WorkerId worker, FromWorker report) {
-    SOON.execute(() -> leaders.reported(worker, report));
-  }
-
-  private void stopWatching(Report report) {
-    if (report.message() instanceof Uplink.Report(FromWorker.WriteEnded ended)) {
-      passedOn.remove(new Attempt(report.worker(), ended.call()));
-    }
+  /** Called at every pulse. */
+  void check() {
+    unstaged.check();
   }
 
   private void take(Report report) {
-    stopWatching(report);
     switch (report.message()) {
-      case Uplink.Report(var message) -> leaders.reported(report.worker(), message);
+      case Uplink.Report(var message) ->
+          leaders.reported(report.worker(), unstaged.judge(report.worker(), message));
       case Uplink.Fingerprint fingerprint -> leaders.digested(report.worker(), fingerprint);
       default -> throw new IllegalArgumentException("a gateway passes on nothing else");
     }
   }
 
   private CompletableFuture<Nothing> takeLarge(Report report) {
-    stopWatching(report);
+
     var done = new CompletableFuture<Nothing>();
     leaders.reported(
         report.worker(),
-        ((Uplink.Report) report.message()).message(),
+        unstaged.judge(report.worker(), ((Uplink.Report) report.message()).message()),
         requireNonNull(report.worker().pool()).namespace(),
         () -> done.complete(new Nothing()));
     return done;

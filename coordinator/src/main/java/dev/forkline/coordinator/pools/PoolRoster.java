@@ -8,6 +8,7 @@ import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.TokenTable;
 import dev.forkline.coordinator.pools.GatewayMail.Member;
 import dev.forkline.coordinator.workers.WorkerPool;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
@@ -227,6 +228,14 @@ public final class PoolRoster {
     public long clockAtLeastMillis(WorkerId worker) {
       Route route = routes.get(worker);
       return route == null ? 0 : route.gateway.clockAtLeastMillis() + route.member.clockOffset();
+    }
+
+    @Override
+    public boolean stagesCalls(WorkerId worker) {
+      Route route = routes.get(worker);
+      return route != null
+          && route.member.stages() != null
+          && trust.catalog().format() >= Formats.SIXTH;
     }
 
     @Override

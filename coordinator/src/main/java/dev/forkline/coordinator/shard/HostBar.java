@@ -23,6 +23,12 @@ final class HostBar {
           new ToWorker.Read(checked(call, catalog), version, deadline);
       case ToWorker.Release(var call, var write, var deadline) ->
           new ToWorker.Release(checked(call, catalog), write, deadline);
+      case ToWorker.StageRead(ToWorker.Read(var call, var version, var deadline), boolean tells) ->
+          new ToWorker.StageRead(
+              new ToWorker.Read(checked(call, catalog), version, deadline), tells);
+      case ToWorker.GoWrite(var staged, ToWorker.Release(var call, var write, var deadline)) ->
+          new ToWorker.GoWrite(
+              staged, new ToWorker.Release(checked(call, catalog), write, deadline));
       default -> order;
     };
   }

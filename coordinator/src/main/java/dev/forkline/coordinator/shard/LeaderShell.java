@@ -379,7 +379,8 @@ final class LeaderShell {
   }
 
   private BooleanSupplier lastLook(ToWorker order) {
-    if (!(order instanceof ToWorker.Release release)) {
+    ToWorker.Release release = order.released();
+    if (release == null) {
       return () -> true;
     }
     BooleanSupplier mayLeave = requireNonNull(leader).lastLook(release);

@@ -1,5 +1,8 @@
 package dev.forkline.coordinator.workers;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
@@ -15,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class LargeOrders {
   /** Lower than for replies: nothing else stops a burst of orders that are sent plainly. */
   private static final int SMALL_ARGS_BYTES = 4 << 10;
+
+  private static final ByteBudget.Line QUESTIONS = new ByteBudget.Line("", "questions");
 
   private static final class Waiting {
     final ToWorker order;
@@ -40,7 +46,11 @@ final class LargeOrders {
       return !withdrawn && lastLook.getAsBoolean();
     }
 
-    byte[] encode(Link link, Downlink packed) {
+    byte[] encode(Link link, Function<ToWorker, Downlink> packer) {
+      if (withdrawn && order instanceof ToWorker.StageWrite staged) {
+        return link.encode(OrderPacker.packAlone(new ToWorker.Withdraw(staged.call().id())));
+      }
+      Downlink packed = packer.apply(order);
       return link.encode(mayLeave() ? packed : packed.withdrawn());
     }
   }
@@ -65,8 +75,12 @@ final class LargeOrders {
   /** Returns false for an order that is to be sent plainly. */
   boolean take(ToWorker order, BooleanSupplier mayLeave) {
     return switch (order) {
-      case ToWorker.Read read -> offer(read.call(), order, mayLeave);
-      case ToWorker.Release release -> offer(release.call(), order, mayLeave);
+      case ToWorker.Read _, ToWorker.Release _, ToWorker.StageRead _, ToWorker.StageWrite _ ->
+          offer(requireNonNull(order.payload()), order, mayLeave);
+      case ToWorker.Withdraw(var staged) -> {
+        withdraw(staged, ToWorker.StageWrite.class);
+        yield false; // Its first piece may have left.
+      }
       case ToWorker.Warm(var tool) ->
           tool.size() > ByteBudget.SMALL_BYTES; // It is not worth sending.
       // It would overtake its write, and so stop that from ever being sent.
@@ -74,16 +88,25 @@ final class LargeOrders {
         leaders.accept(new FromWorker.WriteOpen(call, write, 0L)); // The tool has not had it.
         yield true;
       }
+      // After a new link there may be thousands. The gateway answers for each meanwhile.
+      case ToWorker.Inquire inquiry
+          when link.isBackedUp()
+              && link.format() >= Formats.SIXTH
+              && !waiting.containsKey(inquiry.call()) -> {
+        queue(QUESTIONS, order);
+        yield true;
+      }
       case ToWorker.Forget(var calls) ->
-          (calls.size() == 1 && withdraw(calls.getFirst())) || queueBehindSmallReads(order);
+          (calls.size() == 1 && withdraw(calls.getFirst(), ToWorker.Release.class))
+              || queueBehindSmallReads(order);
       default -> false;
     };
   }
 
   /** Returns whether a write was waiting. That is how a leader on another node takes it back. */
-  private boolean withdraw(CallId call) {
+  private boolean withdraw(CallId call, Class<? extends ToWorker> kind) {
     Waiting found = waiting.get(call);
-    if (found == null || !(found.order instanceof ToWorker.Release)) {
+    if (found == null || !kind.isInstance(found.order)) {
       return false;
     }
     found.withdrawn = true;
@@ -96,8 +119,12 @@ final class LargeOrders {
     if (line == null || smallReads.get() == 0) {
       return false;
     }
-    link.send(new Parcel(line, 0, () -> link.encode(new Downlink.Order(forget)), () -> {}));
+    queue(line, forget);
     return true;
+  }
+
+  private void queue(ByteBudget.Line line, ToWorker order) {
+    link.send(new Parcel(line, 0, () -> link.encode(new Downlink.Order(order)), () -> {}));
   }
 
   /** A withdrawn write may be overtaken, so that its leader learns of that without more delay. */
@@ -116,7 +143,8 @@ final class LargeOrders {
     waiting.put(call.id(), entry);
     int bytes = call.args().size() + call.tool().size();
     waitingBytes.addAndGet(bytes);
-    boolean isSmallRead = small && order instanceof ToWorker.Read;
+    boolean isSmallRead =
+        small && (order instanceof ToWorker.Read || order instanceof ToWorker.StageRead);
     Runnable onGone =
         () -> {
           waiting.remove(call.id());
@@ -135,7 +163,7 @@ final class LargeOrders {
         new Parcel(
             line,
             small ? 0 : bytes,
-            () -> entry.encode(link, small ? packWhole(order) : OrderPacker.packAlone(order)),
+            () -> entry.encode(link, small ? this::packWhole : OrderPacker::packAlone),
             onGone));
     return true;
   }

@@ -15,6 +15,7 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
@@ -24,7 +25,6 @@ import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.OrderUnpacker;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.NodeRole;
@@ -39,9 +39,10 @@ import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A leader on coordinator a has writes that wait for a pool's slow line at the gateway b. */
+/** A leader on coordinator a has orders for a worker of 0.3 behind a slow line at the gateway b. */
 class GatewayRelayTest {
   private static final PoolId POOL = new PoolId("default", "site");
   private static final String HASH = "0".repeat(64);
@@ -50,13 +51,15 @@ class GatewayRelayTest {
   @AutoClose private final Trio trio = new Trio();
   private final LocalCatalog catalog = new LocalCatalog(() -> Formats.NEWEST, () -> true);
   private final ClusterTokens tokens = new ClusterTokens("a-token-for-tests");
+  private final Leaders leaders = new Leaders();
   private final Pools leader =
-      new Pools(patient(trio.mesh("a")), catalog, tokens, new Leaders(), () -> 0);
+      new Pools(patient(trio.mesh("a")), catalog, tokens, leaders, () -> 0);
   private final GatewaySeats seats = new GatewaySeats(1 << 30, () -> 0);
   private final Gateway gateway =
       new Gateway(trio.mesh("b"), new PoolTrust(catalog), tokens, seats, () -> "test", () -> 0);
   private final SlowLine line = new SlowLine();
   private final Set<CallId> cancelled = new HashSet<>();
+  private long workerMillis = 1;
 
   GatewayRelayTest() throws IOException {
     var token = new Change.CreateToken(HASH, POOL.tokenName(), "default", Role.WORKER);
@@ -80,18 +83,52 @@ class GatewayRelayTest {
     assertThat(line.orders).containsExactly(unwanted.withdrawn(), wanted);
   }
 
-  @Test
-  @KnownBug("XP7")
-  void evenIfTheNodeThatSentItIsOutOfTouch() {
-    ToWorker.Release write = release(1, 10);
-    trio.cut("a", "b");
-    trio.cut("a", "c");
+  @ParameterizedTest
+  @CsvSource({"64000, 64000, true", "32000, 64000, false", "64000, 100, false"})
+  void aWriteThatNoDeadlineWouldGetAcrossIsChargedForItsTime(
+      long within, long crossing, boolean charged) {
+    ToWorker.Release write = release(1, 10, within);
+    workerMillis += crossing;
+    pulse(10);
 
-    cancelled.add(write.call().id());
-    pulse(1);
-    line.carryAll();
+    say(
+        new Uplink.Report(
+            new FromWorker.WriteEnded(write.call().id(), write.write(), new Outcome.NotSent(), 0)));
 
-    assertThat(line.orders).doesNotContain(write);
+    var heard = (FromWorker.WriteEnded) leaders.reports.getLast();
+    assertThat(heard.outcome())
+        .isInstanceOf(charged ? Outcome.NotApplied.class : Outcome.NotSent.class);
+    assertThat(heard.tookMillis() >= within).isEqualTo(charged);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "url, 10, 32000, 33000, true",
+    "url, 10, 16000, 33000, false",
+    "url, 10, 32000, 100, false",
+    "command, 10, 32000, 33000, false",
+    "command, 40000, 32000, 33000, true"
+  })
+  void soIsALimitedReadUnlessItMayHaveWaitedForItsCommand(
+      String kind, int argumentChars, long within, long crossing, boolean charged) {
+    var id = new CallId(0, 1, 1);
+    var workflow = new WorkflowKey("default", "w");
+    String target = kind.equals("url") ? "http://a.test" : "c";
+    Json tool =
+        Json.parse(
+            "{'kind':'tool','name':'t','effect':'read','pool':'site','%s':'%s'}"
+                .formatted(kind, target)
+                .replace('\'', '"'));
+    var call = new ToolCall(id, workflow, "a", tool, args(argumentChars), false, null, null);
+    var version = new Version(workflow, "n", 0, 0, "t", call.args(), -1);
+    leader.reach().send(WORKER, new ToWorker.Read(call, version, within), () -> true);
+    workerMillis += crossing;
+    pulse(10);
+
+    say(new Uplink.Report(new FromWorker.ReadEnded(id, new Outcome.NotSent(), 0)));
+
+    assertThat(((FromWorker.ReadEnded) leaders.reports.getLast()).outcome())
+        .isInstanceOf(charged ? Outcome.NotApplied.class : Outcome.NotSent.class);
   }
 
   @Test
@@ -134,12 +171,20 @@ class GatewayRelayTest {
             });
   }
 
+  private static Json args(int chars) {
+    return Json.parse("{\"q\":\"%s\"}".formatted("q".repeat(chars)));
+  }
+
   private ToWorker.Release release(int number, int argumentChars) {
+    return release(number, argumentChars, 4_000);
+  }
+
+  private ToWorker.Release release(int number, int argumentChars, long deadline) {
     var id = new CallId(0, 1, number);
     var workflow = new WorkflowKey("default", "w" + number);
-    Json args = Json.parse("{\"q\":\"%s\"}".formatted("q".repeat(argumentChars)));
+    Json args = args(argumentChars);
     var call = new ToolCall(id, workflow, "page", Json.parse("{}"), args, false, null, null);
-    var release = new ToWorker.Release(call, new WriteId(workflow, "n", "page", 0), 4_000);
+    var release = new ToWorker.Release(call, new WriteId(workflow, "n", "page", 0), deadline);
     leader.reach().send(WORKER, release, () -> !cancelled.contains(id));
     pulse(2);
     assertThat(line.waiting).hasSize(number);
@@ -148,7 +193,7 @@ class GatewayRelayTest {
 
   private void pulse(int count) {
     for (int i = 0; i < count; i++) {
-      say(new Uplink.Heartbeat(1, false, 0, null));
+      say(new Uplink.Heartbeat(workerMillis, false, 0, null));
       gateway.check();
       leader.check();
       trio.pulse(1);
@@ -173,13 +218,12 @@ class GatewayRelayTest {
 
     @Override
     public Peer peer() {
-      return new Peer(
-          WORKER.name(), NodeRole.WORKER, "z", "1", Formats.NEWEST, POOL.holderOf(HASH));
+      return new Peer(WORKER.name(), NodeRole.WORKER, "z", "1", Formats.FIFTH, POOL.holderOf(HASH));
     }
 
     @Override
     public int format() {
-      return Formats.NEWEST;
+      return Formats.FIFTH;
     }
 
     @Override

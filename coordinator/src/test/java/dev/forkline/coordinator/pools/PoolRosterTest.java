@@ -162,7 +162,7 @@ class PoolRosterTest {
   }
 
   private static Member member(String name, long linkedAt) {
-    return new Member(new WorkerId(name, "1", POOL.holderOf(HASH)), linkedAt, 7, false);
+    return new Member(new WorkerId(name, "1", POOL.holderOf(HASH)), linkedAt, 7, false, null);
   }
 
   private void pass(long millis) {

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Stands in for a node's leaders, and keeps what workers report. */
 public final class Leaders implements WorkerPool.Listener {
-  final List<FromWorker> reports = new ArrayList<>();
+  public final List<FromWorker> reports = new ArrayList<>();
   public final List<String> comings = new ArrayList<>();
 
   @Override

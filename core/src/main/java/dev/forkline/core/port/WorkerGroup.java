@@ -33,6 +33,13 @@ public interface WorkerGroup {
     return false;
   }
 
+  /**
+   * Whether it is behind a line that may be slow, and it and the cluster know how to stage calls.
+   */
+  default boolean stagesCalls(WorkerId worker) {
+    return false;
+  }
+
   /** Whether this incarnation is known for certain to have exited. Asking may start a check. */
   boolean hasStopped(WorkerId worker);
 }

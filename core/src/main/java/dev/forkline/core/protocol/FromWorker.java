@@ -22,6 +22,8 @@ public sealed interface FromWorker {
       case ReadsDelayed reads -> reads.calls();
       case WriteEnded write -> List.of(write.call());
       case WriteOpen write -> List.of(write.call());
+      case Ready ready -> List.of(ready.call());
+      case ReadLeft read -> List.of(read.call());
       case Holding _ -> List.of();
     };
   }
@@ -65,6 +67,26 @@ public sealed interface FromWorker {
    */
   @Since(Formats.SECOND)
   record ReadsDelayed(int shard, List<CallId> calls) implements FromWorker {}
+
+  /**
+   * A {@linkplain ToWorker.Staging staged} call lacks only a deadline. Its gateway repeats this.
+   */
+  @Since(Formats.SIXTH)
+  record Ready(CallId call) implements FromWorker {
+    @Override
+    public int shard() {
+      return call.shard();
+    }
+  }
+
+  /** A staged read has had its place in time, and so has used its token. */
+  @Since(Formats.SIXTH)
+  record ReadLeft(CallId call) implements FromWorker {
+    @Override
+    public int shard() {
+      return call.shard();
+    }
+  }
 
   /** A read that was forgotten while open has ended. A success comes without its output. */
   record ReadDropped(CallId call, Outcome outcome, long tookMillis) implements FromWorker {

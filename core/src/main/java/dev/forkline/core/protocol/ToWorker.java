@@ -7,6 +7,7 @@ import dev.forkline.core.state.Descent;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,10 @@ public sealed interface ToWorker {
       case Read read -> read.call().tool();
       case Release release -> release.call().tool();
       case Warm(var tool) -> tool;
-      case Forget _, Renew _, Adopt _, Inquire _, Acknowledge _ -> null;
+      case StageRead(var read, _) -> read.definition();
+      case StageWrite(var call, _) -> call.tool();
+      case Forget _, Renew _, Adopt _, Inquire _, Acknowledge _, GoRead _, GoWrite _, Withdraw _ ->
+          null;
     };
   }
 
@@ -30,7 +34,31 @@ public sealed interface ToWorker {
       case Release(var call, var write, long deadline) ->
           new Release(call.withTool(tool), write, deadline);
       case Warm _ -> new Warm(tool);
-      case Forget _, Renew _, Adopt _, Inquire _, Acknowledge _ -> this;
+      case StageRead(Read(var call, var version, long deadline), boolean tells) ->
+          new StageRead(new Read(call.withTool(tool), version, deadline), tells);
+      case StageWrite(var call, var write) -> new StageWrite(call.withTool(tool), write);
+      case Forget _, Renew _, Adopt _, Inquire _, Acknowledge _, GoRead _, GoWrite _, Withdraw _ ->
+          this;
+    };
+  }
+
+  /** The call whose arguments it carries, if any. */
+  default @Nullable ToolCall payload() {
+    return switch (this) {
+      case Read read -> read.call();
+      case Release release -> release.call();
+      case StageRead staged -> staged.read().call();
+      case StageWrite staged -> staged.call();
+      default -> null;
+    };
+  }
+
+  /** The write that it lets leave, if any. */
+  default @Nullable Release released() {
+    return switch (this) {
+      case Release release -> release;
+      case GoWrite go -> go.release();
+      default -> null;
     };
   }
 
@@ -70,6 +98,12 @@ public sealed interface ToWorker {
      */
     public static Renew askingAbout(List<CallId> reads) {
       return new Renew(reads.stream().flatMap(it -> Stream.of(it, it)).toList());
+    }
+
+    /** The reads that it asks about. */
+    public List<CallId> questions() {
+      var named = new HashSet<CallId>();
+      return jobs.stream().filter(call -> !named.add(call)).toList();
     }
   }
 
@@ -119,4 +153,40 @@ public sealed interface ToWorker {
 
   /** A write to this tool may come soon: have a connection ready. */
   record Warm(Json tool) implements ToWorker {}
+
+  /**
+   * For a pool's worker, whose line and queues may hold a call up for longer than any deadline. The
+   * call is staged there, and its worker says when it is {@link FromWorker.Ready}. Only then does
+   * it get the deadline that counts, in a small order that passes all that waits for the line.
+   */
+  @Since(Formats.SIXTH)
+  sealed interface Staging extends ToWorker {}
+
+  /**
+   * Like its read. But if the deadline has passed when the read has its connection or command, keep
+   * that place, and ask for another deadline.
+   *
+   * @param tellsLeaving whether its leader holds a token for it until a {@link FromWorker.ReadLeft}
+   */
+  @Since(Formats.SIXTH)
+  record StageRead(Read read, boolean tellsLeaving) implements Staging {}
+
+  /** Keep this write's arguments, and send nothing. The id of {@code call} is no attempt's. */
+  @Since(Formats.SIXTH)
+  record StageWrite(ToolCall call, WriteId write) implements Staging {}
+
+  /** A new deadline for a staged read. */
+  @Since(Formats.SIXTH)
+  record GoRead(CallId call, long deadline) implements Staging {}
+
+  /**
+   * Like its release, which crosses the line without what was staged. If this attempt is not sent,
+   * that is kept for the next.
+   */
+  @Since(Formats.SIXTH)
+  record GoWrite(CallId staged, Release release) implements Staging {}
+
+  /** Drop what is staged under this id. A read that has not left ends as not sent. */
+  @Since(Formats.SIXTH)
+  record Withdraw(CallId staged) implements Staging {}
 }

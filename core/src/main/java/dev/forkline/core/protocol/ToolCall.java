@@ -133,6 +133,32 @@ public record ToolCall(
         original);
   }
 
+  /** What is left to say of an attempt at a write that is staged. */
+  public ToolCall withoutPayload() {
+    return withPayloadOf(
+        new ToolCall(id, new WorkflowKey("", ""), "", Json.NULL, Json.NULL, false, null, null));
+  }
+
+  public ToolCall withPayloadOf(ToolCall staged) {
+    return new ToolCall(
+        id,
+        staged.workflow,
+        staged.step,
+        staged.tool,
+        staged.args,
+        speculative,
+        staged.idempotencyKey,
+        staged.traceParent,
+        overdueMillis,
+        refusal,
+        wantsAge,
+        wantsTimes,
+        rules,
+        resend,
+        cutAt,
+        original);
+  }
+
   public ToolCall refused(String why) {
     return new ToolCall(
         id,

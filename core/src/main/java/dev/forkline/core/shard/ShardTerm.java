@@ -49,6 +49,8 @@ public record ShardTerm(
       case FromWorker.ReadEnded read -> mayHold(read.call());
       case FromWorker.ReadOverdue read -> mayHold(read.call());
       case FromWorker.ReadDropped read -> mayHold(read.call());
+      case FromWorker.ReadLeft read -> mayHold(read.call());
+      case FromWorker.Ready ready -> mayHold(ready.call());
       case FromWorker.ReadsDelayed reads -> reads.calls().stream().anyMatch(this::mayHold);
       case FromWorker.Holding holding -> holding.shard() == shard;
     };

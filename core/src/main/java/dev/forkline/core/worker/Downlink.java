@@ -16,6 +16,8 @@ public sealed interface Downlink {
     return switch (this) {
       case Order(ToWorker.Release release) -> new Order(release.withdrawn());
       case Packed(ToWorker.Release release, int slot) -> new Packed(release.withdrawn(), slot);
+      case Order(ToWorker.GoWrite(var staged, var release)) ->
+          new Order(new ToWorker.GoWrite(staged, release.withdrawn()));
       default -> this;
     };
   }

@@ -25,7 +25,7 @@ public final class OrderPacker {
   public Downlink pack(ToWorker order) {
     Json tool = order.definition();
     if (tool == null) {
-      return new Downlink.Order(order);
+      return new Downlink.Order(withoutCopyOfArgs(order));
     }
     if (tool.size() > ByteBudget.SMALL_BYTES) {
       return packAlone(order);
@@ -40,8 +40,18 @@ public final class OrderPacker {
   }
 
   private static ToWorker withoutCopyOfArgs(ToWorker order) {
-    return order instanceof ToWorker.Read(var call, var version, long deadline)
-        ? new ToWorker.Read(call, version.withArgs(Json.NULL), deadline)
-        : order;
+    return switch (order) {
+      case ToWorker.Read read -> withoutCopyOfArgs(read);
+      case ToWorker.StageRead(var read, boolean tells) ->
+          new ToWorker.StageRead(withoutCopyOfArgs(read), tells);
+      case ToWorker.GoWrite(var staged, ToWorker.Release(var call, var write, long deadline)) ->
+          new ToWorker.GoWrite(
+              staged, new ToWorker.Release(call.withoutPayload(), write, deadline));
+      default -> order;
+    };
+  }
+
+  private static ToWorker.Read withoutCopyOfArgs(ToWorker.Read read) {
+    return new ToWorker.Read(read.call(), read.version().withArgs(Json.NULL), read.deadline());
   }
 }

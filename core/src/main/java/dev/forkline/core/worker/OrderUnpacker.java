@@ -26,8 +26,16 @@ public final class OrderUnpacker {
   }
 
   private static ToWorker withCopyOfArgs(ToWorker order) {
-    return order instanceof ToWorker.Read(var call, var version, long deadline)
-        ? new ToWorker.Read(call, version.withArgs(call.args()), deadline)
-        : order;
+    return switch (order) {
+      case ToWorker.Read read -> withCopyOfArgs(read);
+      case ToWorker.StageRead(var read, boolean tells) ->
+          new ToWorker.StageRead(withCopyOfArgs(read), tells);
+      default -> order;
+    };
+  }
+
+  private static ToWorker.Read withCopyOfArgs(ToWorker.Read read) {
+    return new ToWorker.Read(
+        read.call(), read.version().withArgs(read.call().args()), read.deadline());
   }
 }

@@ -40,7 +40,7 @@ public final class ReportBounds {
           new FromWorker.ReadDropped(call, outcome(outcome), millis(took));
       case FromWorker.ReadOverdue(var call, var pause) ->
           new FromWorker.ReadOverdue(call, optionalMillis(pause));
-      case FromWorker.ReadsDelayed delayed -> delayed;
+      case FromWorker.ReadsDelayed _, FromWorker.Ready _, FromWorker.ReadLeft _ -> report;
       case FromWorker.WriteEnded(var call, var write, var outcome, long took, var age) ->
           new FromWorker.WriteEnded(
               call, write, outcome(outcome), millis(took), optionalMillis(age));

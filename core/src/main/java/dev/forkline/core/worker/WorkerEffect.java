@@ -17,6 +17,17 @@ public sealed interface WorkerEffect {
   /** Make this read, once. {@code deadline} is as for a write. */
   record MakeRead(ToolCall call, long deadline) implements WorkerEffect {}
 
+  /** Make this read too, but once it has its connection or command, say so and wait. */
+  record FindPlace(ToolCall call) implements WorkerEffect {}
+
+  /**
+   * Answers {@link WorkerEvent.FoundPlace}. If {@code deadline} has passed, the read is not sent.
+   */
+  record Proceed(CallId call, long deadline) implements WorkerEffect {}
+
+  /** {@link WorkerState#nextWakeAt} will come so soon, and a step waits for that. */
+  record WakeIn(long millis) implements WorkerEffect {}
+
   /**
    * This open read is no longer wanted. If it is a job, cancel that, and then end it with {@code
    * outcome}. Any other read is left to finish.

@@ -13,7 +13,7 @@ public sealed interface WorkerEvent {
    * A large order has come. It has waited for room, so later ones may have overtaken it, but it can
    * never come twice.
    */
-  record OrderedLate(String coordinator, ToWorker.Read read) implements WorkerEvent {}
+  record OrderedLate(String coordinator, ToWorker read) implements WorkerEvent {}
 
   /** A call waits for room, so the time until {@link WaitEnded} is not its tool's. */
   record WaitBegan(CallId call) implements WorkerEvent {}
@@ -50,6 +50,19 @@ public sealed interface WorkerEvent {
 
   /** Due at {@link WorkerState#nextWakeAt}, and harmless at any other time. */
   record TimePassed() implements WorkerEvent {}
+
+  /** A read that was told to {@link WorkerEffect.FindPlace find a place} has it, and waits. */
+  record FoundPlace(CallId call) implements WorkerEvent {}
+
+  /**
+   * A pool's worker has a new link, or none.
+   *
+   * @param vouched whether it has one whose gateway keeps {@link OwedReports}
+   */
+  record LineChanged(boolean vouched) implements WorkerEvent {}
+
+  /** Due on a pool's link for each {@code ReadEnded} or {@code WriteEnded}, once it has left. */
+  record ReportLeft(CallId call) implements WorkerEvent {}
 
   /** The worker is to start no more calls. */
   record DrainBegan() implements WorkerEvent {}

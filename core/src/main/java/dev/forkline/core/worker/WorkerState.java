@@ -1,11 +1,14 @@
 package dev.forkline.core.worker;
 
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that one incarnation of a worker decides and remembers. It has no clock, thread or socket:
@@ -25,6 +28,12 @@ public final class WorkerState {
   private final RunningClock clock = new RunningClock();
   private final HeldReads reads;
   private final WriteAttempts attempts;
+  private final StagedReads stagedReads = new StagedReads(effects::add);
+  private final StagedWrites stagedWrites;
+
+  /** Null unless it is linked to a gateway that answers for it. */
+  private @Nullable SentReports sent;
+
   private boolean draining;
   private long stopJobsAt = Long.MAX_VALUE;
   private long sweepAt = Long.MAX_VALUE;
@@ -44,13 +53,25 @@ public final class WorkerState {
   public WorkerState(int smallBytes) {
     reads = new HeldReads(effects::add, clock, smallBytes);
     attempts = new WriteAttempts(effects::add, clock, smallBytes);
+    stagedWrites = new StagedWrites(attempts, effects::add);
   }
 
   public List<WorkerEffect> on(WorkerEvent event, long now) {
     switch (event) {
-      case WorkerEvent.Ordered(var coordinator, var message) -> obey(coordinator, message, now);
-      case WorkerEvent.OrderedLate(var coordinator, var read) ->
-          reads.asked(coordinator, read, isRefused(read, now), now);
+      case WorkerEvent.Ordered(var coordinator, var message) ->
+          obey(coordinator, message, false, now);
+      case WorkerEvent.OrderedLate(var coordinator, var read) -> obey(coordinator, read, true, now);
+      case WorkerEvent.FoundPlace(var call) -> stagedReads.foundPlace(call, now);
+      case WorkerEvent.LineChanged(boolean vouched) -> {
+        sent = vouched ? new SentReports() : null;
+        stagedReads.withdrawAll(now);
+        stagedWrites.dropAll();
+      }
+      case WorkerEvent.ReportLeft(var call) -> {
+        if (sent != null) {
+          sent.left(call, now);
+        }
+      }
       case WorkerEvent.WaitBegan(var call) -> {
         reads.waitBegan(call, now);
         attempts.timerOf(call).ifPresent(timer -> timer.waitBegan(now));
@@ -64,12 +85,16 @@ public final class WorkerState {
       case WorkerEvent.CallEnded(var call, var outcome) -> {
         reads.ended(call, outcome, now);
         attempts.ended(call, outcome, now);
+        stagedReads.ended(call);
+        stagedWrites.ended(call, !(outcome instanceof Outcome.NotSent));
       }
       case WorkerEvent.WriteLeft(var call) -> attempts.left(call, now);
       case WorkerEvent.WriteOverdue(var call, long timeoutMillis) ->
           attempts.overdue(call, timeoutMillis, now);
-      case WorkerEvent.WriteOutlived(var call, long timeoutMillis, var reason) ->
-          attempts.outlived(call, timeoutMillis, reason, now);
+      case WorkerEvent.WriteOutlived(var call, long timeoutMillis, var reason) -> {
+        attempts.outlived(call, timeoutMillis, reason, now);
+        stagedWrites.ended(call, true);
+      }
       case WorkerEvent.ClusterChanged() -> {
         leaders.forget();
         reads.forgetAll();
@@ -84,6 +109,10 @@ public final class WorkerState {
     if (sweepAt == Long.MAX_VALUE && (remembered() > 0 || reads.hasDelayed())) {
       sweepAt = now + SWEEP_MILLIS;
     }
+    SentReports line = sent;
+    if (line != null) {
+      effects.removeIf(effect -> !line.admits(effect, event));
+    }
     var result = List.copyOf(effects);
     effects.clear();
     return result;
@@ -91,7 +120,16 @@ public final class WorkerState {
 
   /** When a {@code TimePassed} is due, or {@code Long.MAX_VALUE} while nothing is remembered. */
   public long nextWakeAt() {
-    return Math.min(sweepAt, reads.nextOverdueAt());
+    return Math.min(sweepAt, nextOverdueAt());
+  }
+
+  private long nextOverdueAt() {
+    return Math.min(reads.nextOverdueAt(), attempts.nextOverdueAt());
+  }
+
+  /** Whether a call is open, or a write awaits its release. */
+  public boolean isBusy() {
+    return openCalls() + stagedWrites.size() > 0;
   }
 
   public boolean isDraining() {
@@ -105,7 +143,7 @@ public final class WorkerState {
 
   /** Reads and attempts that are remembered, open or not. */
   public int remembered() {
-    return reads.size() + attempts.size();
+    return reads.size() + attempts.size() + stagedWrites.size();
   }
 
   /** Whether no call is open, and the outcome of every write is committed. */
@@ -113,12 +151,27 @@ public final class WorkerState {
     return reads.open() == 0 && attempts.allAcknowledged();
   }
 
-  private void obey(String from, ToWorker message, long now) {
+  private void obey(String from, ToWorker message, boolean late, long now) {
     switch (message) {
-      case ToWorker.Read read ->
-          reads.asked(
-              from, read, isRefused(read, now) || reads.mayBeForgotten(read.call().id()), now);
-      case ToWorker.Forget(var calls) -> calls.forEach(reads::cancel);
+      case ToWorker.Read read -> ask(from, read, late, now);
+      case ToWorker.StageRead staged -> stage(from, staged, late, now);
+      case ToWorker.StageWrite staged -> stagedWrites.add(from, staged);
+      case ToWorker.GoRead(var call, long deadline) -> {
+        if (leaders.heard(call.shard(), call.term())) {
+          stagedReads.go(call, deadline, now);
+        } else {
+          stagedReads.withdraw(call, now);
+        }
+      }
+      case ToWorker.GoWrite go -> {
+        leaders.heard(go.staged().shard(), go.staged().term());
+        stagedWrites.go(from, go, draining, now);
+      }
+      case ToWorker.Withdraw(var staged) -> {
+        stagedReads.withdraw(staged, now);
+        stagedWrites.drop(staged);
+      }
+      case ToWorker.Forget(var calls) -> calls.forEach(call -> forget(call, now));
       case ToWorker.Renew(var jobs) -> reads.renewed(from, jobs, now);
       case ToWorker.Adopt order -> adopt(from, order, now);
       case ToWorker.Release release -> {
@@ -132,6 +185,31 @@ public final class WorkerState {
           effects.add(new WorkerEffect.Connect(tool));
         }
       }
+    }
+  }
+
+  private void ask(String from, ToWorker.Read read, boolean late, long now) {
+    boolean refused = isRefused(read, now) || (!late && reads.mayBeForgotten(read.call().id()));
+    reads.asked(from, read, refused, now);
+  }
+
+  /**
+   * It is a read like any other, except that its deadline is not judged before it has its place.
+   */
+  private void stage(String from, ToWorker.StageRead order, boolean late, long now) {
+    ToolCall call = order.read().call();
+    ask(from, new ToWorker.Read(call, order.read().version(), Long.MAX_VALUE), late, now);
+    if (effects.removeIf(WorkerEffect.MakeRead.class::isInstance)) {
+      stagedReads.add(from, order);
+      effects.add(new WorkerEffect.FindPlace(call));
+    }
+  }
+
+  private void forget(CallId read, long now) {
+    reads.cancel(read);
+    stagedReads.withdraw(read, now);
+    if (sent != null) {
+      sent.forget(read);
     }
   }
 
@@ -155,14 +233,18 @@ public final class WorkerState {
   }
 
   private void sweep(long now) {
-    boolean onlyATimeOut = now >= reads.nextOverdueAt() && now < sweepAt;
+    boolean onlyATimeOut = now >= nextOverdueAt() && now < sweepAt;
     reads.reportOverdue(now);
+    attempts.reportOverdue(now);
     if (onlyATimeOut) {
       return; // Each step's time-out wakes the worker, and the rest walks all that it remembers.
     }
     if (now >= stopJobsAt) {
       stopJobsAt = Long.MAX_VALUE;
       reads.stopJobs();
+    }
+    if (sent != null) {
+      sent.sweep(now);
     }
     reads.sweep(now);
     attempts.sweep(now);

@@ -1,15 +1,20 @@
 package dev.forkline.core.worker;
 
 import static dev.forkline.core.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WriteId;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +37,12 @@ final class WriteAttempts {
   /** A large outcome may wait a while for room, and would take it at every coordinator. */
   private static final long REPEAT_LARGE_MILLIS = 10_000;
 
+  private record Reminder(long at, CallId call) {}
+
   private final Map<CallId, Attempt> attempts = new LinkedHashMap<>();
 
+  private final Queue<Reminder> reminders =
+      new PriorityQueue<>(Comparator.comparingLong(Reminder::at));
   private final Consumer<WorkerEffect> effects;
   private final RunningClock clock;
   private final int smallBytes;
@@ -70,11 +79,12 @@ final class WriteAttempts {
         .allMatch(attempt -> attempt.acknowledged || attempt.outlived != null);
   }
 
-  void released(String from, ToWorker.Release release, boolean draining, long now) {
+  /** Returns whether it is now being sent for the first time. */
+  boolean released(String from, ToWorker.Release release, boolean draining, long now) {
     CallId call = release.call().id();
     if (attempts.containsKey(call) || draining || now > release.deadline()) {
       inquired(from, new ToWorker.Inquire(call, release.write(), release.deadline()), now);
-      return;
+      return false;
     }
     var attempt = new Attempt(call, release.write(), release.deadline(), from, now);
     attempt.tellsAge = release.call().wantsAge() != null;
@@ -82,6 +92,35 @@ final class WriteAttempts {
     attempts.put(call, attempt);
     open++;
     effects.accept(new WorkerEffect.SendWrite(release.call(), release.deadline()));
+    return true;
+  }
+
+  /** No question about this open attempt will come, so it must say when its step's time is over. */
+  void tellWhenOverdue(ToolCall call) {
+    requireNonNull(attempts.get(call.id())).stepMillis = call.overdueMillis();
+  }
+
+  long nextOverdueAt() {
+    return reminders.isEmpty() ? Long.MAX_VALUE : reminders.element().at();
+  }
+
+  void reportOverdue(long now) {
+    while (nextOverdueAt() <= now) {
+      Attempt attempt = attempts.get(reminders.remove().call());
+      if (attempt != null && attempt.outcome == null) {
+        remindOrTell(attempt, now);
+      }
+    }
+  }
+
+  private void remindOrTell(Attempt attempt, long now) {
+    long left = requireNonNull(attempt.stepMillis) - attempt.toolMillis(now);
+    if (left <= 0) {
+      tellAsker(attempt, now);
+    } else {
+      reminders.add(new Reminder(now + left, attempt.call));
+      effects.accept(new WorkerEffect.WakeIn(left));
+    }
   }
 
   void inquired(String from, ToWorker.Inquire inquiry, long now) {
@@ -113,6 +152,9 @@ final class WriteAttempts {
     Attempt attempt = attempts.get(call);
     if (attempt != null) {
       attempt.leftAfterMillis = attempt.openMillis(now);
+      if (attempt.stepMillis != null) {
+        remindOrTell(attempt, now);
+      }
     }
   }
 
@@ -228,6 +270,10 @@ final class WriteAttempts {
     boolean ofAnotherCluster;
     boolean tellsAge;
     boolean tellsTimes;
+
+    /** Its step's own time-out, if that is to be told unasked. */
+    @Nullable Long stepMillis;
+
     long leftAfterMillis = Long.MAX_VALUE / 2;
 
     /** The time-out also counts the connecting, so it can pass before the tool has had it all. */
@@ -246,6 +292,10 @@ final class WriteAttempts {
       return timer.toolMillis(now);
     }
 
+    long toolMillis(long now) {
+      return Math.max(leastToolMillis, openMillis(now) - leftAfterMillis);
+    }
+
     @Nullable Outcome told() {
       return ofAnotherCluster && outcome instanceof Outcome.Succeeded
           ? new Outcome.Unknown("its worker has since served another cluster", 0)
@@ -255,11 +305,7 @@ final class WriteAttempts {
     FromWorker report(long now) {
       Outcome told = told();
       return told == null
-          ? new FromWorker.WriteOpen(
-              call,
-              write,
-              tellsTimes ? Math.max(leastToolMillis, openMillis(now) - leftAfterMillis) : null,
-              outlived)
+          ? new FromWorker.WriteOpen(call, write, tellsTimes ? toolMillis(now) : null, outlived)
           : new FromWorker.WriteEnded(
               call, write, told, tookMillis, tellsAge ? now - endedAt : null);
     }

@@ -13,7 +13,6 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Status;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -25,8 +24,7 @@ class PoolsTest {
   private static final PoolId EAST = new PoolId("default", "east");
   private static final PoolId WEST = new PoolId("default", "west");
   private static final String READ = "steps: [{id: one, tool: logs}]";
-  private static final String LARGE_READ =
-      "steps: [{id: one, tool: logs, args: {text: %s}}]".formatted("x".repeat(40_000));
+
   private static final String WRITE = "steps: [{id: one, tool: page}]";
 
   @ParameterizedTest
@@ -97,80 +95,7 @@ class PoolsTest {
   }
 
   @Test
-  void aWriteThatNeverCrossesItsLineInTimeFailsUnsent() {
-    Story story = story(WRITE);
-    story.submit("a");
-
-    for (int seconds : List.of(5, 9, 17, 33, 65)) {
-      assertThat(story.status("a")).isEqualTo(Status.RUNNING);
-      ToWorker.Release crossing = story.writes.getLast();
-      for (int i = 0; i < seconds; i++) {
-        story.pass(1_000);
-        story.report(
-            story.writers.getLast(),
-            new FromWorker.WriteOpen(crossing.call().id(), crossing.write(), 0L));
-      }
-      story.endWrite(new Outcome.NotSent());
-    }
-
-    assertThat(story.status("a")).isEqualTo(Status.FAILED);
-    assertThat(story.get("a").steps().getFirst().error()).contains("pool east", "in time");
-  }
-
-  @Test
-  void soDoesAReadWhoseToolHasALimit() {
-    assertThat(afterFiveUnsentReads(story(READ), 33_000, false)).isEqualTo(Status.FAILED);
-  }
-
-  @Test
-  void unlessThatIsGivenBackAtOnce() {
-    assertThat(afterFiveUnsentReads(story(READ), 100, false)).isEqualTo(Status.RUNNING);
-  }
-
-  @Test
-  void orHasWaitedAtItsWorker() {
-    assertThat(afterFiveUnsentReads(ofACommand(READ), 33_000, true)).isEqualTo(Status.RUNNING);
-  }
-
-  @Test
-  void aLargeOneFailsThoughItsGatewaySaysThatItIsCrossing() {
-    assertThat(afterFiveUnsentReads(story(LARGE_READ), 33_000, true)).isEqualTo(Status.FAILED);
-    assertThat(afterFiveUnsentReads(ofACommand(LARGE_READ), 33_000, true)).isEqualTo(Status.FAILED);
-  }
-
-  @Test
-  @KnownBug("GY2")
-  void aSmallOneDoesNotFailForItsWaitBehindOthers() {
-    assertThat(afterFiveUnsentReads(story(READ), 33_000, true)).isEqualTo(Status.RUNNING);
-  }
-
-  private static Story ofACommand(String runbook) {
-    Story story = story(runbook);
-    story.stage.makeACommand("logs");
-    return story;
-  }
-
-  private static Status afterFiveUnsentReads(Story story, long crossingMillis, boolean waited) {
-    story.stage.redefine("logs", "timeout", "10m");
-    story.stage.redefine("logs", "max_rate", 100);
-    story.submit("a");
-
-    for (int i = 0; i < 5; i++) {
-      assertThat(story.status("a")).isEqualTo(Status.RUNNING);
-      story.pass(crossingMillis);
-      var worker = story.stage.pool(EAST).worker;
-      var call = story.reads.getLast().call().id();
-      if (waited) {
-        story.report(worker, new FromWorker.ReadsDelayed(0, List.of(call)));
-      }
-      story.report(worker, new FromWorker.ReadEnded(call, new Outcome.NotSent(), 0));
-    }
-
-    return story.status("a");
-  }
-
-  @Test
-  void butNotOneThatDrainingWorkersGiveBackAtOnce() {
+  void aWriteThatDrainingWorkersGiveBackUsesNoRetryTime() {
     Story story = story("steps: [{id: one, tool: page, retry_for: 0s}]");
     story.submit("a");
 

@@ -113,13 +113,6 @@ final class Stage implements Catalog, Workers, Planner, Admission {
     tools.put(tool, Story.json("{'kind':'tool','name':'%s',%s}".formatted(tool, fields)));
   }
 
-  void makeACommand(String tool) {
-    tools.computeIfPresent(
-        tool,
-        (_, source) ->
-            Json.inOrder(((ObjectNode) source.tree()).put("command", tool).without("url")));
-  }
-
   /** Changes one field of a tool. */
   void redefine(String tool, String field, Object value) {
     JsonNode node = new JsonMapper().valueToTree(value);

@@ -14,6 +14,7 @@ final class StagePool implements WorkerGroup {
   boolean linked = true;
   boolean cutOff;
   boolean deleted;
+  boolean stages;
 
   StagePool(PoolId pool) {
     worker = new WorkerId("w0", "1", pool.holderOf("0123456789abcdef"));
@@ -42,6 +43,11 @@ final class StagePool implements WorkerGroup {
   @Override
   public long clockMillis(WorkerId other) {
     return 0;
+  }
+
+  @Override
+  public boolean stagesCalls(WorkerId other) {
+    return stages;
   }
 
   @Override

@@ -18,4 +18,8 @@ public record CommandOrder(
     ReplyRoom room,
     Sending sending,
     long sendBy,
-    Consumer<Outcome> report) {}
+    Consumer<Outcome> report) {
+  public CommandOrder sendingBy(long deadline) {
+    return new CommandOrder(call, verdicts, room, sending, deadline, report);
+  }
+}

@@ -52,8 +52,9 @@ public final class Commands implements AutoCloseable {
     }
   }
 
-  public void run(CommandOrder order) {
-    requireNonNull(runners.get(order.verdicts().tool().command())).submit(order);
+  /** {@code sendBy} is asked once the call has its place, and may keep it waiting there. */
+  public void run(CommandOrder order, LongSupplier sendBy) {
+    requireNonNull(runners.get(order.verdicts().tool().command())).submit(order, sendBy);
   }
 
   /** Leaves the programs that run to their keepers, as the worker's death would. */
@@ -139,7 +140,7 @@ public final class Commands implements AutoCloseable {
      * Only a confirmed read waits here. A write does so at its leader, where a hold or a cancel
      * stops it, and a guess leaves a quarter of the places free.
      */
-    void submit(CommandOrder order) {
+    void submit(CommandOrder order, LongSupplier sendBy) {
       boolean write = order.verdicts().write();
       int wanted = open.incrementAndGet();
       if (write
@@ -153,7 +154,10 @@ public final class Commands implements AutoCloseable {
                     "the command has no free place under its at_once", 0, write));
       } else {
         order.room().beginWait();
-        threads.execute(() -> Optional.ofNullable(make(order)).ifPresent(order.report()));
+        threads.execute(
+            () ->
+                Optional.ofNullable(make(order.sendingBy(sendBy.getAsLong())))
+                    .ifPresent(order.report()));
       }
     }
 

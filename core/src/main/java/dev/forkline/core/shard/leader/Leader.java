@@ -30,6 +30,7 @@ import dev.forkline.core.shard.workflow.RunParts;
 import dev.forkline.core.shard.workflow.Runs;
 import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.shard.writes.WriteParts;
+import dev.forkline.core.shard.writes.WriteStages;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.CallId;
@@ -57,6 +58,7 @@ public final class Leader {
   private final TenantScheduler scheduler;
   private final OpenReadAttempts attempts;
   private final Writes writes;
+  private final WriteStages stages = new WriteStages();
   private final ReportFilter filter;
   private final KeyLocks keys;
   private final Watchers watchers;
@@ -93,8 +95,9 @@ public final class Leader {
     try {
       mail.start(this::onNewLeader);
       attempts = new OpenReadAttempts(context, allowances);
-      writes = new Writes(new WriteParts(context, held.portions, allowances, held.queue, mail));
-      filter = new ReportFilter(context, attempts, writes);
+      writes =
+          new Writes(new WriteParts(context, held.portions, allowances, held.queue, mail, stages));
+      filter = new ReportFilter(context, attempts, writes, stages);
       keys = new KeyLocks(context, mail, this::hasOlderWorkflows);
       watchers = new Watchers(context, writes, this::progress, this::run, this::parked);
       var reads =
@@ -168,6 +171,7 @@ public final class Leader {
       case Event.WorkerLost(var worker) -> {
         attempts.onLost(worker);
         writes.onLost(worker);
+        stages.onLost(worker);
         held.allowances.reviewSoon();
         adoptions.of(worker).ifPresent(adoption -> adoption.expectNothingFrom(worker));
       }
@@ -199,13 +203,28 @@ public final class Leader {
           attempts.onEnded(call, outcome, took);
       case FromWorker.ReadOverdue(var call, var pause) ->
           attempts.onOverdue(call, pause == null ? 0 : pause);
-      case FromWorker.ReadsDelayed(_, var calls) -> calls.forEach(attempts::onDelayed);
+      case FromWorker.ReadsDelayed(_, var calls) -> {
+        calls.forEach(attempts::onDelayed);
+        calls.forEach(stages::onDelayed);
+      }
+      case FromWorker.Ready(var call) -> onReady(worker, call);
+      case FromWorker.ReadLeft(var call) -> attempts.onLeft(call);
       case FromWorker.ReadDropped(var call, var outcome, long took) ->
           attempts.onDropped(call, outcome, took);
       case FromWorker.WriteEnded ended -> writes.onEnded(worker, ended);
       case FromWorker.WriteOpen open -> writes.onOpen(open);
       case FromWorker.Holding holding ->
           adoptions.onHolding(worker, holding).forEach(early -> onReport(worker, early));
+    }
+  }
+
+  /**
+   * What nobody will give a deadline must not keep its place. A later leader's is not for this one.
+   */
+  private void onReady(WorkerId worker, CallId call) {
+    boolean isLater = call.shard() == context.seat.shard() && call.term() > context.seat.term();
+    if (!isLater && !attempts.onReady(worker, call) && !stages.onReady(worker, call)) {
+      context.send(worker, new ToWorker.Withdraw(call));
     }
   }
 

@@ -132,7 +132,8 @@ public final class LoneLeader {
           ToWorker.Forget _,
           ToWorker.Renew _,
           ToWorker.Acknowledge _,
-          ToWorker.Warm _ -> {}
+          ToWorker.Warm _,
+          ToWorker.Staging _ -> {}
     }
   }
 

@@ -6,6 +6,7 @@ import dev.forkline.core.shard.reads.OpenReadAttempts;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.Seals;
 import dev.forkline.core.shard.writes.WriteDriver;
+import dev.forkline.core.shard.writes.WriteStages;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Believes a worker only about the calls that this shard, under any leader, ordered from it. This
  * leader knows those that it has open, and the others must show their {@link Seals seal}.
  */
-record ReportFilter(Context context, OpenReadAttempts attempts, Writes writes) {
+record ReportFilter(Context context, OpenReadAttempts attempts, Writes writes, WriteStages stages) {
   /** The part of a report that counts, or null. The worker is told to let go of the rest. */
   @Nullable FromWorker believed(WorkerId worker, FromWorker report) {
     if (!context.node.workers().isBelieved(worker)) {
@@ -35,7 +36,13 @@ record ReportFilter(Context context, OpenReadAttempts attempts, Writes writes) {
       case FromWorker.ReadDropped read -> attempts.isWith(worker, read.call()) ? read : null;
       case FromWorker.ReadsDelayed(int shard, var calls) ->
           new FromWorker.ReadsDelayed(
-              shard, calls.stream().filter(call -> attempts.isWith(worker, call)).toList());
+              shard,
+              calls.stream()
+                  .filter(call -> attempts.isWith(worker, call) || stages.isWith(worker, call))
+                  .toList());
+      case FromWorker.ReadLeft read -> attempts.isWith(worker, read.call()) ? read : null;
+      case FromWorker.Ready ready -> ready; // At worst, that worker is told to drop it.
+
       case FromWorker.WriteOpen open -> isSender(worker, open.call(), open.write()) ? open : null;
       case FromWorker.WriteEnded ended -> {
         if (isSender(worker, ended.call(), ended.write())) {

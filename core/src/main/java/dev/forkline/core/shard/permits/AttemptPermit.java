@@ -72,6 +72,13 @@ public final class AttemptPermit {
     }
   }
 
+  /** Its call has been given so much longer to leave. */
+  public void extend(long withinMillis) {
+    if (place != null) {
+      expiry.ringNoSoonerThan(context.now() + withinMillis + place.tool().timeoutMillis());
+    }
+  }
+
   /** Whether it still counts against a declared limit. */
   public boolean isCounted() {
     return !ended && place != null && place.counted();

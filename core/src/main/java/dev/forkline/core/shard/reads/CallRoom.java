@@ -1,6 +1,5 @@
 package dev.forkline.core.shard.reads;
 
-import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +18,6 @@ final class CallRoom {
   CallRoom(StepRoom step, Json args) {
     this.step = step;
     argsBytes = args.size();
-  }
-
-  boolean hasSmallArgs() {
-    return argsBytes <= ByteBudget.SMALL_BYTES;
   }
 
   StepRoom step() {

@@ -18,11 +18,13 @@ import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +33,13 @@ public final class OpenReadAttempts {
   private static final long FORGET_EVERY_MILLIS = 500;
   private static final long ANSWER_MILLIS = 1_000;
 
-  private record Open(ReadAttempt attempt, AttemptPermit lease) {}
+  private record Open(ReadAttempt attempt, AttemptPermit lease, Allowances.Place place) {}
 
   private final Context context;
   private final Allowances allowances;
   private final Map<CallId, Open> open = new LinkedHashMap<>();
+
+  private final Map<CallId, StagedRead> staged = new HashMap<>();
 
   /** Earlier leaders' reads that no step wants, but that still hold a place at their tools. */
   private final Map<CallId, AttemptPermit> strays = new LinkedHashMap<>();
@@ -90,8 +94,48 @@ public final class OpenReadAttempts {
         new AttemptPermit(
             context, allowances, requireNonNull(attempt.permit), place, () -> onExpired(attempt));
     lease.expireAfter(attempt.sentAt, withinMillis, place.tool().timeoutMillis());
-    open.put(attempt.id, new Open(attempt, lease));
+    open.put(attempt.id, new Open(attempt, lease, place));
     copies.add(attempt);
+  }
+
+  /**
+   * Sends an open read's order. A limited one that is late may leave if it still {@code isWanted}.
+   */
+  void send(ToWorker.Read order, BooleanSupplier isWanted) {
+    CallId id = order.call().id();
+    Open read = requireNonNull(open.get(id));
+    WorkerId worker = read.attempt().worker;
+    if (order.deadline() != Long.MAX_VALUE
+        && context.node.workers().groupOf(worker).stagesCalls(worker)) {
+      var waiting =
+          new StagedRead(
+              context,
+              allowances,
+              read.attempt(),
+              read.lease(),
+              read.place(),
+              () -> isOpen(id) && !unwanted.containsKey(id) && isWanted.getAsBoolean());
+      staged.put(id, waiting);
+      waiting.send(order);
+    } else {
+      context.send(worker, order);
+      read.lease().onFreeToLeave();
+    }
+  }
+
+  /** Returns false unless this leader has staged such a read at that worker. */
+  public boolean onReady(WorkerId worker, CallId id) {
+    StagedRead read = isWith(worker, id) ? staged.get(id) : null;
+    if (read != null) {
+      requireNonNull(open.get(id)).attempt().call.guarded(read::onReady);
+    }
+    return read != null;
+  }
+
+  public void onLeft(CallId id) {
+    if (staged.remove(id) != null) {
+      requireNonNull(open.get(id)).lease().onFreeToLeave();
+    }
   }
 
   /** An open read's order has left, or its worker has shown that it has it. */
@@ -168,9 +212,6 @@ public final class OpenReadAttempts {
     if (lease != null) {
       lease.renew();
     }
-    if (delayed != null) {
-      delayed.attempt().delayed = true;
-    }
   }
 
   private void onExpired(ReadAttempt attempt) {
@@ -190,6 +231,7 @@ public final class OpenReadAttempts {
     if (stray != null) {
       stray.end(outcome, tookMillis);
     }
+    staged.remove(id);
     Open ended = open.remove(id);
     if (ended == null) {
       return null;
@@ -214,6 +256,7 @@ public final class OpenReadAttempts {
   public void onLost(WorkerId worker) {
     for (Open each : open.values()) {
       if (each.attempt().worker.equals(worker)) {
+        onLeft(each.attempt().id); // It gets no further deadline, and no word of it may come.
         tellSharers(each.attempt(), new Outcome.NotSent());
         ReadCall call = each.attempt().call;
         call.guarded(() -> call.onLost(each.attempt()));
@@ -242,7 +285,12 @@ public final class OpenReadAttempts {
             .toList();
     if (!unsure.isEmpty() && context.hasFormat(Formats.FOURTH)) {
       context.send(worker, ToWorker.Renew.askingAbout(unsure));
-      context.alarms.make(() -> askByOrders(worker, unsure)).ringBy(context.now() + ANSWER_MILLIS);
+      if (!context.node.workers().groupOf(worker).stagesCalls(worker)) {
+        context
+            .alarms
+            .make(() -> askByOrders(worker, unsure))
+            .ringBy(context.now() + ANSWER_MILLIS);
+      }
     }
   }
 

@@ -35,12 +35,6 @@ final class ReadAttempt {
   /** Null until it has left, and if it was adopted. */
   ToWorker.@Nullable Read order;
 
-  /** Whether this leader has sent its order, which a stall of the log can prevent. */
-  boolean handedOver;
-
-  /** Whether it was reported to wait: at its worker, or at its gateway for the line. */
-  boolean delayed;
-
   long repliedAt;
   long tookMillis;
 

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** One version of a read: it sends attempts until one of them gives its real result. */
 public final class ReadCall implements Outlook.Call {
   private static final long SEND_WITHIN_MILLIS = 2000;
+  private static final int MOST_DOUBLINGS = 4;
 
   /** What a node knows of the others' guesses can be this old. */
   private static final long NEWS_OF_GUESSES_MILLIS = 1000;
@@ -412,7 +413,7 @@ public final class ReadCall implements Outlook.Call {
 
   /** It grows each time that it was too short, so that a slow worker still gets the call out. */
   long sendWithinMillis() {
-    return SEND_WITHIN_MILLIS << Math.min(unsent, ReadRetries.MOST_DOUBLINGS);
+    return SEND_WITHIN_MILLIS << Math.min(unsent, MOST_DOUBLINGS);
   }
 
   /** Counts an attempt as this call's. */
@@ -484,7 +485,7 @@ public final class ReadCall implements Outlook.Call {
   }
 
   void onEnded(ReadAttempt attempt, Outcome outcome) {
-    retries.onEnded(attempt, outcome, context.now());
+    retries.onEnded(attempt, context.now());
     if (retired || result != null || attempt.overdue) {
       return;
     }
@@ -541,29 +542,10 @@ public final class ReadCall implements Outlook.Call {
       case Outcome.NotApplied(String reason, _, _) -> onFailed(attempt, reason, pause);
       case Outcome.Unknown(String reason, _) -> onFailed(attempt, reason, pause);
       case Outcome.NotSent() -> {
-        boolean late = cameTooLateAtItsPool(attempt, now);
         unsent++;
         retries.waitUntil(now + 1);
-        if (late && !retries.orderCameLate(attempt, inTurn, now) && open() == 0) {
-          failUnsent(Backoff.tooSlowFor(tool));
-        }
       }
     }
-  }
-
-  /** A gateway reports delays too, and a large order may have been crossing the line meanwhile. */
-  private boolean mayHaveAwaitedItsCommand(ReadAttempt attempt) {
-    return attempt.delayed && tool.command() != null && room.hasSmallArgs();
-  }
-
-  /** A worker that drains gives an order back at once. */
-  private boolean cameTooLateAtItsPool(ReadAttempt attempt, long now) {
-    return tool.pool() != null
-        && attempt.handedOver
-        && !mayHaveAwaitedItsCommand(attempt)
-        && !attempt.lost
-        && !workers().isCutOff()
-        && now - attempt.sentAt >= sendWithinMillis() / 2;
   }
 
   /** The steps after an optional one must still meet a deadline. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.guard.servers.ServerGate;
-import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Backoff;
@@ -27,9 +26,6 @@ final class ReadRetries {
 
   /** What a node knows of the others' extra calls can be this old. */
   private static final long NEWS_MILLIS = 1000;
-
-  /** So many orders in a row have each had twice the time of the last, before any is charged. */
-  static final int MOST_DOUBLINGS = 4;
 
   private final WorkflowReads reads;
   private final CallLimits limits;
@@ -54,7 +50,6 @@ final class ReadRetries {
   /** How much of the time for being crowded out it has used, with the pause that it is in. */
   private long sparedMillis;
 
-  private int lateOrders;
   private int failures;
   private @Nullable String setback;
 
@@ -218,19 +213,6 @@ final class ReadRetries {
     poolEmptyAt = Alarms.NEVER;
   }
 
-  /**
-   * Its pool's worker got an order too late to send it. Once orders have the longest time, that
-   * delay is the site's, and is charged. Returns whether it has time to try again.
-   */
-  boolean orderCameLate(ReadAttempt unsent, boolean inTurn, long now) {
-    if (++lateOrders <= MOST_DOUBLINGS || !inTurn) {
-      return true;
-    }
-    budget.start();
-    budget.chargeCall(Math.max(unsent.sentAt, turnAt), now);
-    return now < budget.endsAt(now);
-  }
-
   void joinedQueue(long now) {
     queuedAt = now;
     hasToken = false;
@@ -266,8 +248,7 @@ final class ReadRetries {
   }
 
   /** The tool has let go of an attempt. */
-  void onEnded(ReadAttempt attempt, Outcome outcome, long now) {
-    lateOrders = outcome instanceof Outcome.NotSent ? lateOrders : 0;
+  void onEnded(ReadAttempt attempt, long now) {
     if (attempt.equals(abandoned)) {
       excuseExtraCalls(now);
       if (!mayAwaitAToken()) {

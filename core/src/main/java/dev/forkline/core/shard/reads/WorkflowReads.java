@@ -334,24 +334,26 @@ public final class WorkflowReads {
    * The log may have stalled. A tool may have asked for a pause since, or an operator stepped in.
    */
   private void sendLate(ReadAttempt attempt, ToWorker.Read order, Tool tool) {
-    boolean confirmed = attempt.kind == ReadAttempt.Kind.CONFIRMED;
-    boolean sure = confirmed || attempt.kind == ReadAttempt.Kind.EARLY;
-    if (attempts.isOpen(attempt.id)
-        && usesLatest(order.version())
-        && (sure || mayGuess(tool))
-        && !attempt.call.isPaused(confirmed)) {
+
+    if (attempts.isOpen(attempt.id) && mayStillLeave(attempt, order.version(), tool)) {
+
       send(attempt, order, tool);
     } else {
       attempts.onEnded(attempt.id, new Outcome.NotSent(), 0);
     }
   }
 
+  private boolean mayStillLeave(ReadAttempt attempt, Version version, Tool tool) {
+    boolean confirmed = attempt.kind == ReadAttempt.Kind.CONFIRMED;
+    boolean sure = confirmed || attempt.kind == ReadAttempt.Kind.EARLY;
+    return usesLatest(version) && (sure || mayGuess(tool)) && !attempt.call.isPaused(confirmed);
+  }
+
   private void send(ReadAttempt attempt, ToWorker.Read order, Tool tool) {
     attempt.order = order;
-    attempt.handedOver = true;
-    context.send(attempt.worker, order);
+
+    attempts.send(order, () -> mayStillLeave(attempt, order.version(), tool));
     attempts.onAtWorker(attempt.id, attempt.worker, tool);
-    requireNonNull(attempt.permit).dispatched();
   }
 
   boolean mayGuess(Tool tool) {

@@ -23,13 +23,6 @@ public final class Backoff {
     return "pool " + tool.pool() + " has no worker, and its retry_for is over";
   }
 
-  /** The same, if each of its orders has come too late. */
-  public static String tooSlowFor(Tool tool) {
-    return "no worker of pool "
-        + tool.pool()
-        + " could send it in time; their line may be too slow for its arguments";
-  }
-
   /**
    * When to retry after the given number of failures, or {@link Alarms#NEVER} if that would be
    * after {@code until}. The failed call's name spreads out calls that failed together.

@@ -62,6 +62,7 @@ public final class WriteDriver {
   private final WriteParts parts;
   private final Context context;
   private final KeptOrder kept;
+  private final WriteStage staging;
   private final DigestWaits digestWaits;
   private final Runnable onForgotten;
   private final Alarms.Alarm alarm;
@@ -90,8 +91,12 @@ public final class WriteDriver {
 
   private Supplier<Tool> currentTool = this::toolInCatalog;
   private long queuedAt;
+
+  /** When its wait at the gate was seen to be over. */
+  private long admittedAt = Alarms.NEVER;
+
   private int lateAttempts;
-  private long lastWithinMillis;
+
   private long sparedMillis;
   private long boundWorkerDueBy = Alarms.NEVER;
 
@@ -120,6 +125,7 @@ public final class WriteDriver {
     this.onForgotten = onForgotten;
     kept = new KeptOrder(context, parts.portions(), write.order(), stored);
     state = write.state();
+    staging = new WriteStage(context, parts.stages(), this::wake);
     notBefore =
         state.stage() instanceof Write.Stage.Due due ? context.endOf(state.firstAt(), due.at()) : 0;
     alarm = context.alarms.make(() -> blamed(this::proceed));
@@ -220,14 +226,8 @@ public final class WriteDriver {
       withhold(call);
       return;
     }
-    if (outcome instanceof Outcome.NotSent
-        && tool().pool() != null
-        && machine().hadLongestPatience(call, lateAttempts, lastWithinMillis, context.now())) {
-      // This delay is the site's, so it uses up the retry time.
-      senders.onEnded(call, outcome, tookMillis);
-      var tooSlow = new Outcome.NotApplied(Backoff.tooSlowFor(tool()), 0, false);
-      change(machine -> machine.onOutcome(call, tooSlow, context.now()));
-      return;
+    if (!(outcome instanceof Outcome.NotSent)) {
+      staging.onUsed(call);
     }
     if (state.senders().stream().anyMatch(sender -> sender.call().equals(call))) {
       lateAttempts = outcome instanceof Outcome.NotSent ? lateAttempts + 1 : 0;
@@ -527,6 +527,7 @@ public final class WriteDriver {
     if (ticket == null) {
       ticket = parts.queue().join(target(), order().workflowStartedAt(), this::wake);
       queuedAt = context.now();
+      admittedAt = Alarms.NEVER;
     }
     // Room comes last, or a write that queues at a limit would keep it from those that could go.
     if (!ticket.isGranted()) {
@@ -546,6 +547,10 @@ public final class WriteDriver {
     boolean first = state.attempts() == 0;
     WorkerId chosen =
         first && preferred != null && workers.takesCalls(preferred) ? preferred : bound;
+    WorkerId stagedAt = staging.worker();
+    if (bound == null && stagedAt != null && workers.takesCalls(stagedAt)) {
+      chosen = stagedAt;
+    }
     WorkerId worker = chosen != null ? chosen : workers.pick();
     // A pick can lag behind a link's end. Such an attempt would be taken back and made again.
     if (worker == null || !workers.takesCalls(worker)) {
@@ -553,7 +558,11 @@ public final class WriteDriver {
       alarm.ringBy(context.now() + Backoff.RECHECK_MILLIS);
       return;
     }
-    release(worker, ticket);
+    admittedAt = Math.min(admittedAt, context.now());
+    boolean staged = workers.stagesCalls(worker);
+    if (!staged || staging.isReadyAt(worker, order(), alarm)) {
+      release(worker, ticket, staged);
+    }
   }
 
   /** A resend that waits for the places of its own attempts would undo its step's time-out. */
@@ -667,10 +676,10 @@ public final class WriteDriver {
     log();
   }
 
-  private void release(WorkerId worker, GateQueue.Ticket granted) {
+  private void release(WorkerId worker, GateQueue.Ticket granted, boolean staged) {
     long now = context.now();
     long within = machine().sendWithinMillis(lateAttempts, now);
-    lastWithinMillis = within;
+
     // The reading is an old one, so the deadline can only fall earlier than intended.
     long reading = workers().clockMillis(worker);
     long deadline = Math.min(reading + within, workflowDeadlineAt(worker));
@@ -680,7 +689,8 @@ public final class WriteDriver {
         new Write.Attempt(new Seals(context).nextWrite(worker, order().id()), worker, deadline);
     boolean limited = tool().maxConcurrency() > 0 || tool().maxRate() > 0;
     CallGate.Permit permit = granted.use();
-    long limitedMillis = limited ? Math.max(0, now - queuedAt - permit.guessWaitMillis()) : 0;
+    long limitedMillis =
+        limited ? Math.max(0, admittedAt - queuedAt - permit.guessWaitMillis()) : 0;
     change(machine -> machine.release(attempt, bytesMayVary(), limitedMillis, now));
     ticket = null;
     senders.expect(attempt, within, permit);
@@ -708,7 +718,7 @@ public final class WriteDriver {
     ToolCall call = forgottenAt == null ? marked : marked.cuttingAt(reading + forgottenAt - now);
     context.pendingFacts.then(
         namespace(),
-        () -> blamed(() -> dispatch(worker, new ToWorker.Release(call, id, deadline))));
+        () -> blamed(() -> dispatch(worker, new ToWorker.Release(call, id, deadline), staged)));
   }
 
   /** On the worker's clock. */
@@ -721,19 +731,19 @@ public final class WriteDriver {
   /**
    * The one place where a write leaves: after its intent, and so every earlier step, is durable.
    */
-  private void dispatch(WorkerId worker, ToWorker.Release release) {
+  private void dispatch(WorkerId worker, ToWorker.Release release, boolean staged) {
     CallId call = release.call().id();
     // An earlier attempt's late success may have settled it while this intent was on its way.
     if (WriteMachine.isSettled(state.stage())) {
       senders.onEnded(call, new Outcome.NotSent(), 0);
-    } else if (mustWait() || !workers().takesCalls(worker)) {
+    } else if (mustWait() || !workers().takesCalls(worker) || (staged && !staging.isFresh())) {
       // A commit can take seconds, in which a hold may have been answered, or its worker have died.
       withhold(call);
     } else if (machine().isFirstToLeave() && isRedefined()) {
       withhold(call);
     } else {
       prepareForDigest(worker, release.call().original());
-      context.send(worker, release);
+      context.send(worker, staged ? staging.go(release) : release);
       senders.onDispatched(call);
       Write.Attempt waiting = machine().awaitingGoAhead();
       if (waiting == null || !waiting.call().equals(call)) {
@@ -866,6 +876,7 @@ public final class WriteDriver {
   }
 
   private void leaveQueue() {
+    staging.withdraw();
     if (ticket != null) {
       ticket.giveUp();
       ticket = null;

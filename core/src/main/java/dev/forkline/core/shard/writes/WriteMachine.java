@@ -252,15 +252,6 @@ final class WriteMachine {
     return Math.min(patience, Math.max(usableWindowMillis(), SEND_WITHIN_MILLIS));
   }
 
-  /** Whether this attempt came too late though no later one would get more time. */
-  boolean hadLongestPatience(CallId unsent, int lateBefore, long withinMillis, long now) {
-    // A worker that drains gives it back at once.
-    return lateBefore >= MOST_DOUBLINGS
-        && stage instanceof Write.Stage.Released(var attempt, long at)
-        && attempt.call().equals(unsent)
-        && now - at >= withinMillis / 2;
-  }
-
   /** Whether no byte of it can have left: none was released, or only those that were not sent. */
   boolean hasNeverLeft() {
     return isCleared() && stage instanceof Write.Stage.Due && (firstAt == 0 || wasOnlyWithheld());

@@ -12,4 +12,5 @@ public record WriteParts(
     ArgsPortions portions,
     Allowances allowances,
     GateQueue queue,
-    ShardMail mail) {}
+    ShardMail mail,
+    WriteStages stages) {}

@@ -79,6 +79,7 @@ final class Links implements Workers {
 
   /** Catches up with the heartbeats that would have come, and those that would not. */
   void review() {
+    cluster.workers.forEach(Worker::reviewLine);
     List<WorkerId> before = List.copyOf(up);
     up.clear();
     takingCalls.clear();
@@ -179,6 +180,11 @@ final class Links implements Workers {
     @Override
     public long clockMillis(WorkerId worker) {
       return Links.this.clockMillis(worker);
+    }
+
+    @Override
+    public boolean stagesCalls(WorkerId worker) {
+      return cluster.worker(worker).line != null;
     }
 
     @Override

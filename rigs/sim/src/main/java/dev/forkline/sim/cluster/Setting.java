@@ -22,7 +22,17 @@ public record Setting(
     boolean declaredLimits,
     boolean sharesReads,
     boolean pooled,
+    Line line,
     boolean throughCodec) {
+  /** How the workers of pools are linked. */
+  public enum Line {
+    FAST,
+    SLOW,
+    /** Like the cluster's own, so that they stage nothing, as those of release 0.3. */
+    NONE,
+    /** With no other fault. */
+    SLOW_ALONE
+  }
 
   /** Compiling a runbook costs more than running a seed, so neighbouring seeds share a few. */
   private static final int SEEDS_PER_BLOCK = 40;
@@ -35,6 +45,14 @@ public record Setting(
     boolean fan = dice.chance(0.02);
     if (fan) {
       world.mix().insistOn(Fault.WORKER_CRASH);
+    }
+    boolean pooled = !fan && seed % SEEDS_PER_POOLED_ONE == 0;
+    Line line =
+        pooled
+            ? Line.values()[Math.floorMod(seed / SEEDS_PER_POOLED_ONE, Line.values().length)]
+            : Line.NONE;
+    if (line == Line.SLOW_ALONE) {
+      world.mix().clear();
     }
     boolean guarded = !fan && dice.chance(0.5);
     var scripts = new ArrayList<Script>();
@@ -55,7 +73,8 @@ public record Setting(
         guarded,
         guarded && dice.chance(0.6),
         !fan && dice.chance(0.4),
-        !fan && seed % SEEDS_PER_POOLED_ONE == 0,
+        pooled,
+        line,
         dice.chance(0.03));
   }
 
@@ -74,6 +93,6 @@ public record Setting(
             workflows,
             hostilePlanner ? "hostile" : "real",
             declaredLimits ? ", declared limits" : guarded ? ", guarded" : ", unguarded",
-            pooled ? ", pools" : "");
+            pooled ? ", pools, line " + line : "");
   }
 }

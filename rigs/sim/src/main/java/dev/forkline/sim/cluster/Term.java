@@ -159,16 +159,17 @@ final class Term {
       world.tell(this, () -> "hears " + Narrator.of(event));
     }
     for (Effect effect : decide(event)) {
+      ToWorker order = effect instanceof Effect.Send send ? unstaged(send.message()) : null;
       // An order that has always been expired only asks what became of an earlier one.
-      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _, long deadline))
+      if (order instanceof ToWorker.Read(var call, _, long deadline)
           && call.speculative()
           && deadline != Long.MIN_VALUE) {
         require(node.mayGuess(), "nothing is guessed once guessing is switched off", call);
       }
-      if (effect instanceof Effect.Send(_, ToWorker.Release release)) {
+      if (order instanceof ToWorker.Release release) {
         cluster.oracle.released(release.call());
       }
-      if (effect instanceof Effect.Send(_, ToWorker.Release _) || effect instanceof Effect.Tell) {
+      if (order instanceof ToWorker.Release || effect instanceof Effect.Tell) {
         cluster.nemesis.atBoundary(node);
       }
       node.run(() -> perform(effect));
@@ -223,7 +224,17 @@ final class Term {
     perform(new Effect.Answer(id, reply));
   }
 
-  private void send(Worker worker, ToWorker order) {
+  /** The oracle judges a call alike, whether or not it is staged. */
+  static ToWorker unstaged(ToWorker order) {
+    return switch (order) {
+      case ToWorker.StageRead staged -> staged.read();
+      case ToWorker.GoWrite go -> go.release();
+      default -> order;
+    };
+  }
+
+  private void send(Worker worker, ToWorker message) {
+    ToWorker order = unstaged(message);
     if (order instanceof ToWorker.Release release) {
       cluster.oracle.dispatched(release.call(), worker.id);
       world.reachedIf(!tenure.leads(), Race.DEPOSED_LEADER_RELEASES);
@@ -232,7 +243,11 @@ final class Term {
     } else if (order instanceof ToWorker.Forget(var calls)) {
       cancelled.addAll(calls);
     }
-    cluster.network.send(node, worker, () -> worker.obey(node.name, order));
+    if (worker.line != null) {
+      worker.line.order(node, message);
+    } else {
+      cluster.network.send(node, worker, () -> worker.obey(node.name, order));
+    }
     cluster.liars.overhear(this, worker.id, order);
   }
 

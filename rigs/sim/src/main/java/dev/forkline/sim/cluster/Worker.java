@@ -1,6 +1,7 @@
 package dev.forkline.sim.cluster;
 
 import static dev.forkline.sim.world.Violation.require;
+import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
@@ -33,6 +34,10 @@ final class Worker extends Host {
 
   final WorkerId id;
   final SecretWrites secretWrites;
+
+  /** Null unless it is a pool's worker that stages calls. */
+  final @Nullable PoolLine line;
+
   private final Cluster cluster;
   private final int smallBytes;
   private final WorkerState state;
@@ -43,6 +48,7 @@ final class Worker extends Host {
 
   private final Set<CallId> cancelled = new HashSet<>();
   private final Map<CallId, FollowedJob> jobs = new HashMap<>();
+  private final Map<CallId, ToolCall> placed = new HashMap<>();
   private long wakeAt = NEVER;
 
   Worker(Cluster cluster, WorkerId id) {
@@ -55,6 +61,16 @@ final class Worker extends Host {
     // A reply has some 50 bytes, so about half of them are then large.
     smallBytes = world.mix().has(Fault.SHORT_OF_ROOM) ? 42 : ByteBudget.SMALL_BYTES;
     state = new WorkerState(smallBytes);
+    line =
+        id.pool() == null || cluster.setting.line() == Setting.Line.NONE
+            ? null
+            : new PoolLine(cluster, this, this::handle);
+  }
+
+  void reviewLine() {
+    if (line != null) {
+      line.review();
+    }
   }
 
   long clock() {
@@ -90,10 +106,9 @@ final class Worker extends Host {
     } else if (order instanceof ToWorker.Read read) {
       world.reachedIf(cancelled.contains(read.call().id()), Race.CANCEL_OVERTAKES_START);
     }
-    switch (order) {
-      case ToWorker.Read read -> requireOwn(read.call());
-      case ToWorker.Release release -> requireOwn(release.call());
-      default -> {}
+    ToolCall payload = order.payload();
+    if (payload != null) {
+      requireOwn(payload);
     }
     handle(new WorkerEvent.Ordered(coordinator, order));
   }
@@ -131,6 +146,8 @@ final class Worker extends Host {
 
   private void perform(WorkerEffect effect) {
     switch (effect) {
+      case WorkerEffect.Tell(_, var report) when line != null -> tellGateway(line, report);
+      case WorkerEffect.TellAll(var report) when line != null -> tellGateway(line, report);
       case WorkerEffect.Tell(String coordinator, var report) ->
           tell(cluster.coordinator(coordinator), report);
       case WorkerEffect.TellAll(var report) ->
@@ -139,10 +156,41 @@ final class Worker extends Host {
         cluster.oracle.arrived(call);
         makeRead(call, deadline);
       }
+      case WorkerEffect.FindPlace(var call) -> findPlace(call);
+      case WorkerEffect.Proceed(var id, long deadline) -> {
+        ToolCall call = requireNonNull(placed.remove(id));
+        handle(new WorkerEvent.WaitEnded(id));
+        cluster.oracle.arrived(call);
+        if (isInTime(call, deadline)) {
+          new OpenCall(call).send(false);
+        }
+      }
       case WorkerEffect.SendWrite(var call, long deadline) -> prepareWrite(call, deadline);
       case WorkerEffect.StopJob(var call, var outcome) -> stopJob(call, outcome);
-      case WorkerEffect.Connect _, WorkerEffect.Discard _ -> {}
+      case WorkerEffect.Connect _, WorkerEffect.Discard _, WorkerEffect.WakeIn _ -> {}
     }
+  }
+
+  private void findPlace(ToolCall call) {
+    placed.put(call.id(), call);
+    handle(new WorkerEvent.WaitBegan(call.id()));
+    after(waitForRoom(), () -> handle(new WorkerEvent.FoundPlace(call.id())));
+  }
+
+  private void tellGateway(PoolLine gateway, FromWorker report) {
+    if (report instanceof FromWorker.ReadEnded(var call, var outcome, _)
+        && outcome.bytes() > smallBytes) {
+      after(waitForRoom(), () -> handle(new WorkerEvent.WaitEnded(call)));
+    }
+    boolean ends =
+        report instanceof FromWorker.ReadEnded || report instanceof FromWorker.WriteEnded;
+    gateway.report(
+        report,
+        () -> {
+          if (ends) {
+            handle(new WorkerEvent.ReportLeft(report.subjects().getFirst()));
+          }
+        });
   }
 
   private void tell(Coordinator node, FromWorker report) {

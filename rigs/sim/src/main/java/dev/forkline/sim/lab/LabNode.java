@@ -112,7 +112,11 @@ final class LabNode {
           report(new FromWorker.WriteOpen(inquiry.call(), inquiry.write()));
       case ToWorker.Adopt(int shard, long term, _) ->
           report(new FromWorker.Holding(shard, term, List.of()));
-      case ToWorker.Forget _, ToWorker.Renew _, ToWorker.Acknowledge _, ToWorker.Warm _ -> {}
+      case ToWorker.Forget _,
+          ToWorker.Renew _,
+          ToWorker.Acknowledge _,
+          ToWorker.Warm _,
+          ToWorker.Staging _ -> {}
     }
   }
 

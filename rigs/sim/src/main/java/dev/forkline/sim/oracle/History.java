@@ -3,6 +3,7 @@ package dev.forkline.sim.oracle;
 import static dev.forkline.sim.world.Violation.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
@@ -44,6 +45,12 @@ final class History {
 
   long firstSpeculatedAt = Long.MAX_VALUE;
   long lastThrownAt = Long.MIN_VALUE;
+
+  /** The reads in their turns that are on pools' lines or at their workers. */
+  final Map<CallId, Version> readsOnLines = new HashMap<>();
+
+  /** How often each write's arguments were put on a pool's line. */
+  final Map<WriteId, Integer> crossings = new HashMap<>();
 
   final List<Exchange> exchanges = new ArrayList<>();
   final Map<WorkflowKey, Dossier> dossiers = new LinkedHashMap<>();

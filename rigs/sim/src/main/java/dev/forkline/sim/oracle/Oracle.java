@@ -148,6 +148,11 @@ public final class Oracle {
     history.emptyAt.put(pool, world.now());
   }
 
+  /** For one pool's line. {@code alone} says that its speed is the only fault. */
+  public LineRules lineRules(boolean alone) {
+    return new LineRules(world, history, alone);
+  }
+
   /** A worker takes on a read. */
   public void arrived(ToolCall read) {
     history.arrivals.put(read.id(), world.now());

@@ -29,6 +29,11 @@ public final class Mix {
     rates.put(fault, fault.highestRate);
   }
 
+  /** Switches every fault off. */
+  public void clear() {
+    rates.clear();
+  }
+
   double rate(Fault fault) {
     return rates.getOrDefault(fault, 0.0);
   }

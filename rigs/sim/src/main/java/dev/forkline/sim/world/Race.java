@@ -55,6 +55,7 @@ public enum Race {
   RESEND_IS_COMPARED("another worker resends a write by its logged digest"),
   GO_AHEAD_NEVER_COMES("a write with a secret waits in vain for its go-ahead"),
   WORKER_LIES("a pool's worker reports a call that is not its pool's"),
+  LATE_READ_GOES_AHEAD("a limited read that came late to a pool's worker gets a new deadline"),
   POOL_STAYS_EMPTY("a step fails because its pool has no worker"),
   GROWS_DURING_WRITE("a released write passes to a new shard"),
   GROWS_WITH_KEY_OPEN("a key that is granted passes to a new shard"),
