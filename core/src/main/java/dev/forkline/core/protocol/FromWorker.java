@@ -22,6 +22,8 @@ public sealed interface FromWorker {
       case ReadsDelayed reads -> reads.calls();
       case WriteEnded write -> List.of(write.call());
       case WriteOpen write -> List.of(write.call());
+      case Ready ready -> List.of(ready.call());
+      case ReadLeft read -> List.of(read.call());
       case Holding _ -> List.of();
     };
   }
@@ -38,7 +40,7 @@ public sealed interface FromWorker {
       case Holding(int shard, long term, var reads, var open, var terms) ->
           new Holding(
               shard, term, reads.stream().map(HeldRead::inFifthFormat).toList(), open, terms);
-      case ReadOverdue _, ReadsDelayed _, WriteOpen _ -> this;
+      case ReadOverdue _, ReadsDelayed _, WriteOpen _, Ready _, ReadLeft _ -> this;
     };
   }
 
@@ -81,6 +83,26 @@ public sealed interface FromWorker {
    */
   @Since(Formats.SECOND)
   record ReadsDelayed(int shard, List<CallId> calls) implements FromWorker {}
+
+  /**
+   * A {@linkplain ToWorker.Staging staged} call lacks only a deadline. Its gateway repeats this.
+   */
+  @Since(Formats.SIXTH)
+  record Ready(CallId call) implements FromWorker {
+    @Override
+    public int shard() {
+      return call.shard();
+    }
+  }
+
+  /** A staged read has had its place in time, and so has used its token. */
+  @Since(Formats.SIXTH)
+  record ReadLeft(CallId call) implements FromWorker {
+    @Override
+    public int shard() {
+      return call.shard();
+    }
+  }
 
   /** A read that was forgotten while open has ended. A success comes without its output. */
   record ReadDropped(CallId call, Outcome outcome, long tookMillis) implements FromWorker {

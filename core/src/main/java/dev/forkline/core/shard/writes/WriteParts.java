@@ -18,4 +18,5 @@ public record WriteParts(
     Allowances allowances,
     GateQueue queue,
     ShardMail mail,
+    WriteStages stages,
     Consumer<WriteDriver> checker) {}

@@ -66,6 +66,7 @@ public enum Race {
   SIGNAL_COMES_EARLY("a signal is logged before its step's turn"),
   SIGNAL_REACHES_RESUME("a signal for a failed workflow is answered by its resume"),
   WORKER_LIES("a pool's worker reports a call that is not its pool's"),
+  LATE_READ_GOES_AHEAD("a limited read that came late to a pool's worker gets a new deadline"),
   POOL_STAYS_EMPTY("a step fails because its pool has no worker"),
   GROWS_DURING_WRITE("a released write passes to a new shard"),
   GROWS_WITH_KEY_OPEN("a key that is granted passes to a new shard"),
