@@ -168,7 +168,7 @@ record WorkflowView(
             : Instant.ofEpochMilli(submission.preparedAt() - lead),
         submission.by(),
         submission.resumedFrom(),
-        status == Status.FAILED ? ResumeIds.next(submission) : null,
+        status == Status.FAILED && !isOlder ? ResumeIds.next(submission) : null,
         submission.traceParent() == null ? null : TraceParent.traceIdOf(submission.traceParent()),
         NextStepView.of(found, neededBySharers),
         found.remarks().retrying(),

@@ -71,8 +71,8 @@ public final class Load {
             } else if (number % LOCKS_ONE_IN == 0 && client.offers(locking)) {
               submission.put("runbook", locking.name());
             }
-            if (number % 2 == 0
-                && client.offers(Runbook.DECLARE)) { // Labels came with the same release.
+            // Labels came with the same release as locks.
+            if (number % 2 == 0 && client.offers(Runbook.RENEW)) {
               submission.putObject("labels").put("ticket", "T-" + number % 10);
             }
             started.addAll(operator.run(id, submission));

@@ -5,12 +5,12 @@ import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.Recorder;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
 
 /** Starts the workflows of one small runbook all through a run, in a namespace of its own. */
 record SideLoad(Api api, String home, Recorder recorder) {
+  private static final int NEEDED_FORMAT = 6;
   private static final int MOST = 2_000;
   private static final long LEAST_GAP_MILLIS = 300;
 
@@ -18,9 +18,8 @@ record SideLoad(Api api, String home, Recorder recorder) {
   void run(JsonNode documents, Duration duration, IntConsumer follow) {
     long end = Clock.now() + Clock.micros(duration);
     api.insist("PUT", home, Json.object());
-    // A node of the last release has no such route.
     while (Clock.now() < end + Clock.micros(Duration.ofMinutes(3))
-        && List.of(404, 503).contains(api.settle("POST", home + "/apply", documents).status())) {
+        && api.get(api.anyNode(), "/v1/cluster").json().path("format").asInt() < NEEDED_FORMAT) {
       Clock.sleep(LEAST_GAP_MILLIS);
     }
     api.insist("POST", home + "/apply", documents);
