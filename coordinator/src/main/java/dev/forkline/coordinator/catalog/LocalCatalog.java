@@ -7,14 +7,12 @@ import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Tool;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -128,24 +126,17 @@ public final class LocalCatalog implements Catalog {
 
   @Override
   public long shortestDeadlineMillis(String namespace, String tool) {
-    return index.deadlines.computeIfAbsent(
-        Level.tool(namespace, tool), _ -> findShortestDeadline(namespace, tool));
+    return state().volumes().deadlines(namespace).shortestOfTool(tool, System.currentTimeMillis());
+  }
+
+  @Override
+  public long shortestDeadlineAt(String namespace, String server) {
+    return state().volumes().deadlines(namespace).shortestAt(server, System.currentTimeMillis());
   }
 
   @Override
   public long shortestDeadlineAt(String server) {
-    return index.serverDeadlines.at(server);
-  }
-
-  private long findShortestDeadline(String namespace, String tool) {
-    Namespace in = state().namespaces().get(namespace);
-    return Stream.ofNullable(in)
-        .flatMap(found -> found.callersOf(tool).keySet().stream())
-        .flatMap(runbook -> Stream.ofNullable(program(namespace, runbook)))
-        .mapToLong(program -> Runbook.deadlineMillisOf(program.runbook()))
-        .filter(millis -> millis > 0)
-        .min()
-        .orElse(Long.MAX_VALUE);
+    return index.serverDeadlines.at(server, System.currentTimeMillis());
   }
 
   /** A copy that is not current may lack a closing, so that is asked first. */
@@ -240,7 +231,6 @@ public final class LocalCatalog implements Catalog {
     final Set<Level> held;
     final Map<String, Integer> serverLimits;
     final Map<Level, Guessing> guessing;
-    final Map<Level, Long> deadlines = new ConcurrentHashMap<>();
     final ServerDeadlines serverDeadlines;
 
     /** Most changes leave the lists of controls as they are, and so their indexes too. */

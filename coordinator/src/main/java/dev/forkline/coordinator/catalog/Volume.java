@@ -2,7 +2,6 @@ package dev.forkline.coordinator.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Volume {
   final Namespace.Size size;
 
-  /** Its part of the {@link ServerDeadlines}, once that has been asked for. */
-  volatile @Nullable Map<String, Long> deadlines;
-
+  private volatile @Nullable Deadlines deadlines;
   private volatile @Nullable OpenNamespace open;
   private VolumeStore.@Nullable Place place;
 
@@ -46,6 +43,20 @@ final class Volume {
       open = unpacked;
     }
     return unpacked;
+  }
+
+  /** Worked out once, and kept while it is closed. */
+  Deadlines deadlines() {
+    Deadlines known = deadlines;
+    if (known == null) {
+      known = Deadlines.in(open().namespace);
+      deadlines = known;
+    }
+    return known;
+  }
+
+  boolean knowsItsDeadlines() {
+    return deadlines != null;
   }
 
   boolean isOpen() {

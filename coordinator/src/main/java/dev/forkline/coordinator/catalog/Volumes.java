@@ -83,6 +83,11 @@ public final class Volumes extends AbstractMap<String, Namespace> {
     return volume == null ? null : volume.open();
   }
 
+  Deadlines deadlines(String name) {
+    Volume volume = byName.get(name);
+    return volume == null ? new Deadlines() : volume.deadlines();
+  }
+
   Collection<Volume> all() {
     return byName.values();
   }

@@ -13,6 +13,7 @@ class ShortestDeadlineTest {
   private static final String NS = Namespace.DEFAULT;
 
   private CatalogState state = CatalogState.initial();
+  private long now;
 
   @Test
   void onlyTheRunbooksThatCallAToolCount() {
@@ -39,6 +40,24 @@ class ShortestDeadlineTest {
 
     assertThat(catalog.shortestDeadlineAt("127.0.0.1:80")).isEqualTo(60_000);
     assertThat(catalog.shortestDeadlineAt("127.0.0.1:81")).isEqualTo(Long.MAX_VALUE);
+    assertThat(catalog.shortestDeadlineAt(NS, "127.0.0.1:80")).isEqualTo(60_000);
+    assertThat(catalog.shortestDeadlineAt("other", "127.0.0.1:80")).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aReplacedVersionCountsWhileItsWorkflowsCanRun() {
+    List.of("page", "chat").forEach(this::defineTool);
+    defineRunbook("triage", "page", "'deadline':'1m',");
+    now = 100_000;
+    defineRunbook("triage", "chat", "'deadline':'1h',");
+
+    Deadlines deadlines = state.volumes().deadlines(NS);
+
+    assertThat(deadlines.shortestOfTool("page", 159_999)).isEqualTo(60_000);
+    assertThat(deadlines.shortestOfTool("chat", 159_999)).isEqualTo(3_600_000);
+    assertThat(deadlines.shortestAt("127.0.0.1:80", 159_999)).isEqualTo(60_000);
+    assertThat(deadlines.shortestOfTool("page", 160_000)).isEqualTo(Long.MAX_VALUE);
+    assertThat(deadlines.shortestAt("127.0.0.1:80", 160_000)).isEqualTo(3_600_000);
   }
 
   private void defineTool(String name) {
@@ -60,6 +79,6 @@ class ShortestDeadlineTest {
   }
 
   private void make(Change change) {
-    state = state.apply(Command.of("ana", 0, change)).state();
+    state = state.apply(Command.of("ana", now, change)).state();
   }
 }

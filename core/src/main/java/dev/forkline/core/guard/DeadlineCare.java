@@ -1,5 +1,6 @@
 package dev.forkline.core.guard;
 
+import dev.forkline.core.guard.servers.ServerGate;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.runbook.Tool;
 
@@ -28,5 +29,15 @@ record DeadlineCare(Catalog catalog) {
         || (route.serverLimit() > 0
             && tool.timeoutMillis()
                 > catalog.shortestDeadlineAt(route.server().name()) / PARTS_OF_A_DEADLINE);
+  }
+
+  /**
+   * Whether a call that this one keeps out of a full server can wait for it to end: within the time
+   * for which its failures are excused, and a small part of its deadline.
+   */
+  boolean canBeWaitedOut(String namespace, Tool tool, ServerPath route) {
+    return tool.timeoutMillis() <= ServerGate.AFTERMATH_MILLIS
+        && tool.timeoutMillis()
+            <= catalog.shortestDeadlineAt(namespace, route.server().name()) / PARTS_OF_A_DEADLINE;
   }
 }

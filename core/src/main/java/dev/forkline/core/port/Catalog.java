@@ -40,8 +40,16 @@ public interface Catalog {
     return tool(namespace, tool);
   }
 
-  /** The shortest {@code deadline} of the runbooks that call this tool, or the largest long. */
+  /**
+   * The shortest {@code deadline} of the runbooks that call this tool, or the largest long. A
+   * version that has been replaced counts for as long as its workflows can run.
+   */
   default long shortestDeadlineMillis(String namespace, String tool) {
+    return Long.MAX_VALUE;
+  }
+
+  /** The same for all of a namespace's tools at a server. */
+  default long shortestDeadlineAt(String namespace, String server) {
     return Long.MAX_VALUE;
   }
 

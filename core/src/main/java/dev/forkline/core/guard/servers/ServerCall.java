@@ -19,6 +19,9 @@ public final class ServerCall {
   final PathCalls path;
   final boolean guess;
 
+  /** Whether it is an extra call that needs no guess. */
+  boolean early;
+
   /** For a write that waits, when it began to. */
   long sentAt;
 
