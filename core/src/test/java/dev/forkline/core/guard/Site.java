@@ -454,6 +454,11 @@ final class Site implements Catalog, LeaseProtocol.Cluster {
   }
 
   @Override
+  public long shortestDeadlineAt(String namespace, String server) {
+    return deadlineMillis;
+  }
+
+  @Override
   public long shortestDeadlineAt(String server) {
     return deadlineMillis;
   }

@@ -1,0 +1,100 @@
+package dev.forkline.core.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A server that declares nothing, and has yet to show what it can take, gets slow early reads. */
+class EarlyReadsAtAServerTest {
+  private static final Tool PAGER =
+      Tool.of(
+          Json.parse(
+              """
+              {"kind": "tool", "name": "page", "effect": "write", "url": "http://127.0.0.1/p"}"""));
+
+  private final Site site = new Site(3, "", 1);
+
+  /** Asks for so many, one after another. Returns how many left. */
+  private int readEarly(int reads) {
+    int admitted = 0;
+    for (int read = 0; read < reads; read++) {
+      admitted += site.guess(0, CallGate.Bid.EARLY, true) ? 1 : 0;
+      site.run(20);
+    }
+    return admitted;
+  }
+
+  private void failPast(int places) {
+    site.refusal = new Outcome.Unknown("503", 0);
+    site.latency = open -> open > places ? -1 : 8_000;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30s, 300, 40", "30s, 299, 4", "60s, 9999, 40", "61s, 9999, 4"})
+  void theyPassItsWindowOnlyIfOtherCallsCanWaitThemOut(String timeout, long seconds, int most) {
+    site.redefine("'timeout':'" + timeout + "'");
+    site.deadlineMillis = 1_000 * seconds;
+    site.latency = _ -> 8_000;
+
+    assertThat(readEarly(40)).isEqualTo(most);
+  }
+
+  @Test
+  void andOnlyUntilItHasBeenSeenFull() {
+    failPast(10);
+
+    readEarly(100);
+
+    assertThat(site.refused).isBetween(1, 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aWriteOnAnyNodeThenWaitsForThem(int shard) {
+    failPast(10);
+    readEarly(20);
+    site.run(1_000);
+    CallGate.Permit write = write(shard);
+
+    site.run(5_000);
+    assertThat(write.isGranted()).isFalse();
+    site.run(3_000);
+    assertThat(write.isGranted()).isTrue();
+  }
+
+  @Test
+  void butNotBefore() {
+    failPast(100);
+    readEarly(20);
+    CallGate.Permit write = write(0);
+
+    site.run(300);
+
+    assertThat(write.isGranted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aReadThatTheyKeepOutIsExcused(int shard) {
+    failPast(10);
+    readEarly(20);
+    site.confirmed(shard, "cart");
+    site.run(200);
+
+    Site.Call retry = site.confirmed(shard, "cart");
+    site.run(100);
+
+    assertThat(retry.permit).matches(CallGate.Permit::wasCrowdedOut);
+  }
+
+  private CallGate.Permit write(int shard) {
+    var target = new CallGate.Target("default", "triage", PAGER, Json.NULL);
+    return site.leaderOf(shard).guard.confirmed(target, 0, () -> {}, site.now);
+  }
+}
