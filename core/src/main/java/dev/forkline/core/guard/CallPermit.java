@@ -13,9 +13,6 @@ final class CallPermit implements CallGate.Permit {
   Priority priority = Priority.NORMAL;
   long workflowStartedAt;
   int step;
-  long askedAt;
-  long deadline = Long.MAX_VALUE;
-  Refusals.Way way = Refusals.Way.IN_ORDER;
   Runnable onGrant = () -> {};
 
   /** The queue that it waits in, until it is granted. */

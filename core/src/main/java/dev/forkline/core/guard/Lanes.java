@@ -1,22 +1,12 @@
 package dev.forkline.core.guard;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.forkline.core.guard.Mail.Need;
 import dev.forkline.core.guard.WaitingCalls.Backlog;
 import dev.forkline.core.state.Priority;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
-import java.util.Set;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +18,6 @@ final class Lanes {
   private static final int MAX_FOR_GUESSES = 1_000;
 
   private final Map<String, Lane> lanes = new LinkedHashMap<>();
-
-  /** The same calls by their workflow's start. The workflow whose turn it is comes first. */
-  private final SequencedMap<Long, SequencedSet<CallPermit>> byWorkflow = new LinkedHashMap<>();
 
   private boolean metered;
   private int queued;
@@ -84,7 +71,6 @@ final class Lanes {
   void join(Lane lane, CallPermit pass) {
     pass.lane = lane;
     lane.waiting.add(pass);
-    byWorkflow.computeIfAbsent(pass.workflowStartedAt, _ -> new LinkedHashSet<>(2)).add(pass);
     queued++;
   }
 
@@ -92,9 +78,6 @@ final class Lanes {
     if (pass.lane != null) {
       pass.lane.waiting.remove(pass);
       pass.lane = null;
-      byWorkflow.computeIfPresent(
-          pass.workflowStartedAt,
-          (_, calls) -> calls.remove(pass) && calls.isEmpty() ? null : calls);
       queued--;
     }
   }
@@ -102,56 +85,11 @@ final class Lanes {
   /** Takes out the first call that has a token, and spends that. */
   @Nullable CallPermit next(long now) {
     Lane first = first(now);
-    return first == null ? null : takeOut(first, first.waiting.first(now));
-  }
-
-  /** The same, but of the youngest workflow, which would otherwise wait for all of a storm. */
-  @Nullable CallPermit nextOfTheYoungest(long now) {
-    return nextOf(byWorkflow.keySet().stream().max(Comparator.naturalOrder()), now);
-  }
-
-  /** The same, but workflows take turns, whatever their priority. */
-  @Nullable CallPermit nextInTurn(long now) {
-    return nextOf(byWorkflow.keySet().stream().findFirst(), now);
-  }
-
-  /** The same, but past the workflows with these starts, if there is any other. */
-  @Nullable CallPermit nextPast(LongPredicate isPassed, long now) {
-    return nextOf(
-        byWorkflow.values().stream()
-            .map(SequencedSet::getFirst)
-            .filter(pass -> !isPassed.test(pass.workflowStartedAt))
-            .min(Comparator.comparingLong(pass -> WaitingCalls.rank(pass, now)))
-            .map(pass -> pass.workflowStartedAt),
-        now);
-  }
-
-  private @Nullable CallPermit nextOf(Optional<Long> workflow, long now) {
-    if (workflow.isEmpty()) {
-      return next(now);
+    if (first == null) {
+      return null;
     }
-    SequencedSet<CallPermit> calls = requireNonNull(byWorkflow.get(workflow.get()));
-    byWorkflow.putLast(workflow.get(), calls);
-    CallPermit pass = calls.getFirst();
-    Lane lane = requireNonNull(pass.lane);
-    return hasToken(lane) ? takeOut(lane, pass) : next(now);
-  }
-
-  /** Takes out all such calls that have a token. */
-  List<CallPermit> takeOutAll(Predicate<CallPermit> isDue) {
-    var taken = new ArrayList<CallPermit>();
-    for (CallPermit pass :
-        byWorkflow.values().stream().flatMap(Set::stream).filter(isDue).toList()) {
-      Lane lane = requireNonNull(pass.lane);
-      if (hasToken(lane)) {
-        taken.add(takeOut(lane, pass));
-      }
-    }
-    return taken;
-  }
-
-  private CallPermit takeOut(Lane lane, CallPermit pass) {
-    spend(lane, pass);
+    CallPermit pass = first.waiting.first(now);
+    spend(first, pass);
     leave(pass);
     return pass;
   }

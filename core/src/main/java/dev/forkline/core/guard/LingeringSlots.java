@@ -14,12 +14,7 @@ final class LingeringSlots {
     slots.add(new Slot(until, revision));
   }
 
-  /** A slot that rests after a 429. Else the whole queue would rush through it and be refused. */
-  void rest(long until) {
-    slots.add(new Slot(until, Long.MAX_VALUE));
-  }
-
-  /** Frees those whose time is up, and the orphans that the shards' new leaders now count. */
+  /** Frees those whose time is up, and those that the shards' new leaders now count. */
   void free(long countedRevision, long now) {
     slots.removeIf(slot -> now >= slot.until() || slot.revision() < countedRevision);
   }

@@ -179,14 +179,15 @@ class FoundLimitTest {
   }
 
   @Test
-  void confirmedCallsWaitAtTheGateForAToolThatKeepsRefusingThem() {
+  void noConfirmedCallWaitsAtTheGateForAToolThatKeepsRefusingThem() {
     site.latency = open -> open > 50 ? -1 : site.about(1_000, 0.5);
 
     site.run(20_000, 200, site::confirmed);
 
-    assertThat(site.queued()).isGreaterThan(2_000);
-    assertThat(site.sent).hasSizeGreaterThan(800);
-    assertThat(site.refused).isLessThan(site.sent.size());
+    assertThat(site.queued()).isZero();
+    assertThat(site.sent).hasSizeGreaterThan(800).allMatch(call -> call.waited() == 0);
+    assertThat(site.refused).isGreaterThan(site.sent.size());
+    assertThat(site.guess(0.9, true)).isFalse();
   }
 
   @ParameterizedTest
