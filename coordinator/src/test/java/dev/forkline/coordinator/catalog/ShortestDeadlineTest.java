@@ -79,6 +79,6 @@ class ShortestDeadlineTest {
   }
 
   private void make(Change change) {
-    state = state.apply(Command.of("ana", now, change)).state();
+    state = state.apply(Command.of("ana", now, change).in(Formats.NEWEST)).state();
   }
 }
