@@ -360,6 +360,8 @@ final class LeaderShell {
               .send(worker, HostBar.applied(message, node.metadata().catalog()), lastLook(message));
       case Effect.Advise(var worker, var message) -> node.workers().advise(worker, message);
       case Effect.Tell tell -> node.mesh().sendToLeader(tell.shard(), Shards.KEYS, tell);
+      case Effect.Consult consult ->
+          node.mesh().sendToLeader(consult.shard(), Shards.COPIES, consult);
       case Effect.Observe(var workflow, var what) -> {
         if (what instanceof Effect.Observation.StepCommitted(var step, _, _)) {
           time.committed(workflow.key().namespace(), step);

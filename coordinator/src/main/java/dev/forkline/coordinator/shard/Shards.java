@@ -57,6 +57,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
       new PeerQuestion<>("request", Request.class, Reply.class);
 
   static final PeerTopic<Effect.Tell> KEYS = new PeerTopic<>("keys", Effect.Tell.class);
+  static final PeerTopic<Effect.Consult> COPIES = new PeerTopic<>("copies", Effect.Consult.class);
 
   private final Stores stores;
   private final NodeServices node;
@@ -99,6 +100,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     node.mesh().answer(StewardShell.CONSIGN, this::take);
     node.metadata().watchGrowth(() -> stewards().forEach(StewardShell::heed));
     node.mesh().listen(KEYS, (_, tell) -> keyMail.deliver(tell));
+    node.mesh().listen(COPIES, (_, it) -> post(it.shard(), new Event.Consulted(it.message())));
   }
 
   public WorkerPool workers() {
@@ -277,11 +279,13 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
 
   @Override
   public void joined(WorkerId worker) {
+    workers().losses().joined(worker);
     terms().forEach(term -> term.post(new Event.WorkerJoined(worker)));
   }
 
   @Override
   public void lost(WorkerId worker) {
+    workers().losses().lost(worker);
     terms().forEach(term -> term.post(new Event.WorkerLost(worker)));
   }
 

@@ -9,6 +9,7 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.SealKey;
 import dev.forkline.core.port.WorkerGroup;
+import dev.forkline.core.port.WorkerLosses;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
@@ -85,6 +86,7 @@ public final class WorkerPool implements Workers, Link.Handler {
   private final Map<WorkerId, WorkerLink> byId = new ConcurrentHashMap<>();
   private final UnloggedDigests unlogged = new UnloggedDigests();
   private final LostWorkers departed = new LostWorkers();
+  private final WorkerLosses losses = new WorkerLosses(ClusterClock::monotonicMillis);
   private Downlink.DigestKeys digestKeys;
   private boolean keepsKeys;
   private volatile Roster roster;
@@ -116,6 +118,11 @@ public final class WorkerPool implements Workers, Link.Handler {
   @Override
   public WorkerGroup pool(PoolId pool) {
     return pools().group(pool);
+  }
+
+  @Override
+  public WorkerLosses losses() {
+    return losses;
   }
 
   @Override

@@ -10,6 +10,11 @@ public record LoneWorker(LongSupplier clock) implements Workers {
   public static final WorkerId ID = new WorkerId("w0", "1");
 
   @Override
+  public WorkerLosses losses() {
+    return new WorkerLosses(clock, Long.MIN_VALUE);
+  }
+
+  @Override
   public WorkerId pick() {
     return ID;
   }

@@ -24,6 +24,9 @@ public interface Workers extends WorkerGroup {
     return pool == null ? this : pool(pool);
   }
 
+  /** Its own workers and those of pools that this node has lost. */
+  WorkerLosses losses();
+
   /** False for a worker whose pool has been deleted, or may have been for all this node knows. */
   default boolean isBelieved(WorkerId worker) {
     return true;

@@ -159,7 +159,7 @@ public sealed interface FromWorker {
   /**
    * Answers {@link ToWorker.Adopt} with the reads of earlier terms.
    *
-   * @param reads those that are not forgotten
+   * @param reads those that are not forgotten, and as rejected those that are but still run
    * @param open those that are still at their tools, forgotten or not
    * @param terms the newest that the worker has heard from, of every shard
    */

@@ -1,6 +1,7 @@
 package dev.forkline.core.shard;
 
 import dev.forkline.core.history.AnswerPlan;
+import dev.forkline.core.protocol.CopyMessage;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.ToWorker;
@@ -29,6 +30,9 @@ public sealed interface Effect {
 
   /** Send to a shard's leader, or drop it if none is known. */
   record Tell(int shard, KeyMessage message) implements Effect {}
+
+  /** The same, about the copies of a read that has failed. */
+  record Consult(int shard, CopyMessage message) implements Effect {}
 
   /** For metrics, traces and logs: a workflow's step or phase is committed. */
   record Observe(Submission workflow, Observation what) implements Effect {}

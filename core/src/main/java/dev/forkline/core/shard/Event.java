@@ -1,5 +1,6 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.protocol.CopyMessage;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Request;
@@ -29,6 +30,9 @@ public sealed interface Event {
 
   /** A shard's leader, maybe this one, sent a message. */
   record Told(KeyMessage message) implements Event {}
+
+  /** Another shard's leader has asked or answered about the copies of a read. */
+  record Consulted(CopyMessage message) implements Event {}
 
   /** A worker has connected, or is heard from again. */
   record WorkerJoined(WorkerId worker) implements Event {}

@@ -8,6 +8,7 @@
  * <ol>
  *   <li>{@code term}
  *   <li>{@code progress}, {@code permits}, {@code alerts}
+ *   <li>{@code copies}
  *   <li>{@code reads}, {@code writes}, {@code keys}
  *   <li>{@code planning}, {@code turns}
  *   <li>{@code prepare}, {@code workflow}

@@ -22,7 +22,7 @@ public record RequestPause(
   public enum Origin {
     /** It would. */
     SERIAL,
-    /** Guesses may have caused it, or it came after its step had stopped waiting. */
+    /** Guesses or a copy may have caused it, or it came after its step had stopped waiting. */
     UNSURE,
     /** No serial run would have made the attempt. */
     EXTRA
@@ -32,6 +32,13 @@ public record RequestPause(
   public RequestPause widenedBy(long skewMillis) {
     return new RequestPause(
         step, request, after, origin, endsFrom - skewMillis, endsBy + skewMillis, reason);
+  }
+
+  /** The same, if the serial run may not have met it after all. */
+  public RequestPause doubted() {
+    return origin == Origin.SERIAL
+        ? new RequestPause(step, request, after, Origin.UNSURE, endsFrom, endsBy, reason)
+        : this;
   }
 
   /** About its size in the log. */

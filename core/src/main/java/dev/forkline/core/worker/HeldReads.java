@@ -182,9 +182,9 @@ final class HeldReads {
     read.tool = null;
     if (read.forgotten) {
       tell(read.leader, new FromWorker.ReadEnded(call, outcome, read.tookMillis).dropped());
-      // Its step has stopped waiting for it, but will ask again.
+      // Its step may ask again, under a leader that has not heard that report.
       Outcome last = read.pauseLeft(now) > outcome.retryAfterMillis() ? read.refusal(now) : outcome;
-      if (read.overdue && last.retryAfterMillis() > 0) {
+      if (!read.orphaned && last.retryAfterMillis() > 0) {
         read.outcome = last;
         read.forgotten = false;
         keepResult(call, read);
@@ -275,7 +275,7 @@ final class HeldReads {
       cancel(call);
       Read running = open.get(call);
       if (running != null) {
-        running.overdue = false; // No step of its term will ask again.
+        running.orphaned = true;
       }
     }
   }
@@ -314,8 +314,10 @@ final class HeldReads {
               jobs.adopted(call, now);
               if (!read.forgotten) {
                 held.add(read.held(call, isLarge(read) ? null : read.outcome, now));
-              } else if (read.overdue && read.pauseLeft(now) > 0) {
+              } else if (!read.orphaned && read.overdue && read.pauseLeft(now) > 0) {
                 held.add(read.heldAsRefused(call, now));
+              } else {
+                held.add(read.held(call, NOT_WANTED, now)); // Only its request is of use.
               }
               if (isLarge(read)) {
                 following.add(() -> report(leader, call, read, now));
@@ -399,6 +401,10 @@ final class HeldReads {
     String leader;
     boolean forgotten;
     boolean overdue;
+
+    /** Whether no step of its term will ask again. */
+    boolean orphaned;
+
     @Nullable Outcome outcome;
     long tookMillis;
 

@@ -1,30 +1,35 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.state.WorkerId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Status;
-import dev.forkline.testkit.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A tool's 409 to a copy of a request fails no step, whichever node is lost meanwhile. */
+/** A tool's refusal of a copy of a request fails no step, whichever node is lost meanwhile. */
 class ConflictTest {
   private static final Outcome CONFLICT = new Outcome.Rejected("HTTP 409", true);
 
   private final Story story = new Story("steps: [{id: look, tool: logs, timeout: 5s}]");
+
+  private static void failOverAndLoseAWorker(Story story, FromWorker.HeldRead... held) {
+    story.stage.losses().lost(new WorkerId("w1", "first"));
+    story.failOver(held);
+  }
 
   private void aNewLeaderAdoptsOnlyTheHedge() {
     story.submit("a");
     story.guess("a", "look", "{}");
     story.stage.planning = false;
     ToWorker.Read hedge = story.reads.getLast();
-    story.failOver(new FromWorker.HeldRead(hedge.call().id(), hedge.version(), false, 1, null, 0));
+    failOverAndLoseAWorker(story, new FromWorker.HeldRead(hedge.call().id(), hedge.version(), false, 1, null, 0));
   }
 
   private void conflictForSeconds(int seconds) {
@@ -65,7 +70,9 @@ class ConflictTest {
   void oneThatOutlastsTheTimeOutOfAnyCopyFailsTheStep() {
     aNewLeaderAdoptsOnlyTheHedge();
 
-    conflictForSeconds(15);
+    conflictForSeconds(29);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    conflictForSeconds(2);
 
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
   }
@@ -178,7 +185,7 @@ class ConflictTest {
   void norOneForACopyThatWasLostWithBothItsWorkerAndItsLeader(boolean conflict) {
     story.submit("a");
     story.pass(1_000);
-    story.failOver();
+    failOverAndLoseAWorker(story);
 
     story.end(story.reads.getLast(), new Outcome.Rejected("a copy", conflict));
 
@@ -216,7 +223,6 @@ class ConflictTest {
     var two = new Story("steps: [{id: judge, tool: owners}, {id: look, tool: logs}]");
     two.submit("other");
     two.guess("other", "look", "{}");
-    two.permits.guessed = true;
     two.submit("a");
     two.reply("judge", "1");
     two.end(two.reads.getLast(), new Outcome.Rejected("a copy", conflict));
@@ -229,7 +235,6 @@ class ConflictTest {
   }
 
   @Test
-  @KnownBug("CR3")
   void norDoesA400ForIt() {
     assertThat(besideAnothersGuess(false)).isEqualTo(Status.RUNNING);
   }
@@ -317,14 +322,17 @@ class ConflictTest {
   @ParameterizedTest
   @ValueSource(strings = {"timeout: 3s", "until: output == 1, every: 1s, for: 5s"})
   void theWaitForAnothersGuessTakesNoneOfAStepsOwnTime(String fields) {
-    var brief = new Story("steps: [{id: look, tool: logs, %s}]".formatted(fields));
-    brief.permits.guessed = true;
+    var brief =
+        new Story("steps: [{id: judge, tool: owners}, {id: look, tool: logs, %s}]".formatted(fields));
+    brief.submit("other");
+    brief.guess("other", "look", "{}");
     brief.submit("a");
-    for (int second = 0; second < 12; second++) {
-      brief.end(brief.reads.getLast(), CONFLICT);
-      brief.pass(1_000);
-    }
-    brief.pass(10_000);
+    brief.reply("judge", "1");
+    brief.end(brief.reads.getLast(), CONFLICT);
+    brief.pass(12_000);
+    brief.end(brief.readsOf("look").getFirst(), Story.success("0"));
+    brief.pass(1_000);
+    assertThat(brief.readsOf("look")).hasSize(3);
 
     brief.end(brief.reads.getLast(), Story.success("0"));
 
@@ -336,7 +344,7 @@ class ConflictTest {
     var later = new Story("steps: [{id: rest, wait: 5s}, {id: look, tool: health}]");
     later.submit("a");
     later.pass(1_000);
-    later.failOver();
+    failOverAndLoseAWorker(later);
     later.pass(6_000);
 
     later.end(later.reads.getLast(), new Outcome.Rejected("HTTP 404", false));
@@ -364,7 +372,7 @@ class ConflictTest {
     later.submit("a");
     later.reply("first", "1");
     later.pass(seconds * 1_000L);
-    later.failOver();
+    failOverAndLoseAWorker(later);
     later.pass(6_000);
 
     later.end(later.reads.getLast(), new Outcome.Rejected("HTTP 404", false));
@@ -373,7 +381,6 @@ class ConflictTest {
   }
 
   @Test
-  @KnownBug("CR4")
   void aLostCopyFailsNoStepThatCouldStillMeetItsDeadline() {
     var urgent = new Story("deadline: 1m\nsteps: [{id: look, tool: logs, timeout: 30s}]");
     urgent.submit("a");
@@ -456,8 +463,8 @@ class ConflictTest {
   }
 
   @Test
-  void aCopyThatOutlastsItsStepsTimeOutCostsOnlyTries() {
-    Story hasty = pastItsTimeOutBesideACopy("", "retry_for: 1m");
+  void aCopyThatOutlastsItsStepsTimeOutAndRetryTimeFailsNoStep() {
+    Story hasty = pastItsTimeOutBesideACopy("", "retry_for: 2s");
 
     hasty.end(hasty.readsOf("look").getFirst(), Story.success("1"));
     hasty.pass(3_000);
@@ -467,10 +474,11 @@ class ConflictTest {
     assertThat(hasty.get("a").steps().getLast().output()).hasToString("2");
   }
 
-  @ParameterizedTest
-  @CsvSource({"'', retry_for: 2s, FAILED", "deadline: 15s, on_error: continue, COMPLETED"})
-  void whichEndWithTheStepsTime(String deadline, String fields, Status status) {
-    assertThat(pastItsTimeOutBesideACopy(deadline, fields).status("a")).isEqualTo(status);
+  @Test
+  void butAnOptionalStepLeavesTheOthersTheirTimeToADeadline() {
+    Story hasty = pastItsTimeOutBesideACopy("deadline: 15s", "on_error: continue");
+
+    assertThat(hasty.status("a")).isEqualTo(Status.COMPLETED);
   }
 
   @Test
@@ -486,6 +494,35 @@ class ConflictTest {
   }
 
   @Test
+  void notEvenIfItsWordsAreTheSame() {
+    var refuted =
+        new Story(
+            "steps: [{id: judge, tool: owners}, {id: act, tool: page}, {id: look, tool: logs}]");
+    refuted.submit("a");
+    refuted.guess("a", "look", "{}");
+    refuted.pass(100);
+    refuted.reply("judge", "1");
+    refuted.endWrite(Story.success("{}"));
+
+    refuted.end(refuted.readsOf("look").get(1), new Outcome.Rejected("HTTP 400", false));
+    refuted.end(refuted.readsOf("look").getFirst(), new Outcome.Rejected("HTTP 400", false));
+    refuted.pass(1_000);
+
+    assertThat(refuted.readsOf("look")).hasSize(3);
+  }
+
+  @Test
+  void aRejectionStandsAtOnceIfTheNewLeaderHasHeardEveryWorker() {
+    story.submit("a");
+    story.pass(1_000);
+    story.failOver();
+
+    story.end(story.reads.getLast(), CONFLICT);
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
   void a409StandsIfNoCopyCanHaveCausedIt() {
     var alone = new Story("steps: [{id: judge, tool: owners}, {id: look, tool: logs}]");
     alone.submit("a");
@@ -497,7 +534,6 @@ class ConflictTest {
   }
 
   @Test
-  @KnownBug("VC3")
   void anEarlyReadThatAnEndedRunHasLeftFailsNoOther() {
     var two = new Story("steps: [{id: judge, tool: owners}, {id: look, tool: logs}]");
     two.stage.sure = true;

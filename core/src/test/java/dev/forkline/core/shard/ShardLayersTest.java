@@ -22,6 +22,7 @@ class ShardLayersTest {
       List.of(
           List.of("term"),
           List.of("progress", "permits", "alerts"),
+          List.of("copies"),
           List.of("reads", "writes", "keys"),
           List.of("planning", "turns"),
           List.of("prepare", "workflow"),

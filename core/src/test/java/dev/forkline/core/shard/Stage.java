@@ -9,6 +9,7 @@ import dev.forkline.core.port.Admission;
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.SealKey;
+import dev.forkline.core.port.WorkerLosses;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.speculation.Outlook;
@@ -91,9 +92,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   private final List<Guess> guesses = new ArrayList<>();
   private final Json runbook;
   private final LongSupplier clock;
+  private final WorkerLosses losses;
 
   Stage(List<Document> documents, LongSupplier clock) {
     this.clock = clock;
+    losses = new WorkerLosses(clock, 0);
     runbook = documents.getLast().source();
     documents.subList(0, documents.size() - 1).forEach(t -> tools.put(t.name(), t.source()));
   }
@@ -257,6 +260,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   public boolean isBelieved(WorkerId worker) {
     PoolId pool = worker.pool();
     return pool == null || !pool(pool).deleted;
+  }
+
+  @Override
+  public WorkerLosses losses() {
+    return losses;
   }
 
   @Override

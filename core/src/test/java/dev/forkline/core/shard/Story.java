@@ -28,6 +28,9 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.worker.WorkerEffect;
+import dev.forkline.core.worker.WorkerEvent;
+import dev.forkline.core.worker.WorkerState;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Reading;
@@ -128,15 +131,25 @@ final class Story {
   boolean deliveringKeyMail = true;
 
   final Deque<KeyMessage> keyMail = new ArrayDeque<>();
+  final Deque<Effect.Consult> copyMail = new ArrayDeque<>();
   private final Deque<Event> posted = new ArrayDeque<>();
   private final Map<CallId, Long> releasedAt = new HashMap<>();
   private Store store = watched();
+  private final int shard;
+  private final int shards;
   private Leader leader;
   private long term;
   private long now = 1_000_000;
   private long requests;
 
   Story(String runbook) {
+    this(runbook, 0, 1);
+  }
+
+  /** One of several shards. The test carries their {@link #copyMail}. */
+  Story(String runbook, int shard, int shards) {
+    this.shard = shard;
+    this.shards = shards;
     byte[] text = (TOOLS + runbook).getBytes(StandardCharsets.UTF_8);
     Reading reading = Documents.read(List.of(new SourceFile("story.yaml", text)), Map.of());
     assertThat(reading.problems()).isEmpty();
@@ -169,13 +182,13 @@ final class Story {
         node.sharingThrough(sharedReads)
             .suspecting(quarantine)
             .leadingWallClocksBy(() -> clockLead, reachedBeforeStart);
-    return new Leader(new ShardTerm(0, 1, ++term, skewMillis), store, node, now);
+    return new Leader(new ShardTerm(shard, shards, ++term, skewMillis), store, node, now);
   }
 
   /** A new leader takes over what is committed, and the worker hands it these reads. */
   void failOver(FromWorker.HeldRead... held) {
     elect();
-    report(new FromWorker.Holding(0, term, List.of(held)));
+    report(new FromWorker.Holding(shard, term, List.of(held)));
   }
 
   /** A new leader takes over, on a node whose last one this workflow has made throw. */
@@ -218,7 +231,22 @@ final class Story {
                 read ->
                     new FromWorker.OpenRead(read.call().id(), "default", read.call().tool(), 10))
             .toList();
-    report(new FromWorker.Holding(0, term, List.of(), atTools, List.of()));
+    report(new FromWorker.Holding(shard, term, List.of(), atTools, List.of()));
+  }
+
+  /** A new leader takes over from a real worker, which was told to drop this read. */
+  void failOverBesideDropped(ToWorker.Read read, @Nullable Outcome endedMeanwhile) {
+    var worker = new WorkerState();
+    worker.on(new WorkerEvent.Ordered("c0", read), now);
+    worker.on(new WorkerEvent.Ordered("c0", new ToWorker.Forget(List.of(read.call().id()))), now);
+    if (endedMeanwhile != null) {
+      worker.on(new WorkerEvent.CallEnded(read.call().id(), endedMeanwhile), now);
+    }
+    elect();
+    for (var effect :
+        worker.on(new WorkerEvent.Ordered("c0", new ToWorker.Adopt(shard, term)), now)) {
+      report(((WorkerEffect.Tell) effect).message());
+    }
   }
 
   /** A new leader takes over what is committed, and has not heard from the worker yet. */
@@ -251,7 +279,7 @@ final class Story {
     stage.connected = true;
     on(new Event.WorkerJoined(WORKER));
     if (otherOrders.contains(new ToWorker.Adopt(0, term))) {
-      report(new FromWorker.Holding(0, term, List.of(held)));
+      report(new FromWorker.Holding(shard, term, List.of(held)));
     }
   }
 
@@ -433,6 +461,7 @@ final class Story {
         case Effect.Send(var worker, var message) -> take(worker, wire(message, ToWorker.class));
         case Effect.Advise each -> advice.add(each);
         case Effect.Tell(_, var message) -> keyMail.add(wire(message, KeyMessage.class));
+        case Effect.Consult consult -> copyMail.add(wire(consult, Effect.Consult.class));
         case Effect.FiringDue(var firing) -> dueFirings.add(firing);
         case Effect.Observe _, Effect.NoticeLost _ -> forOperators.add(effect);
       }

@@ -206,7 +206,7 @@ class WorkerStateTest {
   }
 
   @Test
-  void aNewLeaderAdoptsOpenAndFinishedReadsButNoForgottenOne() {
+  void aNewLeaderAdoptsOpenAndFinishedReadsAndGetsAForgottenOneAsRejected() {
     var open = new CallId(3, 1, 2);
     var forgotten = new CallId(3, 1, 3);
     for (CallId id : List.of(CALL, open, forgotten, new CallId(4, 1, 1))) {
@@ -218,7 +218,8 @@ class WorkerStateTest {
     var held =
         List.of(
             new HeldRead(CALL, VERSION, false, 101, PAGED, 50),
-            new HeldRead(open, VERSION, false, 101, null, 0));
+            new HeldRead(open, VERSION, false, 101, null, 0),
+            new HeldRead(forgotten, VERSION, false, 101, new Outcome.Rejected("not wanted", false), 0));
     var atTools =
         List.of(
             new OpenRead(open, "default", Json.NULL, 100),

@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.shard.copies.CopyLedger.HandOver;
 import dev.forkline.core.shard.permits.Allowances;
 import dev.forkline.core.shard.reads.OpenReadAttempts;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.shard.workflow.Runs;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Uplink;
@@ -88,7 +91,7 @@ final class Adoption {
     if (awaited.retainAll(up) && awaited.isEmpty()) {
       finish();
     }
-    if (attempts.isAdopting(pool)) {
+    if (!awaited.isEmpty()) {
       patience.ringBy(context.now() + PATIENCE_MILLIS);
     }
   }
@@ -99,7 +102,6 @@ final class Adoption {
     boolean isNew = !firstAskedAt.containsKey(worker) && context.now() < askUntil;
     if (isFirst) {
       attempts.setAdopting(pool, true);
-      patience.ringBy(context.now() + PATIENCE_MILLIS);
     }
     if (isFirst || isNew || unanswered.contains(worker)) {
       ask(worker);
@@ -108,6 +110,7 @@ final class Adoption {
 
   private void ask(WorkerId worker) {
     await(worker);
+    patience.ringBy(context.now() + PATIENCE_MILLIS);
     sendQuestion(context, worker);
   }
 
@@ -115,6 +118,7 @@ final class Adoption {
     firstAskedAt.putIfAbsent(worker, context.now());
     unanswered.add(worker);
     awaited.add(worker);
+    attempts.copies.note(pool, HandOver.AWAITED);
   }
 
   private static void sendQuestion(Context context, WorkerId worker) {
@@ -139,12 +143,33 @@ final class Adoption {
         run.reads().guarded(() -> adopt(run, worker, held, sentAt));
       }
     }
-    holding
-        .open()
-        .forEach(read -> attempts.countStray(worker, read, context.now() - read.ageMillis()));
+    countStrays(worker, holding, askedAt);
+    attempts.copies.onHandedOver();
     allowances.inheritance.heard(worker, holding.open());
     unanswered.remove(worker);
     expectNothingFrom(worker);
+  }
+
+  private void countStrays(WorkerId worker, FromWorker.Holding holding, long askedAt) {
+    var named = new HashMap<CallId, FromWorker.HeldRead>();
+    holding.reads().forEach(held -> named.put(held.call(), held));
+    for (FromWorker.OpenRead read : holding.open()) {
+      FromWorker.HeldRead held = named.get(read.call());
+      if (held == null) {
+        attempts.countStray(worker, read, null, (_, _) -> {});
+      } else {
+        long sentAt = askedAt - held.ageMillis();
+        attempts.countStray(
+            worker, read, held.version(), (end, took) -> onStrayEnded(held, sentAt, end, took));
+      }
+    }
+  }
+
+  private void onStrayEnded(FromWorker.HeldRead held, long sentAt, Outcome outcome, long took) {
+    Run run = runs.get(held.version().workflow());
+    if (run != null && !run.isOver()) {
+      run.reads().guarded(() -> run.reads().onStrayEnded(held, sentAt, outcome, took));
+    }
   }
 
   private void adopt(Run run, WorkerId worker, FromWorker.HeldRead held, long sentAt) {
@@ -170,6 +195,7 @@ final class Adoption {
 
   private void finish() {
     patience.clear();
+    attempts.copies.note(pool, unanswered.isEmpty() ? HandOver.WHOLE : HandOver.PARTIAL);
     if (attempts.isAdopting(pool)) {
       attempts.setAdopting(pool, false);
       if (pool == null) {

@@ -41,6 +41,7 @@ final class Adoptions {
       Runs runs,
       List<WorkerId> asked) {
     this.context = context;
+    runs.forEach(run -> run.reads().guarded(() -> attempts.copies.inherit(run.prefix())));
     own = new Adoption(context, allowances, attempts, runs, null, asked);
     Stream.concat(runs.pools(), allowances.inheritance.pools())
         .distinct()

@@ -159,6 +159,7 @@ public final class Leader {
       case Event.Digested(var worker, _) when !context.node.workers().isBelieved(worker) -> {}
       case Event.Digested(var worker, var fingerprint) -> writes.onDigest(worker, fingerprint);
       case Event.Told(var message) -> onKeyMessage(message);
+      case Event.Consulted(var message) -> attempts.copyMail.on(message);
       case Event.Admitted(long ticket) -> held.admitted(ticket);
       case Event.GuardAsked() -> keepersLog.serve();
       case Event.RanAside(long ticket) -> context.ranAside(ticket);

@@ -115,7 +115,11 @@ public final class LoneLeader {
       case Effect.Show show -> reply = show.plan().readWhole(store);
       case Effect.Send send -> work(send.message());
       case Effect.Tell tell -> events.add(new Event.Told(tell.message()));
-      case Effect.Observe _, Effect.Advise _, Effect.FiringDue _, Effect.NoticeLost _ -> {}
+      case Effect.Consult _,
+          Effect.Observe _,
+          Effect.Advise _,
+          Effect.FiringDue _,
+          Effect.NoticeLost _ -> {}
     }
   }
 

@@ -171,7 +171,7 @@ public final class Preparation extends EarlyReader {
   public WorkflowReads release() {
     stop();
     reads.offThreadEvals().forget(Integer.MAX_VALUE);
-    reads.guarded(() -> reads.retire(ReadCall::wasRefused, List.of()));
+    reads.guarded(() -> reads.retire(ReadCall::hasFailed, List.of()));
     return reads;
   }
 

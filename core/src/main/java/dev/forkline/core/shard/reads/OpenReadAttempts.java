@@ -4,9 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.CallGate;
+import dev.forkline.core.protocol.CopyMessage.Reason;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.core.shard.copies.Copy;
+import dev.forkline.core.shard.copies.CopyLedger;
+import dev.forkline.core.shard.copies.CopyMail;
 import dev.forkline.core.shard.permits.Allowances;
 import dev.forkline.core.shard.permits.AttemptPermit;
 import dev.forkline.core.shard.term.Alarms;
@@ -25,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +38,11 @@ import org.jspecify.annotations.Nullable;
 public final class OpenReadAttempts {
   private static final long FORGET_EVERY_MILLIS = 500;
   private static final long ANSWER_MILLIS = 1_000;
+  private static final Outcome UNREPORTED = new Outcome.Unknown("no report", 0);
 
   private record Open(ReadAttempt attempt, AttemptPermit lease, Allowances.Place place) {}
+
+  private record Stray(AttemptPermit lease, Copy copy, ObjLongConsumer<Outcome> onEnded) {}
 
   private final Context context;
   private final Allowances allowances;
@@ -42,7 +51,7 @@ public final class OpenReadAttempts {
   private final Map<CallId, StagedRead> staged = new HashMap<>();
 
   /** Earlier leaders' reads that no step wants, but that still hold a place at their tools. */
-  private final Map<CallId, AttemptPermit> strays = new LinkedHashMap<>();
+  private final Map<CallId, Stray> strays = new LinkedHashMap<>();
 
   private final Map<WorkerId, List<CallId>> toForget = new LinkedHashMap<>();
 
@@ -52,7 +61,8 @@ public final class OpenReadAttempts {
   /** Those that have left a read unsent since the log last showed that this leader leads. */
   private final Set<WorkerId> doubters = new HashSet<>();
 
-  final RequestCopies copies = new RequestCopies();
+  public final CopyLedger copies;
+  public final CopyMail copyMail;
   private final JobRenewals renewals;
   private final Alarms.Alarm forgetting;
   private final Set<PoolId> adoptingFrom = new HashSet<>();
@@ -61,6 +71,8 @@ public final class OpenReadAttempts {
   public OpenReadAttempts(Context context, Allowances allowances) {
     this.context = context;
     this.allowances = allowances;
+    copies = new CopyLedger(context);
+    copyMail = new CopyMail(context, copies);
     renewals = new JobRenewals(context);
     forgetting = context.alarms.make(this::sendForgets);
   }
@@ -95,7 +107,9 @@ public final class OpenReadAttempts {
             context, allowances, requireNonNull(attempt.permit), place, () -> onExpired(attempt));
     lease.expireAfter(attempt.sentAt, withinMillis, place.tool().timeoutMillis());
     open.put(attempt.id, new Open(attempt, lease, place));
-    copies.add(attempt);
+    ReadCall call = attempt.call;
+    attempt.copy =
+        copies.open(place.tool(), call.version(), call.reasonFor(attempt), attempt.sentAt);
   }
 
   /**
@@ -145,16 +159,30 @@ public final class OpenReadAttempts {
     }
   }
 
-  /** Counts an earlier leader's read against its tool, unless a step has adopted it. */
-  public void countStray(WorkerId worker, FromWorker.OpenRead read, long sentAt) {
+  /**
+   * Counts an earlier leader's read against its tool, unless a step has adopted it.
+   *
+   * @param version null if its worker is of a release that does not name a dropped read
+   * @param onEnded gets its outcome, and the time that it took
+   */
+  public void countStray(
+      WorkerId worker,
+      FromWorker.OpenRead read,
+      @Nullable Version version,
+      ObjLongConsumer<Outcome> onEnded) {
+    long sentAt = context.now() - read.ageMillis();
     CallId id = read.call();
-    if (!open.containsKey(id)) {
+    if (!isOpen(id)) {
       var target = new CallGate.Target(read.namespace(), "", Tool.of(read.tool()), Json.NULL);
       CallGate.Permit permit = context.node.gate().adopted(target, context.now());
       var place = allowances.place(read.namespace(), target.tool(), worker);
       var lease = new AttemptPermit(context, allowances, permit, place, () -> onStrayExpired(id));
       lease.expireAfter(sentAt, 0, target.tool().timeoutMillis());
-      strays.put(id, lease);
+      Copy copy =
+          version == null
+              ? copies.openUnknown(read.namespace(), target.tool(), sentAt)
+              : copies.open(target.tool(), version, Reason.EXTRA, sentAt);
+      strays.put(id, new Stray(lease, copy, onEnded));
       onAtWorker(id, worker, target.tool());
     }
   }
@@ -186,7 +214,6 @@ public final class OpenReadAttempts {
   }
 
   private void deliver(ReadAttempt attempt, Outcome outcome) {
-    copies.remove(attempt, outcome);
     tellSharers(attempt, outcome);
     attempt.call.guarded(() -> attempt.call.onEnded(attempt, outcome));
   }
@@ -208,28 +235,28 @@ public final class OpenReadAttempts {
 
   public void onDelayed(CallId id) {
     Open delayed = open.get(id);
-    AttemptPermit lease = delayed == null ? strays.get(id) : delayed.lease();
+    AttemptPermit lease = leaseOf(id);
     if (lease != null) {
       lease.renew();
     }
   }
 
   private void onExpired(ReadAttempt attempt) {
-    onDropped(attempt.id, new Outcome.NotSent(), 0);
+    onDropped(attempt.id, UNREPORTED, 0);
   }
 
   private void onStrayExpired(CallId id) {
-    strays.remove(id);
-    unwanted.remove(id);
-    renewals.remove(id);
+    close(id, UNREPORTED, 0);
   }
 
   private @Nullable ReadAttempt close(CallId id, Outcome outcome, long tookMillis) {
     unwanted.remove(id);
     renewals.remove(id);
-    AttemptPermit stray = strays.remove(id);
+    Stray stray = strays.remove(id);
     if (stray != null) {
-      stray.end(outcome, tookMillis);
+      stray.lease().end(outcome, tookMillis);
+      copies.end(stray.copy(), outcome);
+      stray.onEnded().accept(outcome, tookMillis);
     }
     staged.remove(id);
     Open ended = open.remove(id);
@@ -238,6 +265,7 @@ public final class OpenReadAttempts {
     }
     ended.lease().end(outcome, tookMillis);
     ReadAttempt attempt = ended.attempt();
+    copies.end(requireNonNull(attempt.copy), outcome);
     attempt.order = null;
     attempt.repliedAt = context.now();
     attempt.pausedAt = context.now();
@@ -254,9 +282,15 @@ public final class OpenReadAttempts {
   }
 
   public void onLost(WorkerId worker) {
+    for (Stray stray : strays.values()) {
+      if (stray.lease().isAt(worker)) {
+        stray.copy().lose(context.now());
+      }
+    }
     for (Open each : open.values()) {
       if (each.attempt().worker.equals(worker)) {
         onLeft(each.attempt().id); // It gets no further deadline, and no word of it may come.
+        requireNonNull(each.attempt().copy).lose(context.now());
         tellSharers(each.attempt(), new Outcome.NotSent());
         ReadCall call = each.attempt().call;
         call.guarded(() -> call.onLost(each.attempt()));
@@ -343,9 +377,17 @@ public final class OpenReadAttempts {
 
   /** Whether it is open, and at this worker. */
   public boolean isWith(WorkerId worker, CallId id) {
-    Open read = open.get(id);
-    AttemptPermit lease = read == null ? strays.get(id) : read.lease();
+    AttemptPermit lease = leaseOf(id);
     return lease != null && lease.isAt(worker);
+  }
+
+  private @Nullable AttemptPermit leaseOf(CallId id) {
+    Open read = open.get(id);
+    if (read != null) {
+      return read.lease();
+    }
+    Stray stray = strays.get(id);
+    return stray == null ? null : stray.lease();
   }
 
   public int count() {

@@ -2,6 +2,7 @@ package dev.forkline.core.shard.reads;
 
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.shard.copies.Copy;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +48,11 @@ final class ReadAttempt {
   /** Its step's own time-out has passed. It keeps its place at the tool, but its reply is void. */
   boolean overdue;
 
-  /** Whether another attempt has had the same request open beside it, which a tool may reject. */
+  /** Whether another attempt at its read has been open beside it. */
   boolean doubled;
 
   /** Null unless this leader has seen it open. */
-  RequestCopies.@Nullable Visit visit;
+  @Nullable Copy copy;
 
   /** Null unless it is a hedge, or has one. */
   @Nullable HedgedPair pair;

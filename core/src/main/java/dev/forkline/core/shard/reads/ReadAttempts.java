@@ -1,6 +1,5 @@
 package dev.forkline.core.shard.reads;
 
-import dev.forkline.core.shard.term.Alarms;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +15,6 @@ final class ReadAttempts {
   private long freshFrom = Long.MIN_VALUE;
   private long adoptsFrom = Long.MAX_VALUE;
   private long keptFrom = Long.MAX_VALUE;
-
-  /** Until when the tool may be working on an attempt that this leader cannot follow. */
-  private long unseenUntil;
-
-  private boolean suspectedAGuess;
 
   List<ReadAttempt> all() {
     return all;
@@ -114,27 +108,5 @@ final class ReadAttempts {
       }
     }
     return at == 0 ? Long.MAX_VALUE : at;
-  }
-
-  void mayHaveUnseenCopyUntil(long time) {
-    unseenUntil = Math.max(unseenUntil, time);
-  }
-
-  /** Another workflow's guess may be a copy. It counts once, since guesses may never cease. */
-  void mayHaveGuessedCopyUntil(long time) {
-    if (!suspectedAGuess) {
-      suspectedAGuess = true;
-      mayHaveUnseenCopyUntil(time);
-    }
-  }
-
-  /** Whether it may have met an attempt that this leader cannot follow, or with a 409 its hedge. */
-  boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
-    return rejected.sentAt < unseenUntil || (conflict && rejected.doubled);
-  }
-
-  /** By when that copy is gone, as far as is known. */
-  long copyGoneBy(ReadAttempt rejected, long now) {
-    return rejected.doubled ? Alarms.NEVER : Math.max(now + 1, unseenUntil);
   }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.port.WorkerGroup;
+import dev.forkline.core.protocol.CopyMessage.Reason;
 import dev.forkline.core.protocol.Handover;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
@@ -37,9 +38,6 @@ public final class ReadCall implements Outlook.Call {
   private static final long SEND_WITHIN_MILLIS = 2000;
   private static final int MOST_DOUBLINGS = 4;
 
-  /** What a node knows of the others' guesses can be this old. */
-  private static final long NEWS_OF_GUESSES_MILLIS = 1000;
-
   private static final WorkerId NO_WORKER = new WorkerId("", "");
 
   private final WorkflowReads reads;
@@ -64,7 +62,7 @@ public final class ReadCall implements Outlook.Call {
 
   private GateQueue.@Nullable Ticket ticket;
   private @Nullable ReadResult result;
-  private @Nullable SuspectRejection suspect;
+  private @Nullable SuspectFailures suspects;
   private @Nullable JsonNode view;
   private int unsent;
   private boolean inTurn;
@@ -72,6 +70,9 @@ public final class ReadCall implements Outlook.Call {
 
   /** Whether an early attempt has shown that only one in its turn can give a result. */
   private boolean awaitsTurn;
+
+  /** Whether its next attempts are later than the serial run's, for a copy or a lost worker. */
+  private boolean displaced;
 
   ReadCall(WorkflowReads reads, Context context, Step step, Tool tool, Version version) {
     this.reads = reads;
@@ -149,11 +150,6 @@ public final class ReadCall implements Outlook.Call {
     version = version.withTool(changed.digest());
   }
 
-  /** Whether it has failed, or will unless a copy excuses its rejection. */
-  public boolean wasRefused() {
-    return hasFailed() || suspect != null;
-  }
-
   /** Each would keep a place at its tool to its end, which the fresh job may need. */
   private void dropStaleJobs() {
     if (tool.endpoint().job() != null) {
@@ -222,15 +218,15 @@ public final class ReadCall implements Outlook.Call {
    */
   void require() {
     judgeSuspect();
+    // It keeps no permit that it cannot use now, since nothing else might ever free that.
     if (retired
-        || suspect != null
+        || holdsAFailure()
         || result != null
         || attempts.awaited() > 0
         || (awaitsTurn && !inTurn)) {
+      leaveQueue();
       return;
     }
-    // It keeps no permit that it cannot use now: if no plan wants it again, nothing would free
-    // that.
     long now = context.now();
     ReadPauses.Hold hold = hold(true);
     retries.waitUntil(hold.until());
@@ -374,12 +370,18 @@ public final class ReadCall implements Outlook.Call {
   boolean maySpeculate() {
     return result == null
         && ticket == null
-        && suspect == null
+        && !holdsAFailure()
+        && !isBarred()
         && !retries.hasFailed()
         && !awaitsTurn
         && !isPaused(false)
         && unsendable == null
         && reads.maySend(version);
+  }
+
+  /** Whether an extra call would be a copy of a read that has failed, and may be sent again. */
+  boolean isBarred() {
+    return reads.copies().isBarred(tool, version);
   }
 
   boolean hasRoomToSpeculate() {
@@ -419,48 +421,15 @@ public final class ReadCall implements Outlook.Call {
   /** Counts an attempt as this call's. */
   void add(ReadAttempt attempt) {
     attempts.add(attempt);
-    if (attempt.kind == ReadAttempt.Kind.ADOPTED) {
-      mayHaveUnseenCopy(); // The attempt beside it may have failed, or be with a silent worker.
-    }
     leaveQueue();
   }
 
-  private void mayHaveUnseenCopy() {
-    attempts.mayHaveUnseenCopyUntil(awaitsCopyUntil(context.now()));
-  }
-
-  /** Until when to allow for a copy that the tool had by this time. */
-  private long awaitsCopyUntil(long sentBy) {
-    return Math.min(sentBy + limits.timeoutMillis(), reads.patientUntil(sentBy));
-  }
-
-  /**
-   * Another's guess runs for the tool's own time, which only an optional step need not wait out.
-   */
-  private long awaitsGuessUntil(long metAt) {
-    long millis = isOptional() ? limits.timeoutMillis() : limits.tool().timeoutMillis();
-    return Math.min(metAt + millis, reads.patientUntil(metAt));
-  }
-
-  private boolean mayBeForACopy(ReadAttempt rejected, boolean conflict) {
-    long now = context.now();
-    long lostAt = reads.lostTrackAt(tool);
-    if (lostAt > 0) {
-      attempts.mayHaveUnseenCopyUntil(awaitsCopyUntil(lostAt));
+  /** Why this attempt is at its tool just now. */
+  Reason reasonFor(ReadAttempt attempt) {
+    if (attempt.kind != ReadAttempt.Kind.CONFIRMED) {
+      return Reason.EXTRA;
     }
-    long lastNewsAt = rejected.sentAt - NEWS_OF_GUESSES_MILLIS;
-    if (conflict && context.node.gate().hadGuessesSince(target(), lastNewsAt)) {
-      attempts.mayHaveGuessedCopyUntil(awaitsGuessUntil(now));
-    }
-    return attempts.mayBeForACopy(rejected, conflict);
-  }
-
-  /** A lost copy runs on past the step's own time-out, just as an abandoned attempt does. */
-  private boolean mayBeForAnOverdueCopy(ReadAttempt rejected) {
-    long lostAt = reads.lostTrackAt(tool);
-    return lostAt > 0
-        && rejected.sentAt
-            < Math.min(lostAt + limits.tool().timeoutMillis(), reads.patientUntil(lostAt));
+    return displaced ? Reason.RESEND : Reason.IN_TURN;
   }
 
   /** The worker keeps this time, so that a lost order or a dead worker never fails the step. */
@@ -526,21 +495,10 @@ public final class ReadCall implements Outlook.Call {
         }
       }
       case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
-      // It may have met another workflow's call, which is over by its turn.
-      case Outcome.Rejected _ when attempt.leftEarly() && hasTimeToAskAgain() -> awaitsTurn = true;
-      case Outcome.Rejected(String reason, _) when retries.hasAbandonedOneAtTool() ->
-          onFailed(attempt, reason, null);
-      case Outcome.Rejected(_, boolean conflict) when mayBeForACopy(attempt, conflict) ->
-          retries.awaitCopy(attempt.id, attempts.copyGoneBy(attempt, now), now);
-      case Outcome.Rejected(String reason, _) when mayBeForAnOverdueCopy(attempt) ->
-          onFailed(attempt, reason, null);
-      case Outcome.Rejected rejection -> {
-        suspect = new SuspectRejection(reads, attempt, rejection);
-        judgeSuspect();
-      }
+      case Outcome.Rejected rejection -> onRejected(attempt, rejection);
       case Outcome.NotApplied _ when outcome.equals(Outcome.awaitingItsTurn()) -> awaitsTurn = true;
-      case Outcome.NotApplied(String reason, _, _) -> onFailed(attempt, reason, pause);
-      case Outcome.Unknown(String reason, _) -> onFailed(attempt, reason, pause);
+      case Outcome.NotApplied(String reason, _, _) -> onFailed(attempt, outcome, reason, pause);
+      case Outcome.Unknown(String reason, _) -> onFailed(attempt, outcome, reason, pause);
       case Outcome.NotSent() -> {
         unsent++;
         retries.waitUntil(now + 1);
@@ -553,27 +511,50 @@ public final class ReadCall implements Outlook.Call {
     return !isOptional() || !isInTurn() || context.now() <= reads.patientUntil(reads.turnAt());
   }
 
-  private void judgeSuspect() {
-    if (suspect == null || retired || result != null) {
-      return;
+  private void onRejected(ReadAttempt attempt, Outcome.Rejected rejection) {
+    boolean alone = attempts.awaited() == 0;
+    if (inTurn && alone && attempt.doubled && rejection.conflict() && hasTimeToAskAgain()) {
+      retries.noteFailure(rejection.reason()); // Each of a hedged pair may have met the other.
+      displaced = true;
+      closeSuspects();
+    } else if (!inTurn || (attempt.leftEarly() && hasTimeToAskAgain())) {
+      awaitsTurn = true; // It may have met another workflow's call, which is over by its turn.
+      displaced |= inTurn;
+    } else if (retries.hasAbandonedOneAtTool()) {
+      onFailed(attempt, rejection, rejection.reason(), null); // The serial run would meet that.
+    } else if (alone || attempt.kind == ReadAttempt.Kind.CONFIRMED) {
+      suspect(attempt, rejection, rejection.reason());
+    } else {
+      retries.noteFailure(rejection.reason()); // The attempt beside it decides.
     }
-    SuspectRejection judged = suspect;
-    switch (judged.judge(step, limits, context.now())) {
-      case WAIT -> {}
-      case SEND_AGAIN -> suspect = null;
-      case OUTLASTED -> {
-        suspect = null;
-        if (hasTimeToAskAgain()) {
-          onFailed(judged.asTimedOut(context.now()), limits.timeoutReason(), null);
-        } else {
-          end(judged.result());
-        }
-        reads.wake();
-      }
-      case STANDS -> {
-        end(judged.result());
-        reads.wake();
-      }
+  }
+
+  /** Ends it with this error, unless a copy of its request can have caused that. */
+  private void suspect(ReadAttempt failed, Outcome outcome, String error) {
+    if (suspects == null) {
+      suspects = new SuspectFailures(reads, retries, reads.inquiry(), isOptional(), context.now());
+    }
+    suspects.hold(failed, outcome, error, limits, context.now());
+    displaced = true;
+    judgeSuspect();
+  }
+
+  private void closeSuspects() {
+    if (suspects != null) {
+      suspects.close();
+      suspects = null;
+    }
+  }
+
+  private boolean holdsAFailure() {
+    return suspects != null && suspects.isHolding();
+  }
+
+  private void judgeSuspect() {
+    ReadResult stands = suspects == null ? null : suspects.judge(context.now());
+    if (stands != null) {
+      end(stands);
+      reads.wake();
     }
   }
 
@@ -581,7 +562,7 @@ public final class ReadCall implements Outlook.Call {
    * Only the serial run's attempts can be the last. An early one stands in for its first only if
    * the step has no time for another.
    */
-  private void onFailed(ReadAttempt failed, String reason, @Nullable Pause pause) {
+  private void onFailed(ReadAttempt failed, Outcome outcome, String reason, @Nullable Pause pause) {
     long now = context.now();
     boolean early = failed.kind == ReadAttempt.Kind.EARLY;
     if (!inTurn) {
@@ -594,7 +575,13 @@ public final class ReadCall implements Outlook.Call {
       retries.waitedInVain(Math.max(reads.turnAt(), now - failed.tookMillis), now);
     } else if (!retries.failedInTurn(
         failed, reason, pause, () -> hold(true).until(), spareMillis(), now)) {
-      end(ReadResult.of(failed, null, gaveUp(pause == null ? reason : pause.reason())));
+      String error = gaveUp(pause == null ? reason : pause.reason());
+      // No reply is no refusal, and a step's own overdue attempt excuses nothing.
+      if (failed.tookMillis >= limits.timeoutMillis() || retries.hasAbandonedOneAtTool()) {
+        end(ReadResult.of(failed, null, error));
+      } else {
+        suspect(failed, outcome, error);
+      }
     }
   }
 
@@ -603,9 +590,7 @@ public final class ReadCall implements Outlook.Call {
   }
 
   void onLost(ReadAttempt attempt) {
-    if (attempt.isAtTool() || (attempt.overdue && !attempt.lost)) {
-      reads.loseTrack();
-    }
+    displaced |= inTurn && attempt.isAtTool();
     attempt.lost = true;
     if (!retired) {
       account();
@@ -622,7 +607,8 @@ public final class ReadCall implements Outlook.Call {
   void notePause(ReadAttempt attempt, Outcome outcome) {
     Pause pause = Pause.in(outcome);
     if (pause != null && reads.isToCome(version)) {
-      reads.pauses.note(attempt, tool, pause, originOf(attempt));
+      long repliedFrom = attempt.sentAt + attempt.tookMillis;
+      reads.pauses.note(version, tool, pause, originOf(attempt), repliedFrom, attempt.pausedAt);
       if (attempt.wasCrowdedOut() && isTooLongOnlyForItsDeadline(pause)) {
         requireNonNull(attempt.permit).blameGuesses(context.now());
       }
@@ -642,17 +628,21 @@ public final class ReadCall implements Outlook.Call {
     if (refused.leftEarly() || (refused.kind == ReadAttempt.Kind.HEDGE && isPressed())) {
       return Origin.EXTRA;
     }
-    return refused.wasCrowdedOut() || refused.overdue || retired ? Origin.UNSURE : Origin.SERIAL;
+    // Only such an attempt's failure is asked about before it stands.
+    boolean alone = refused.kind == ReadAttempt.Kind.CONFIRMED && !refused.doubled && !refused.lost;
+    return !alone || refused.wasCrowdedOut() || refused.overdue || retired
+        ? Origin.UNSURE
+        : Origin.SERIAL;
   }
 
   private void end(ReadResult real) {
     result = real;
-    suspect = null;
     stopSeeking();
   }
 
   private void stopSeeking() {
     leaveQueue();
+    closeSuspects();
     if (sharer != null) {
       sharer.close();
     }

@@ -47,9 +47,12 @@ public final class ReadPauses {
 
   private boolean changed;
 
-  /** Takes over what an earlier leader logged, by a clock that may be this far off. */
+  /**
+   * Takes over what an earlier leader logged, by a clock that may be this far off. That leader may
+   * have been asking whether a copy had caused a pause.
+   */
   public void inherit(List<RequestPause> logged, long skewMillis) {
-    logged.forEach(pause -> add(pause.widenedBy(skewMillis)));
+    logged.forEach(pause -> add(pause.widenedBy(skewMillis).doubted()));
     changed = false;
   }
 
@@ -61,17 +64,26 @@ public final class ReadPauses {
             version.step(), digest, UNKNOWN_BARRIER, Origin.UNSURE, endsAt, endsAt, ""));
   }
 
-  void note(ReadAttempt refused, Tool tool, Pause pause, Origin origin) {
-    Version version = refused.call.version();
+  /** Its tool replied between these two times. */
+  void note(Version version, Tool tool, Pause pause, Origin origin, long from, long by) {
     add(
         new RequestPause(
             version.step(),
             request(version, tool).digest(),
             version.after(),
             origin,
-            pause.endsAt(refused.sentAt + refused.tookMillis),
-            pause.endsAt(refused.pausedAt),
+            pause.endsAt(from),
+            pause.endsAt(by),
             origin == Origin.EXTRA ? "" : pause.reason()));
+  }
+
+  /** The request has met a copy, so the serial run may have met none of its pauses. */
+  void doubt(Version version, Tool tool) {
+    List<RequestPause> known =
+        byRequest.isEmpty() ? null : byRequest.remove(request(version, tool));
+    for (RequestPause pause : known == null ? List.<RequestPause>of() : known) {
+      add(pause.doubted());
+    }
   }
 
   private void add(RequestPause pause) {

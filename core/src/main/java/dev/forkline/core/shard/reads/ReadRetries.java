@@ -114,12 +114,13 @@ final class ReadRetries {
     setback = reason;
   }
 
-  /**
-   * The tool may have rejected an attempt only for its copy. Backs off, to {@code latest} at most.
-   */
-  void awaitCopy(CallId rejected, long latest, long now) {
-    waitUntil(Backoff.retryAt(rejected, ++failures, 0, now, latest));
-    excuse(now, retryAt);
+  /** A failure that was held since then is excused. Backs off, to {@code latest} at most. */
+  void metACopy(CallId failed, long heldSince, long latest, long now) {
+    failures++;
+    if (latest > now) {
+      waitUntil(Backoff.retryAt(failed, failures, 0, now, latest));
+    }
+    excuse(heldSince, Math.max(now, retryAt));
   }
 
   /** A shared or early call has taken the step's turn since then, and brought nothing. */

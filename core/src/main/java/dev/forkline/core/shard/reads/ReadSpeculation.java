@@ -38,7 +38,8 @@ final class ReadSpeculation {
     if (reads.wasJustRefused(call.version()) || !call.hasRoomToSpeculate()) {
       return;
     }
-    CallGate.Permit permit = context.node.gate().extra(call.target(), CallGate.Bid.EARLY, now);
+    CallGate.Permit permit =
+        call.isBarred() ? null : context.node.gate().extra(call.target(), CallGate.Bid.EARLY, now);
     if (permit == null || call.send(ReadAttempt.Kind.EARLY, false, permit) == null) {
       reads.noteRefused(call.version());
       firstRefusedAt = Math.min(firstRefusedAt, now);

@@ -11,6 +11,8 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.room.ReadRoom;
+import dev.forkline.core.shard.copies.CopyInquiry;
+import dev.forkline.core.shard.copies.CopyLedger;
 import dev.forkline.core.shard.permits.Allowances;
 import dev.forkline.core.shard.permits.GateQueue;
 import dev.forkline.core.shard.progress.Prefix;
@@ -80,8 +82,6 @@ public final class WorkflowReads {
   /** In serial mode, the latest term whose reply a step has used. Older calls came before it. */
   private long serialTerm;
 
-  private final EarlierLeaders earlierLeaders;
-  private long lostWorkerAt;
   private int refusedStep = -1;
   private long refusedAt;
   private @Nullable PausedVersions paused;
@@ -94,7 +94,6 @@ public final class WorkflowReads {
     this.context = parts.context();
     this.attempts = parts.attempts();
     this.prefix = prefix;
-    earlierLeaders = new EarlierLeaders(prefix, context.seatedAt());
     SharedReads sharedReads = context.node.sharedReads();
     precedents = sharedReads == null ? null : new SharingBarriers(context, sharedReads);
     offThreadEvals =
@@ -186,7 +185,6 @@ public final class WorkflowReads {
 
   /** A step that was not skipped has just been confirmed. */
   public void onStepRan(Step step) {
-    earlierLeaders.onStepRan(step);
     if (precedents != null) {
       precedents.confirmed(step, prefix);
     }
@@ -416,6 +414,21 @@ public final class WorkflowReads {
     return true;
   }
 
+  /** An earlier leader's read that no step has adopted can still be asked for a pause. */
+  public void onStrayEnded(FromWorker.HeldRead held, long sentAt, Outcome outcome, long took) {
+    Version version = held.version();
+    Pause pause = Pause.in(outcome);
+    if (pause != null
+        && version.nonce().equals(prefix.submission().nonce())
+        && isToCome(version)
+        && isCurrent(version)) {
+      Tool tool = prefix.tool(prefix.runbook().steps().get(version.step()));
+      var origin = held.speculative() ? RequestPause.Origin.EXTRA : RequestPause.Origin.UNSURE;
+      pauses.note(version, tool, pause, origin, sentAt + took, context.now());
+      wake();
+    }
+  }
+
   /**
    * A leader of an older release prepares even a read that must follow the submission. Its clock is
    * not ours, but every prepared call is speculative.
@@ -506,8 +519,12 @@ public final class WorkflowReads {
         List.of());
   }
 
-  @Nullable ReadAttempt openCopyOf(ReadCall call) {
-    return attempts.copies.latestOf(call);
+  CopyLedger copies() {
+    return attempts.copies;
+  }
+
+  CopyInquiry inquiry() {
+    return attempts.copyMail.open(this::wake);
   }
 
   boolean isAtTool(CallId attempt) {
@@ -565,16 +582,6 @@ public final class WorkflowReads {
   /** How long a wait that no serial run would have made may last, if it begins then. */
   long patientUntil(long from) {
     return Backoff.patientUntil(from, prefix.deadline());
-  }
-
-  /** A worker has been lost that had one of its attempts open. */
-  void loseTrack() {
-    lostWorkerAt = context.now();
-  }
-
-  /** When a lost worker or leader may last have left a request of its own at this tool, or 0. */
-  long lostTrackAt(Tool tool) {
-    return Math.max(lostWorkerAt, earlierLeaders.lastCalled(tool, prefix));
   }
 
   void noteRefused(Version early) {

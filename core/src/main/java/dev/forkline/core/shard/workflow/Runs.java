@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -258,6 +259,10 @@ public final class Runs {
         || parked.keySet().stream()
             .map(context.store::submission)
             .anyMatch(submission -> submission != null && submission.rules() == null);
+  }
+
+  public void forEach(Consumer<Run> action) {
+    List.copyOf(live.values()).forEach(action);
   }
 
   /** Those that the live workflows' tools name, or named when they began. */

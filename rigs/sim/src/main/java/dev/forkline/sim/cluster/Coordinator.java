@@ -120,11 +120,12 @@ final class Coordinator extends Host {
   }
 
   void joined(WorkerId worker) {
+    links.losses().joined(worker);
     terms().forEach(term -> term.post(new Event.WorkerJoined(worker)));
   }
 
   void lost(WorkerId worker) {
-
+    links.losses().lost(worker);
     terms().forEach(term -> term.post(new Event.WorkerLost(worker)));
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.SealKey;
 import dev.forkline.core.port.WorkerGroup;
+import dev.forkline.core.port.WorkerLosses;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.room.BulkPace;
 import dev.forkline.core.room.ReadRoom;
@@ -13,6 +14,7 @@ import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.sim.world.Dice;
 import dev.forkline.sim.world.Fault;
+import dev.forkline.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +30,7 @@ final class Links implements Workers {
   private final ReadRoom room;
   private final ArgsRoom args;
   private final Group own = new Group(null);
+  private final WorkerLosses losses;
   private boolean paymentDue;
   private final List<WorkerId> up = new ArrayList<>();
   private final List<WorkerId> takingCalls = new ArrayList<>();
@@ -37,6 +40,9 @@ final class Links implements Workers {
     this.cluster = cluster;
     this.node = node;
     dice = cluster.world.dice();
+    // The first coordinators have run for long, with the first workers.
+    long now = cluster.world.now();
+    losses = new WorkerLosses(cluster.world::now, now == World.START ? 0 : now);
     // A reply has some 60 bytes.
     room =
         cluster.world.mix().has(Fault.SHORT_OF_ROOM)
@@ -65,6 +71,11 @@ final class Links implements Workers {
             payBillsSoon();
           });
     }
+  }
+
+  @Override
+  public WorkerLosses losses() {
+    return losses;
   }
 
   @Override

@@ -50,6 +50,8 @@ final class Narrator {
       case Effect.Show show -> "will answer " + show.id() + ": " + of(show.plan().progress());
       case Effect.Send send -> "orders " + of(send.worker()) + ": " + of(send.message());
       case Effect.Tell tell -> "tells shard " + tell.shard() + ": " + of(tell.message());
+      case Effect.Consult consult ->
+          "consults shard " + consult.shard() + ": " + of(consult.message());
       case Event.Asked asked -> "request " + asked.id() + ": " + of(asked.request());
       case Event.Reported reported -> of(reported.worker()) + ": " + of(reported.message());
       case Event.Told told -> of(told.message());

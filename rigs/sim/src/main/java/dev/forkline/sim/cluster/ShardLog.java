@@ -160,6 +160,7 @@ final class ShardLog {
     Tenure term = latest;
     if (term != null && !electing) {
       world.tell(this, () -> "deposes " + term);
+      cluster.oracle.deposed(shard, term.number);
       electing = true;
       term.node.after(dice.millis(1, 10_000), term::resign);
       world.after(dice.millis(2, 1_500), this::elect);

@@ -64,6 +64,9 @@ final class Term {
     this.seat = seat;
     world = cluster.world;
     world.tell(this, () -> "serves as one of " + seat.shards());
+    if (seat.term() > 1) {
+      cluster.oracle.unsettled();
+    }
     leader = load();
     if (world.dice().chance(0.3)) {
       leader.aimForBatchesOf(world.dice().oneOf(1, 1_000, 10_000));
@@ -158,6 +161,10 @@ final class Term {
     if (!(event instanceof Event.TimePassed || event instanceof Event.Committed)) {
       world.tell(this, () -> "hears " + Narrator.of(event));
     }
+    if (event instanceof Event.WorkerLost
+        || (event instanceof Event.Reported(_, FromWorker.Holding _) && seat.term() > 1)) {
+      cluster.oracle.unsettled();
+    }
     for (Effect effect : decide(event)) {
       ToWorker order = effect instanceof Effect.Send send ? unstaged(send.message()) : null;
       // An order that has always been expired only asks what became of an earlier one.
@@ -202,6 +209,8 @@ final class Term {
       }
       case Effect.Tell(int shard, var message) ->
           cluster.toLeader(node, shard, term -> term.handle(new Event.Told(message)));
+      case Effect.Consult(int shard, var message) ->
+          cluster.toLeader(node, shard, term -> term.handle(new Event.Consulted(message)));
       case Effect.Observe(var workflow, Effect.Observation.StepCommitted(var step, _, _)) ->
           cluster.oracle.observed(workflow.key(), step);
       case Effect.Observe(var workflow, Effect.Observation.Entered(var phase)) ->

@@ -1,5 +1,6 @@
 package dev.forkline.sim.cluster;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -46,6 +47,11 @@ final class ToolServer {
   private final Map<String, Receipt> receipts = new HashMap<>();
   private final Map<String, Long> overloadedSince = new HashMap<>();
 
+  private final List<Exchange> runningReads = new ArrayList<>();
+
+  /** What a copy of a running read gets. */
+  private final int statusOfACopy;
+
   ToolServer(World world, Oracle oracle) {
     this.world = world;
     this.oracle = oracle;
@@ -53,6 +59,7 @@ final class ToolServer {
     steadiness = dice.oneOf(0.5, 0.8, 0.95);
     slowestMillis = dice.oneOf(60, 600, 1_500);
     padding = dice.chance(0.15) ? "c".repeat(2_050) : "";
+    statusOfACopy = dice.oneOf(400, 409, 429, 503);
   }
 
   void serve(Exchange exchange, Consumer<Outcome> worker) {
@@ -70,7 +77,11 @@ final class ToolServer {
     Receipt receipt = key == null ? null : receipts.get(key);
     boolean invented = exchange.call().args().toString().contains(Exchange.INVENTED);
     String about = exchange.name() + " " + exchange.call().args();
-    if (isOverloaded(exchange.tool().name())) {
+    Exchange running = runningCopyOf(exchange);
+    if (running != null) {
+      exchange.turnedAway(running, world.now());
+      reply.accept(refusalOfACopy(about + " got HTTP " + statusOfACopy + " for a copy"));
+    } else if (isOverloaded(exchange.tool().name())) {
       reply.accept(new Outcome.NotApplied(about + " got 429", dice.oneOf(0, 0, 1_500), true));
     } else if (world.strikes(Fault.TOOL_ERROR)) {
       reply.accept(
@@ -85,6 +96,19 @@ final class ToolServer {
     } else {
       work(exchange, world.strikes(Fault.TOOL_HANG) || (invented && dice.chance(0.3)), reply);
     }
+  }
+
+  private @Nullable Exchange runningCopyOf(Exchange read) {
+    runningReads.removeIf(each -> !each.isOpen(world.now()));
+    return runningReads.stream().filter(read::isCopyOf).findFirst().orElse(null);
+  }
+
+  private Outcome refusalOfACopy(String reason) {
+    return switch (statusOfACopy) {
+      case 429 -> new Outcome.NotApplied(reason, dice.oneOf(0, 0, 1_500), true);
+      case 503 -> new Outcome.Unknown(reason, 0);
+      default -> new Outcome.Rejected(reason, statusOfACopy == 409);
+    };
   }
 
   private boolean isOverloaded(String tool) {
@@ -105,6 +129,9 @@ final class ToolServer {
     long millis = hangs ? dice.millis(2_000, 30_000) : dice.millis(20, slowestMillis);
     String key = exchange.call().idempotencyKey();
     if (key == null) {
+      if (world.mix().has(Fault.ONE_COPY_AT_A_TIME)) {
+        runningReads.add(exchange);
+      }
       // A read sees the world as it was when it arrived, however long its answer takes.
       var outcome = new Outcome.Succeeded(perform(exchange), null);
       world.after(millis, () -> reply.accept(outcome));

@@ -146,6 +146,8 @@ public final class Lab {
   private void onEffect(Effect effect) {
     if (effect instanceof Effect.Tell(int shard, var message)) {
       nodes.get(shard).post(new Event.Told(message));
+    } else if (effect instanceof Effect.Consult(int shard, var message)) {
+      nodes.get(shard).post(new Event.Consulted(message));
     } else if (effect
         instanceof Effect.Observe(var workflow, Effect.Observation.StepCommitted(var step, _, _))) {
       audit.onCommitted(workflow.key().id(), step);

@@ -39,6 +39,11 @@ public final class Exchange {
   /** When its worker had the outcome. */
   long endedAt = Long.MAX_VALUE;
 
+  /** The running copy of its request for which its tool refused it, and when. */
+  @Nullable Exchange turnedAwayFor;
+
+  long turnedAwayAt;
+
   boolean hung;
   boolean garbled;
   boolean doomed;
@@ -69,6 +74,19 @@ public final class Exchange {
     garbled = true;
   }
 
+  public void turnedAway(Exchange running, long now) {
+    turnedAwayFor = running;
+    turnedAwayAt = now;
+  }
+
+  /** Whether both are reads that are the same to their tool. */
+  public boolean isCopyOf(Exchange other) {
+    return call.idempotencyKey() == null
+        && call.workflow().namespace().equals(other.call.workflow().namespace())
+        && call.args().equals(other.call.args())
+        && isRequestOf(other.tool);
+  }
+
   public void hangs() {
     hung = true;
   }
@@ -92,7 +110,7 @@ public final class Exchange {
         .allMatch(field -> ours.path(field).equals(theirs.path(field)));
   }
 
-  boolean isOpen(long now) {
+  public boolean isOpen(long now) {
     return answeredAt > now;
   }
 

@@ -1,5 +1,6 @@
 package dev.forkline.sim.oracle;
 
+import org.jspecify.annotations.Nullable;
 import static dev.forkline.sim.world.Violation.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -43,6 +44,12 @@ final class History {
   /** When a leader last found no worker in each pool. */
   final Map<PoolId, Long> emptyAt = new HashMap<>();
 
+  /** When each leader lost its majority, by its shard and term. */
+  final Map<List<Long>, Long> depositions = new HashMap<>();
+
+  /** When a leader last came, went or heard what a worker holds, or a worker was lost. */
+  long lastUnsettledAt = Long.MIN_VALUE;
+
   long firstSpeculatedAt = Long.MAX_VALUE;
   long lastThrownAt = Long.MIN_VALUE;
 
@@ -56,7 +63,7 @@ final class History {
   final Map<WorkflowKey, Dossier> dossiers = new LinkedHashMap<>();
   final Map<WriteId, Deed> deeds = new LinkedHashMap<>();
   final Map<CallId, Deed> deedsByAttempt = new HashMap<>();
-  final Set<WorkerId> deaths = new HashSet<>();
+  final Map<WorkerId, Long> diedAt = new HashMap<>();
 
   /** The workflow that has committed each prepared call. */
   final Map<Exchange, WorkflowKey> adopters = new HashMap<>();
@@ -74,6 +81,18 @@ final class History {
         .filter(each -> each.tool().name().equals(tool.name()))
         .takeWhile(each -> !each.tool().digest().equals(tool.digest()))
         .toList();
+  }
+
+  /** Null if the leader that ordered it still leads. */
+  @Nullable Long deposedAt(CallId call) {
+    return depositions.get(List.of((long) call.shard(), call.term()));
+  }
+
+  boolean isHedge(Exchange attempt) {
+    String namespace = attempt.call.workflow().namespace();
+    long at = orderedAt.getOrDefault(attempt.call.id(), 0L);
+    return attempt.call.idempotencyKey() == null
+        && hedges.contains(new Hedge(namespace, attempt.step, attempt.call.args(), at));
   }
 
   Dossier dossier(WorkflowKey key) {

@@ -172,6 +172,7 @@ public final class Oracle {
       openWrites.checkSent(exchange);
     } else {
       new ReadRules(world, history).checkSent(exchange);
+      new CopyRules(world, history).checkSent(exchange);
       new PreparationRules(world, history).checkSent(exchange, scripts);
       history.dossier(call.workflow()).reads.add(exchange);
     }
@@ -274,7 +275,17 @@ public final class Oracle {
   }
 
   public void died(WorkerId worker) {
-    history.deaths.add(worker);
+    history.diedAt.put(worker, world.now());
+  }
+
+  public void deposed(int shard, long term) {
+    history.depositions.putIfAbsent(List.of((long) shard, term), world.now());
+    unsettled();
+  }
+
+  /** Some leader cannot tell just now which reads are open. */
+  public void unsettled() {
+    history.lastUnsettledAt = world.now();
   }
 
   public boolean hasGuessesOpen() {

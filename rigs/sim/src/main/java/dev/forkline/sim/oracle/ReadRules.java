@@ -119,6 +119,9 @@ record ReadRules(World world, History history) {
               use,
               error,
               Math.max(retriedFrom(course, turnAt), firstTriedAt(course, use, read)))) {
+        if (error.contains(read.name())) {
+          new CopyRules(world, history).checkFailure(course, use, read);
+        }
         return;
       }
     }

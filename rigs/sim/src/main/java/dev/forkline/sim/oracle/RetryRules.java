@@ -20,6 +20,7 @@ import java.util.Set;
  */
 record RetryRules(World world, History history) {
   private static final long SPARED_MILLIS = 60_000;
+  private static final long COMMIT_MILLIS = 250;
   private static final long SHORTEST_PAUSE_MILLIS = 100;
   private static final long LONGEST_SURE_PAUSE_MILLIS = 5_000;
 
@@ -52,7 +53,7 @@ record RetryRules(World world, History history) {
       Exchange failed = attempts.get(i);
       Exchange next = attempts.get(i + 1);
       boolean sameLeader = failed.call.id().term() == next.call.id().term();
-      if (!isRetry(failed, next) || isHedge(failed) || (!sameLeader && hasAny(LOSE_FACTS))) {
+      if (!isRetry(failed, next) || history.isHedge(failed) || (!sameLeader && mayHaveLostFailures(failed))) {
         spent = 0;
         pause = SHORTEST_PAUSE_MILLIS;
       } else if (!sameLeader) {
@@ -63,7 +64,8 @@ record RetryRules(World world, History history) {
         world.reachedIf(true, Race.RETRY_JUDGED);
         require(
             spent - spared
-                < failed.tool.retryForMillis() + world.maxSkewMillis() + SHORTEST_PAUSE_MILLIS,
+                < failed.tool.retryForMillis() + world.maxSkewMillis() + SHORTEST_PAUSE_MILLIS
+ || (failed.call.idempotencyKey() == null && (i + 2 < attempts.size() || new CopyRules(world, history).mayHaveMetACopy(failed))),
             "retries end with retry_for",
             next);
         spent += Math.min(pause, next.sentAt - failed.endedAt);
@@ -130,13 +132,10 @@ record RetryRules(World world, History history) {
         && Objects.equals(history.rounds.get(failed.call.id()), history.rounds.get(next.call.id()));
   }
 
-  /** Its failure uses up no retry time. */
-  private boolean isHedge(Exchange attempt) {
-    String namespace = attempt.call.workflow().namespace();
-    long orderedAt = requireNonNull(history.orderedAt.get(attempt.call.id()));
-    return attempt.call.idempotencyKey() == null
-        && history.hedges.contains(
-            new History.Hedge(namespace, attempt.step, attempt.call.args(), orderedAt));
+  /** A leader that is deposed acts on for a while, and no failure that it hears reaches the log. */
+  private boolean mayHaveLostFailures(Exchange last) {
+    Long deposedAt = history.deposedAt(last.call.id());
+    return hasAny(LOSE_FACTS) || (deposedAt != null && deposedAt < last.sentAt + COMMIT_MILLIS);
   }
 
   /** A node hears late of other nodes' guesses and hedges, so any earlier one may excuse a read. */

@@ -68,7 +68,7 @@ record Sightings(World world, History history) {
   }
 
   private void sightWinner(Course course, Exchange winner, long term) {
-    world.reachedIf(history.deaths.contains(winner.worker), Race.WORKER_DIES_MID_COMMIT);
+    world.reachedIf(history.diedAt.containsKey(winner.worker), Race.WORKER_DIES_MID_COMMIT);
     boolean besideRefuted =
         winner.call.speculative()
             && course.dossier.reads.stream().anyMatch(r -> r.doomed && r.sentAt >= winner.sentAt);
@@ -95,7 +95,7 @@ record Sightings(World world, History history) {
     world.reachedIf(
         doomed.size() >= MANY_FORKS
             && new HashSet<>(doomed).size() >= MANY_WORKERS
-            && doomed.stream().anyMatch(history.deaths::contains),
+            && doomed.stream().anyMatch(history.diedAt::containsKey),
         Race.THIRTY_FORKS_DOOMED);
   }
 }

@@ -23,6 +23,10 @@ public enum Fault {
   TOOL_ERROR(0.4),
   TOOL_REFUSAL(0.15),
   TOOL_OVERLOAD(0.3),
+
+  /** It lasts for the whole seed: tools refuse a read while an equal one runs. */
+  ONE_COPY_AT_A_TIME(1),
+
   LOST_REPLY(0.5),
   GARBLED_REPLY(0.2),
   REDEFINITION(0.3),

@@ -48,6 +48,7 @@ public enum Race {
   PREPARED_CALL_STILL_OPEN("a submission adopts a prepared call that is still open"),
   PREPARED_BY_ANOTHER_SHARD("a firing alert commits what was read under another id"),
   MOVE_THROWS("a leader throws in the middle of a workflow's move"),
+  SENT_AGAIN_FOR_A_COPY("a read is sent again that was rejected for another workflow's copy"),
   RETRY_JUDGED("a retry is judged against its retry_for"),
   LATE_WHILE_PARKED("a workflow that is set aside fails at its deadline"),
   CANCELLED_WHILE_PARKED("a workflow that is set aside is cancelled"),

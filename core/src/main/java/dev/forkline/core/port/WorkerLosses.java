@@ -1,0 +1,68 @@
+package dev.forkline.core.port;
+
+import dev.forkline.core.state.PoolId;
+import dev.forkline.core.state.WorkerId;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When a node lost the workers that have not come back. A new leader cannot ask those what its
+ * predecessor left with them. Thread-safe.
+ */
+public final class WorkerLosses {
+  /** Of one group. Past this, the oldest loss counts even if that worker comes back. */
+  private static final int MAX_WORKERS = 64;
+
+  private static final class Group {
+    final SequencedMap<WorkerId, Long> lostAt = new LinkedHashMap<>();
+    long forgottenAt = Long.MIN_VALUE;
+  }
+
+  private final LongSupplier clock;
+  private final long startedAt;
+  private final Map<@Nullable PoolId, Group> groups = new HashMap<>();
+
+  /** The clock must be monotonic. */
+  public WorkerLosses(LongSupplier clock) {
+    this(clock, clock.getAsLong());
+  }
+
+  public WorkerLosses(LongSupplier clock, long startedAt) {
+    this.clock = clock;
+    this.startedAt = startedAt;
+  }
+
+  public synchronized void lost(WorkerId worker) {
+    Group group = groups.computeIfAbsent(worker.pool(), _ -> new Group());
+    group.lostAt.putLast(worker, clock.getAsLong());
+    if (group.lostAt.size() > MAX_WORKERS) {
+      group.forgottenAt = group.lostAt.pollFirstEntry().getValue();
+    }
+  }
+
+  public synchronized void joined(WorkerId worker) {
+    Group group = groups.get(worker.pool());
+    if (group != null) {
+      group.lostAt.remove(worker);
+    }
+  }
+
+  /** Whether so recently it lost a worker of this pool, or with null one of the cluster's own. */
+  public synchronized boolean hasOneWithin(long millis, @Nullable PoolId pool) {
+    Group group = groups.get(pool);
+    if (group == null) {
+      return false;
+    }
+    var last = group.lostAt.lastEntry();
+    return (last == null ? group.forgottenAt : last.getValue()) >= clock.getAsLong() - millis;
+  }
+
+  /** Whether the node has run for that long, and so would know. */
+  public boolean reachesBack(long millis) {
+    return startedAt < clock.getAsLong() - millis;
+  }
+}

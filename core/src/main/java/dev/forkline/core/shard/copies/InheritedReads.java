@@ -1,0 +1,68 @@
+package dev.forkline.core.shard.copies;
+
+import dev.forkline.core.shard.progress.Prefix;
+import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Ordering;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * When earlier leaders can last have called each tool, going by what they committed. That is all
+ * there is to know of a read whose leader and worker are both lost.
+ */
+final class InheritedReads {
+  private record Place(String namespace, String program, int turn) {}
+
+  /** A read that may have left until the new leader came, or else only until the turn did. */
+  private record Read(long anyRequest, boolean untilSeated) {}
+
+  private final long seatedAt;
+  private final Map<Place, List<Read>> byPlace = new HashMap<>();
+  private final Map<Long, Long> lastSentAt = new HashMap<>();
+
+  InheritedReads(long seatedAt) {
+    this.seatedAt = seatedAt;
+  }
+
+  void add(Prefix inherited) {
+    Submission workflow = inherited.submission();
+    var place = new Place(workflow.key().namespace(), workflow.program(), inherited.length());
+    long turnAt = Math.min(inherited.confirmedAt(), seatedAt);
+    for (Read read : byPlace.computeIfAbsent(place, _ -> readsOf(inherited, place))) {
+      lastSentAt.merge(read.anyRequest, read.untilSeated ? seatedAt : turnAt, Math::max);
+    }
+  }
+
+  /** 0 if they cannot have called the tool of this request. */
+  long lastSentAt(long request) {
+    return lastSentAt.getOrDefault(Hashes.withAnyArgs(request), 0L);
+  }
+
+  private static List<Read> readsOf(Prefix prefix, Place place) {
+    var reads = new ArrayList<Read>();
+    List<Step> steps = prefix.runbook().steps();
+    for (Step step : steps.stream().filter(prefix::isRead).toList()) {
+      Tool tool = prefix.tool(step);
+      long request = Hashes.ofAnyRequest(place.namespace, tool);
+      if (step.index() <= place.turn) {
+        reads.add(new Read(request, step.index() == place.turn));
+        continue;
+      }
+      List<Step> barriers =
+          steps.subList(place.turn, step.index()).stream()
+              .filter(earlier -> Ordering.holdsBack(prefix::tool, earlier, step))
+              .toList();
+      if (tool.effect() != ToolEffect.LIVE_READ && barriers.stream().allMatch(Step::hasCondition)) {
+        // A guess that a barrier is skipped lasts only until its turn.
+        reads.add(
+            new Read(request, barriers.isEmpty() || barriers.getFirst().index() > place.turn));
+      }
+    }
+    return reads;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.forkline.core.shard.reads;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.shard.copies.CopyInquiry;
+import dev.forkline.core.shard.copies.CopyInquiry.Verdict;
+import dev.forkline.core.shard.term.Alarms;
+import dev.forkline.core.shard.term.Backoff;
+import dev.forkline.runbook.CallLimits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The failures that would end one read, which its tool may have given only for a copy of its
+ * request. Nothing is sent while one is judged, and none of that time is charged.
+ */
+final class SuspectFailures {
+  private final WorkflowReads reads;
+  private final ReadRetries retries;
+  private final CopyInquiry inquiry;
+
+  /** When the first failure stands whatever has caused it, so that later steps have their time. */
+  private final long patientUntil;
+
+  private @Nullable ReadAttempt failed;
+  private String error = "";
+  private long heldSince;
+
+  SuspectFailures(
+      WorkflowReads reads, ReadRetries retries, CopyInquiry inquiry, boolean optional, long now) {
+    this.reads = reads;
+    this.retries = retries;
+    this.inquiry = inquiry;
+    patientUntil = optional ? reads.patientUntil(now) : Alarms.NEVER;
+  }
+
+  void hold(ReadAttempt attempt, Outcome outcome, String asError, CallLimits limits, long now) {
+    heldSince = isHolding() ? heldSince : now;
+    failed = attempt;
+    error = asError;
+    var version = attempt.call.version();
+    // When its barrier was committed is not kept, and its turn came no sooner.
+    long freshFrom = version.after() < 0 ? attempt.call.freshFrom() : reads.turnAt();
+    inquiry.ask(attempt.copy, attempt.sentAt, outcome, version, limits, freshFrom);
+  }
+
+  boolean isHolding() {
+    return failed != null;
+  }
+
+  /** The failure, once it stands. If it is no longer held without that, the read goes again. */
+  @Nullable ReadResult judge(long now) {
+    ReadAttempt attempt = failed;
+    if (attempt == null) {
+      return null;
+    }
+    Verdict verdict = now >= patientUntil ? new Verdict.Stands() : inquiry.judge();
+    if (verdict instanceof Verdict.Wait) {
+      reads.wakeAt(Math.min(patientUntil, now + Backoff.RECHECK_MILLIS));
+      return null;
+    }
+    failed = null;
+    if (verdict instanceof Verdict.SendAgain(long by)) {
+      retries.metACopy(attempt.id, heldSince, Math.min(by, patientUntil), now);
+      reads.pauses.doubt(attempt.call.version(), attempt.call.tool());
+      return null;
+    }
+    return ReadResult.of(attempt, null, error);
+  }
+
+  void close() {
+    failed = null;
+    inquiry.close();
+  }
+}

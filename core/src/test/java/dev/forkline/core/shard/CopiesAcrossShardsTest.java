@@ -1,0 +1,336 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkerId;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A read fails in one shard, and another shard may have had a copy of its request open. */
+class CopiesAcrossShardsTest {
+  private static final String RUNBOOK =
+      "steps: [{id: judge, tool: owners}, {id: look, tool: logs, retry_for: 1s}]";
+  private static final long TIMEOUT_MILLIS = 30_000;
+  private static final Outcome BUSY = new Outcome.Rejected("HTTP 400: it is running", false);
+  private static final Outcome NOT_FOUND = new Outcome.Rejected("HTTP 404", false);
+
+  private final Story asker = new Story(RUNBOOK, 0, 2);
+  private final Story other = new Story(RUNBOOK, 1, 2);
+  private boolean carriesMail = true;
+
+  CopiesAcrossShardsTest() {
+    asker.deliveringKeyMail = false;
+    other.deliveringKeyMail = false;
+  }
+
+  private void pass(long millis) {
+    for (long passed = 0; passed < millis; passed += 10) {
+      asker.pass(10);
+      other.pass(10);
+      carry(asker, other);
+      carry(other, asker);
+    }
+  }
+
+  private void carry(Story from, Story to) {
+    while (!from.copyMail.isEmpty()) {
+      var message = from.copyMail.remove().message();
+      if (carriesMail) {
+        to.on(new Event.Consulted(message));
+      }
+    }
+  }
+
+  private ToWorker.Read guess(String id) {
+    other.submit(id);
+    other.guess(id, "look", "{}");
+    asker.pass(1);
+    pass(10);
+    return other.reads.getLast();
+  }
+
+  private void look() {
+    asker.submit("a");
+    asker.reply("judge", "1");
+  }
+
+  private void lookAndGet(Outcome outcome) {
+    look();
+    asker.end(asker.reads.getLast(), outcome);
+  }
+
+  private void assertItIsSentAgainAndCompletes(int attempts) {
+    assertThat(asker.readsOf("look")).hasSize(attempts);
+    asker.reply("look", "1");
+    assertThat(asker.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  static Stream<Outcome> refusals() {
+    return Stream.of(
+        BUSY,
+        new Outcome.Rejected("HTTP 409", true),
+        new Outcome.Unknown("HTTP 503", 0),
+        new Outcome.NotApplied("HTTP 429", 0, true),
+        new Outcome.NotApplied("HTTP 429", 5_000, true));
+  }
+
+  @ParameterizedTest
+  @MethodSource("refusals")
+  void itWaitsForTheGuessAndIsSentAgainWhateverTheStatus(Outcome refusal) {
+    ToWorker.Read guess = guess("b");
+    look();
+    for (int tick = 0; tick < 80; tick++) {
+      asker.end(asker.reads.getLast(), refusal);
+      pass(100);
+    }
+    int tries = asker.readsOf("look").size();
+
+    other.end(guess, Story.success("1"));
+    pass(300);
+
+    assertItIsSentAgainAndCompletes(tries + 1);
+  }
+
+  @Test
+  void alsoIfTheGuessHasEndedBeforeTheQuestionCame() {
+    ToWorker.Read guess = guess("b");
+    look();
+    pass(10);
+    other.end(guess, Story.success("1"));
+
+    asker.end(asker.reads.getLast(), BUSY);
+    pass(30);
+
+    assertItIsSentAgainAndCompletes(2);
+  }
+
+  @Test
+  void aSuccessSendsNoMessage() {
+    lookAndGet(Story.success("1"));
+    asker.pass(5_000);
+
+    assertThat(asker.copyMail).isEmpty();
+  }
+
+  @Test
+  void aFailureStandsAfterOneRoundIfNoCopyOverlappedIt() {
+    other.end(guess("b"), Story.success("1"));
+    pass(10);
+
+    lookAndGet(NOT_FOUND);
+    assertThat(asker.status("a")).isEqualTo(Status.RUNNING);
+    pass(10);
+
+    assertThat(asker.status("a")).isEqualTo(Status.FAILED);
+    assertThat(asker.readsOf("look")).hasSize(1);
+  }
+
+  @Test
+  void orIfTheCopyWasInItsTurn() {
+    other.submit("b");
+    other.reply("judge", "1");
+
+    lookAndGet(BUSY);
+    pass(10);
+
+    assertThat(asker.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void orIfItsGuessesFailInTheSameWayThoughTheyWouldNeverCease() {
+    ToWorker.Read guess = guess("b");
+    lookAndGet(NOT_FOUND);
+    pass(10);
+
+    guess("c");
+    assertThat(other.readsOf("look")).containsExactly(guess);
+    other.end(guess, NOT_FOUND);
+    pass(300);
+
+    assertThat(asker.status("a")).isEqualTo(Status.FAILED);
+    assertThat(asker.readsOf("look")).hasSize(1);
+  }
+
+  @Test
+  void noGuessHasItsRequestUntilItHasItsResult() {
+    ToWorker.Read guess = guess("b");
+    lookAndGet(BUSY);
+    pass(10);
+    other.end(guess, Story.success("1"));
+    pass(10_000);
+
+    guess("c");
+    assertThat(other.readsOf("look")).hasSize(1);
+    assertItIsSentAgainAndCompletes(2);
+    pass(3_000);
+    guess("d");
+    assertThat(other.readsOf("look")).hasSize(2);
+  }
+
+  @Test
+  void soItsSecondFailureStandsThoughTheClocksDiffer() {
+    other.skewMillis = 400;
+    other.failOver();
+    pass(1_000);
+    ToWorker.Read guess = guess("b");
+    lookAndGet(NOT_FOUND);
+    other.end(guess, Story.success("1"));
+    pass(10);
+
+    asker.end(asker.reads.getLast(), NOT_FOUND);
+    pass(50);
+
+    assertThat(asker.status("a")).isEqualTo(Status.FAILED);
+    assertThat(asker.readsOf("look")).hasSize(2);
+  }
+
+  @Test
+  void unlessItsDelayHasMadeItMeetACallInItsTurn() {
+    ToWorker.Read guess = guess("b");
+    lookAndGet(BUSY);
+    other.end(guess, Story.success("1"));
+    other.submit("c");
+    other.reply("judge", "1");
+    pass(10);
+
+    asker.end(asker.reads.getLast(), BUSY);
+    pass(1_000);
+    other.reply("look", "1");
+    pass(1_000);
+
+    assertItIsSentAgainAndCompletes(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "{'pod':1}"})
+  void aNewLeaderAnswersForTheDroppedGuessOfTheLastOne(String args) {
+    other.submit("b");
+    other.guess("b", "look", args);
+    ToWorker.Read guess = other.reads.getLast();
+    other.ask(new Request.Cancel(Story.key("b"), "test"));
+    other.failOverBesideDropped(guess, null);
+    pass(100);
+
+    lookAndGet(BUSY);
+    pass(1_000);
+    other.report(new FromWorker.ReadDropped(guess.call().id(), Story.success("1"), 1_000));
+    pass(300);
+
+    assertThat(asker.status("a")).isEqualTo(args.equals("{}") ? Status.RUNNING : Status.FAILED);
+    assertThat(asker.readsOf("look")).hasSize(args.equals("{}") ? 2 : 1);
+  }
+
+  @Test
+  void oneThatAnOlderWorkerDoesNotNameMayBeAnyOfItsTools() {
+    ToWorker.Read guess = guess("b");
+    other.elect();
+    other.reportOpen(guess);
+    pass(100);
+
+    lookAndGet(BUSY);
+    pass(1_000);
+    other.report(new FromWorker.ReadDropped(guess.call().id(), Story.success("1"), 1_000));
+    pass(300);
+
+    assertItIsSentAgainAndCompletes(2);
+  }
+
+  @Test
+  void aLeaderThatIsYoungerThanTheAttemptCostsOneTry() {
+    look();
+    pass(100);
+    other.failOver();
+
+    asker.end(asker.reads.getLast(), NOT_FOUND);
+    pass(50);
+    asker.end(asker.reads.getLast(), NOT_FOUND);
+    pass(50);
+
+    assertThat(asker.status("a")).isEqualTo(Status.FAILED);
+    assertThat(asker.readsOf("look")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGuessThatWasLostCountsForATimeOutAndTheReadBacksOff(boolean withItsLeader) {
+    guess("b");
+    if (withItsLeader) {
+      other.stage.losses().lost(new WorkerId("w1", "first"));
+      other.failOver();
+    } else {
+      other.on(new Event.WorkerLost(Story.WORKER));
+    }
+    look();
+
+    for (long millis : List.of(TIMEOUT_MILLIS - 1_000, 2_000L)) {
+      assertThat(asker.status("a")).isEqualTo(Status.RUNNING);
+      for (long passed = 0; passed < millis; passed += 100) {
+        asker.end(asker.reads.getLast(), BUSY);
+        pass(100);
+      }
+    }
+
+    assertThat(asker.status("a")).isEqualTo(Status.FAILED);
+    assertThat(asker.readsOf("look")).hasSizeBetween(5, 15);
+  }
+
+  @Test
+  void aReadWhoseFailureIsJudgedKeepsNoPlaceAtItsTool() {
+    look();
+    asker.permits.full = true;
+    asker.on(new Event.WorkerLost(Story.WORKER));
+    assertThat(asker.permits.open).isEqualTo(2);
+
+    asker.end(asker.reads.getLast(), NOT_FOUND);
+    asker.admit();
+
+    assertThat(asker.permits.open).isZero();
+  }
+
+  @Test
+  void aSilentShardIsAwaitedForOneTimeOut() {
+    carriesMail = false;
+    lookAndGet(NOT_FOUND);
+
+    pass(TIMEOUT_MILLIS - 100);
+    assertThat(asker.readsOf("look")).hasSize(1);
+    pass(500);
+    asker.end(asker.reads.getLast(), NOT_FOUND);
+
+    assertThat(asker.status("a")).isEqualTo(Status.FAILED);
+    assertThat(asker.readsOf("look")).hasSize(2);
+  }
+
+  @Test
+  void aLeaderThatCannotCommitMayBeDeposedAndDoesNotAnswer() {
+    other.replicating = false;
+    lookAndGet(NOT_FOUND);
+
+    pass(1_000);
+    assertThat(asker.status("a")).isEqualTo(Status.RUNNING);
+    other.replicating = true;
+    pass(20);
+    assertThat(asker.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void noShardIsAskedUntilEveryNodeKnowsTheQuestion() {
+    asker.stage.format = Formats.FIFTH;
+
+    lookAndGet(NOT_FOUND);
+    asker.pass(100);
+
+    assertThat(asker.copyMail).isEmpty();
+    assertThat(asker.status("a")).isEqualTo(Status.FAILED);
+  }
+}
