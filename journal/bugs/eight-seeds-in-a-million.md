@@ -1,4 +1,4 @@
-# Eight of 1,000,000 seeds failed, and one still does
+# Eight of 1,000,000 seeds failed
 
 Found by `forkline sim --from 500000000 --seeds 1000000` at 37486c42. `forkline sim --replay SEED` shows each.
 
@@ -25,10 +25,10 @@ The rule that retries end with `retry_for` does not count a hedge's failure. It 
 | 500809498 | Another workflow's shared reply ended a poll's round. The rule took the next round for a retry, and now compares rounds. |
 | 500027198 | A notice threw while a leader loaded. The simulator loads the next in the same term and millisecond, so its own notice got the same name. When that threw by chance, it counted as the same bug twice. A real node gives up the term. The rule now excuses that namesake, once. |
 
-## Open: a dropped read's `Retry-After` is lost at a failover (500519850)
+## Mended: a dropped read's `Retry-After` was lost at a failover (500519850)
 
 - **Shows.** One leader dropped a stale attempt, which was still open. Under the next it got a 429 with a pause of 1.5 s, and that leader's own retry left 0.4 s too soon. No data is lost, and no write is repeated.
 - **Cause.** The product is wrong. A worker hands over a dropped read only as a place at its tool, with no step or arguments, so the new leader cannot tell whose pause it hears.
 - **In this seed** the order also waited 9 s for room, and a real worker would not have sent it. But a dropped read that is already at its tool takes the same path.
-- **Not mended.** A fix needs the read's version in `OpenRead` or `ReadDropped`, which changes the protocol. To make the simulated worker heed `Discard` would only hide the seed.
-- **Test.** `SimulationTest.aNewLeaderKeepsTheRetryAfterOfAReadThatTheLastOneDropped`, marked.
+- **Fix.** A worker hands over a dropped read with its version, and keeps its refusal if it has ended meanwhile.
+- **Tests.** The first two of `DroppedReadTest`. The seed tells another story by now.

@@ -1,5 +1,6 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.state.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.FromWorker;
@@ -7,7 +8,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import org.junit.jupiter.api.Test;
 
-/** A read that no step waits for any longer still ends at its tool. */
+/** A read ends at its tool when its step, its worker or its leader no longer follows it. */
 class DroppedReadTest {
   private static final Outcome COME_BACK_LATER = new Outcome.NotApplied("HTTP 429", 3_000, true);
 
@@ -43,6 +44,27 @@ class DroppedReadTest {
     story.failOverBesideDropped(early(), COME_BACK_LATER);
 
     assertThatTheNextAttemptKeepsThePause();
+  }
+
+  @Test
+  void failuresThatOnlyADeposedLeaderHeardUseNoRetryTime() {
+    var brief = new Story("steps: [{id: look, tool: logs, retry_for: 1s}]");
+    brief.submit("a");
+    brief.replicating = false;
+    failFor(brief, 800);
+    brief.failOver();
+
+    failFor(brief, 800);
+    assertThat(brief.status("a")).isEqualTo(Status.RUNNING);
+    failFor(brief, 300);
+    assertThat(brief.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  private static void failFor(Story story, long millis) {
+    for (long passed = 0; passed < millis; passed += 10) {
+      story.end(story.reads.getLast(), new Outcome.Unknown("HTTP 500", 0));
+      story.pass(10);
+    }
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.forkline.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.sim.world.Race;
-import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -36,12 +35,6 @@ class SimulationTest {
       longs = {500_027_198, 500_177_764, 500_429_231, 500_561_945, 500_752_953, 500_809_498})
   void promisesHoldInTheRarestSeeds(long seed) {
     assertThat(kept(seed, 1).seeds()).isOne();
-  }
-
-  @Test
-  @KnownBug("rare-seeds")
-  void aNewLeaderKeepsTheRetryAfterOfAReadThatTheLastOneDropped() {
-    assertThat(kept(500_519_850, 1).seeds()).isOne();
   }
 
   private static Campaign kept(long first, long count) {

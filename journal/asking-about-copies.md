@@ -1,0 +1,48 @@
+# Asking about copies before a read fails
+
+**Problem.** Some tools refuse a query while an equal one runs. A guess, a hedge, an early read or a call that a lost node left behind can so fail a step that the serial run passes.
+`ReadCall.judge` had six cases for a rejection, which guessed from its status and from timers whether it had met a copy. They saw only one workflow's attempts, so [CR3](bugs/CR3.md), [CR4](bugs/CR4.md) and [VC3](bugs/VC3.md) stayed open.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Retry a 409 wherever a copy could be (fc0d99cc) | It retried true errors, and lost a page by it ([VC3](bugs/VC3.md)). It missed every other status. |
+| Tell the server's ledger each guess (ebeb762d) | In a storm some guess was always open, so a true 404 held each page for 22 s ([CR3](bugs/CR3.md)). Every guess cost a message. |
+| A home shard for each request | Not built: every success would pay for the message. |
+| **Ask all shards, only on a failure** | Chosen. A success sends nothing, and makes fewer objects than it did. |
+
+## The design
+
+Each leader notes a hash of every attempt's request: the open ones in a map, and the last 8,192 that ended in a ring of numbers. A failure that would end a read asks every shard whether one overlapped it.
+
+| Question | Answer | Why |
+| --- | --- | --- |
+| Which failures? | Any rejection, and the last failure of its retries, unless that is a time-out. | Tools answer 429 and 503 to copies too. |
+| Which attempts count? | Extra and lost ones, resends, and the workflow's own. For a resend, all. | A resend is later than the serial run's call, so it can meet a call that that would have missed. Such excuses end after `timeout` plus `retry_for`, since other workflows never cease. |
+| When was a copy not running? | When it failed in the same way. | Extra calls must match word for word, and be no older than the read's barrier ([VC2](bugs/VC2.md)). Others need only the same status, or two would excuse each other for ever ([RC1](bugs/RC1.md)). |
+| How does the waiting end? | A question bars extra calls with that request for 3 s, and is renewed. Only attempts from before the first question are awaited. | A bar that lapses needs no message to lift it, and survives no leader. |
+| Whose clock? | The first question allows for the skew. Later ones carry the shard's own counts back to it. | Otherwise one copy would excuse several attempts. |
+| A lost or deposed leader? | Questions are repeated every 200 ms, and answered after a round of the log. | `ShardMail` would double the messages, and keep state that nobody needs. |
+| A lost worker? | Its attempts count for the tool's `timeout`. The read backs off and tries again meanwhile. | To wait that out would miss deadlines that a retry meets. |
+| A leader and a worker lost together? | Each tool that the inherited workflows can have been calling counts as having a lost copy. | Nothing else is left to know. To count every tool would bring back [NR6](bugs/NR6.md). |
+| How does a new leader know that a worker was lost? | Its node remembers. A node that has just started believes an older one that hears the same workers. | Without that, each restart would hold true rejections for a `timeout`. |
+
+A worker hands over a dropped read as one that was rejected, with its sealed version. That needed no new field, and older leaders drop it.
+
+## What failed
+
+- We expected to delete `EarlierLeaders`. Workers cannot name what died with them, so its reasoning lives on in `InheritedReads`, and applies only after a worker's loss.
+- The simulator's seed 1424 showed a new leader failing a step, unsent, on an inherited `Retry-After` that a copy had caused. Now only the pause of an attempt that is asked about can fail a step without its minute of grace.
+- To ask again after any two rejections of a hedged pair would cost each slow, true rejection a third call. So only a 409 does that, which is the one place where a status still matters.
+
+## What it costs
+
+A failing step takes one message to each shard, and a round of each shard's log. Failures within 20 ms share those. While a shard has no leader, failures wait for it, for one `timeout` at most.
+
+## What it cannot know
+
+- A copy from another namespace. Comparing those would let one tenant watch or hold up another.
+- A copy that outlives its tool's `timeout` or its connection.
+- A copy that was lost with both its worker and its leader, if its workflow had ended or was only prepared.
+- Other shards' copies, until every node has format 6.
