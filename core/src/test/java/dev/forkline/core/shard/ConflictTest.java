@@ -1,12 +1,12 @@
 package dev.forkline.core.shard;
 
-import dev.forkline.core.state.WorkerId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkerId;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,7 +29,8 @@ class ConflictTest {
     story.guess("a", "look", "{}");
     story.stage.planning = false;
     ToWorker.Read hedge = story.reads.getLast();
-    failOverAndLoseAWorker(story, new FromWorker.HeldRead(hedge.call().id(), hedge.version(), false, 1, null, 0));
+    failOverAndLoseAWorker(
+        story, new FromWorker.HeldRead(hedge.call().id(), hedge.version(), false, 1, null, 0));
   }
 
   private void conflictForSeconds(int seconds) {
@@ -323,7 +324,8 @@ class ConflictTest {
   @ValueSource(strings = {"timeout: 3s", "until: output == 1, every: 1s, for: 5s"})
   void theWaitForAnothersGuessTakesNoneOfAStepsOwnTime(String fields) {
     var brief =
-        new Story("steps: [{id: judge, tool: owners}, {id: look, tool: logs, %s}]".formatted(fields));
+        new Story(
+            "steps: [{id: judge, tool: owners}, {id: look, tool: logs, %s}]".formatted(fields));
     brief.submit("other");
     brief.guess("other", "look", "{}");
     brief.submit("a");

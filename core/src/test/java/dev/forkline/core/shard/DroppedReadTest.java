@@ -1,18 +1,19 @@
 package dev.forkline.core.shard;
 
-import dev.forkline.core.state.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.Test;
 
 /** A read ends at its tool when its step, its worker or its leader no longer follows it. */
 class DroppedReadTest {
   private static final Outcome COME_BACK_LATER = new Outcome.NotApplied("HTTP 429", 3_000, true);
 
-  private final Story story = new Story("steps: [{id: judge, tool: owners}, {id: look, tool: logs}]");
+  private final Story story =
+      new Story("steps: [{id: judge, tool: owners}, {id: look, tool: logs}]");
 
   private ToWorker.Read early() {
     story.stage.sure = true;
@@ -76,7 +77,8 @@ class DroppedReadTest {
     story.guess("a", "look", "{}");
     story.pass(6_000);
 
-    story.report(new FromWorker.ReadEnded(early.call().id(), new Outcome.Unknown("no reply", 0), 6_000));
+    story.report(
+        new FromWorker.ReadEnded(early.call().id(), new Outcome.Unknown("no reply", 0), 6_000));
     story.pass(1);
 
     // Only the first step's two attempts are left: the lost one, and the one that is queued.

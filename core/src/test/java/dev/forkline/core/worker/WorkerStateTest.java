@@ -219,7 +219,8 @@ class WorkerStateTest {
         List.of(
             new HeldRead(CALL, VERSION, false, 101, PAGED, 50),
             new HeldRead(open, VERSION, false, 101, null, 0),
-            new HeldRead(forgotten, VERSION, false, 101, new Outcome.Rejected("not wanted", false), 0));
+            new HeldRead(
+                forgotten, VERSION, false, 101, new Outcome.Rejected("not wanted", false), 0));
     var atTools =
         List.of(
             new OpenRead(open, "default", Json.NULL, 100),

@@ -111,7 +111,8 @@ record CopyRules(World world, History history) {
 
   private static boolean hasNoTimeToWait(Course course, ScriptStep.Use use) {
     ScriptStep step = course.script.steps().get(course.steps.size());
-    return (step.continuesOnError() || use.continuesPerItem()) && course.script.deadlineMillis() > 0;
+    return (step.continuesOnError() || use.continuesPerItem())
+        && course.script.deadlineMillis() > 0;
   }
 
   /** The promises' limits. */
@@ -120,8 +121,10 @@ record CopyRules(World world, History history) {
     boolean givenUp =
         copy.endedAt <= failed.turnedAwayAt
             || orderedAt + copy.tool.timeoutMillis() <= failed.turnedAwayAt;
-    boolean ownOverdue = copy.call.workflow().equals(failed.call.workflow()) && copy.step == failed.step
-        && copy.call.overdueMillis() != null;
+    boolean ownOverdue =
+        copy.call.workflow().equals(failed.call.workflow())
+            && copy.step == failed.step
+            && copy.call.overdueMillis() != null;
     boolean shardWasSilent =
         !isQuiet()
             && course.dossier.reads.stream()
@@ -150,8 +153,7 @@ record CopyRules(World world, History history) {
 
   private long latestVerdict(Exchange rejected, Course course) {
     long turnAt = course.committedAt.isEmpty() ? course.startedAt : course.committedAt.getLast();
-    long longest =
-        copiesBeside(rejected).mapToLong(it -> it.tool.timeoutMillis()).max().orElse(0);
+    long longest = copiesBeside(rejected).mapToLong(it -> it.tool.timeoutMillis()).max().orElse(0);
     return Math.max(rejected.endedAt, turnAt) + longest + 2 * SLACK_MILLIS;
   }
 

@@ -1,6 +1,5 @@
 package dev.forkline.sim.oracle;
 
-import org.jspecify.annotations.Nullable;
 import static dev.forkline.sim.world.Violation.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** All that the oracle has seen. */
 final class History {

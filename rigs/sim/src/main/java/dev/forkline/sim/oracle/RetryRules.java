@@ -53,7 +53,9 @@ record RetryRules(World world, History history) {
       Exchange failed = attempts.get(i);
       Exchange next = attempts.get(i + 1);
       boolean sameLeader = failed.call.id().term() == next.call.id().term();
-      if (!isRetry(failed, next) || history.isHedge(failed) || (!sameLeader && mayHaveLostFailures(failed))) {
+      if (!isRetry(failed, next)
+          || history.isHedge(failed)
+          || (!sameLeader && mayHaveLostFailures(failed))) {
         spent = 0;
         pause = SHORTEST_PAUSE_MILLIS;
       } else if (!sameLeader) {
@@ -64,8 +66,10 @@ record RetryRules(World world, History history) {
         world.reachedIf(true, Race.RETRY_JUDGED);
         require(
             spent - spared
-                < failed.tool.retryForMillis() + world.maxSkewMillis() + SHORTEST_PAUSE_MILLIS
- || (failed.call.idempotencyKey() == null && (i + 2 < attempts.size() || new CopyRules(world, history).mayHaveMetACopy(failed))),
+                    < failed.tool.retryForMillis() + world.maxSkewMillis() + SHORTEST_PAUSE_MILLIS
+                || (failed.call.idempotencyKey() == null
+                    && (i + 2 < attempts.size()
+                        || new CopyRules(world, history).mayHaveMetACopy(failed))),
             "retries end with retry_for",
             next);
         spent += Math.min(pause, next.sentAt - failed.endedAt);
