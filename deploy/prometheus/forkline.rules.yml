@@ -1,6 +1,16 @@
 groups:
   - name: forkline
     rules:
+      # increase() misses a count that was made before its series was first scraped. So the alerts
+      # take the whole of a counter that is new in the last 15 minutes, or whose process is.
+      - record: instance:forkline:restarted15m
+        expr: process_start_time_seconds != process_start_time_seconds offset 15m
+      # The counters of these only seem new, since a process that ran then was not scraped.
+      - record: instance:forkline:unseen15m
+        expr: |
+          (process_start_time_seconds == last_over_time(process_start_time_seconds[1d] offset 15m)
+            or time() - process_start_time_seconds > 86400)
+          unless process_start_time_seconds offset 15m
       - alert: ForklineWriteInDoubt
         expr: max by (namespace) (max_over_time(forkline_workflows_in_doubt[1m])) > 0
         labels: {severity: page}
@@ -8,11 +18,11 @@ groups:
           summary: "{{ $value }} workflows in {{ $labels.namespace }} have a write in doubt."
           action: "Check in the tool whether each write happened, then run `forkline resolve`."
       - alert: ForklineNoticeLost
-        # After a restore, notices can be lost before the first scrape is let in.
-        expr: >-
-          increase(forkline_notices_lost_total[15m]) > 0
-          or ((forkline_notices_lost_total > 0 unless forkline_notices_lost_total offset 15m)
-          and on (job, instance) time() - process_start_time_seconds < 86400)
+        expr: |
+          (forkline_notices_lost_total > 0
+            unless (forkline_notices_lost_total offset 15m unless on (job, instance) instance:forkline:restarted15m)
+            unless on (job, instance) instance:forkline:unseen15m)
+          or increase(forkline_notices_lost_total[15m]) > 0
         labels: {severity: page}
         annotations:
           summary: "A notice of a failure or a doubt may have reached nobody."
@@ -107,8 +117,17 @@ groups:
           action: "Find the tool in the statistics. It is at its limit, or is failing and being retried."
       - alert: ForklineWorkflowsFailing
         expr: |
-          sum by (namespace, runbook) (rate(forkline_runbook_failed_total[15m]))
-            > 0.25 * sum by (namespace, runbook) (rate(forkline_runbook_completed_total[15m]))
+          sum by (namespace, runbook) (
+            (forkline_runbook_failed_total > 0
+              unless (forkline_runbook_failed_total offset 15m unless on (job, instance) instance:forkline:restarted15m)
+              unless on (job, instance) instance:forkline:unseen15m)
+            or increase(forkline_runbook_failed_total[15m])
+          ) > 0.25 * sum by (namespace, runbook) (
+            (forkline_runbook_completed_total > 0
+              unless (forkline_runbook_completed_total offset 15m unless on (job, instance) instance:forkline:restarted15m)
+              unless on (job, instance) instance:forkline:unseen15m)
+            or increase(forkline_runbook_completed_total[15m])
+          )
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -116,9 +135,12 @@ groups:
           action: "Read one with `forkline get`. Once the cause is fixed, resume them."
       - alert: ForklineAlertsRefused
         expr: |
-          sum(forkline_http_requests_total{route=~".*/alertmanager", code=~"4.."}
-          unless forkline_http_requests_total offset 15m) > 0
-          or sum(increase(forkline_http_requests_total{route=~".*/alertmanager", code=~"4.."}[15m])) > 0
+          sum(
+            (forkline_http_requests_total{route=~".*/alertmanager", code=~"4.."} > 0
+              unless (forkline_http_requests_total offset 15m unless on (job, instance) instance:forkline:restarted15m)
+              unless on (job, instance) instance:forkline:unseen15m)
+            or increase(forkline_http_requests_total{route=~".*/alertmanager", code=~"4.."}[15m])
+          ) > 0
         labels: {severity: page}
         annotations:
           summary: "Alerts fail to start their runbook."
