@@ -1508,6 +1508,7 @@ components:
         ended_at: {$ref: "#/components/schemas/Time"}
         output: {description: Of a completed workflow.}
         error: {type: string}
+        stopped_at_step: {type: string, description: The step whose turn it was when a cancel or the deadline ended it.}
         would_write: {description: "The write at which a dry run stopped, with the status `cancelled`."}
     Waiting:
       type: object
@@ -1625,7 +1626,8 @@ components:
               replied_at_ms: {type: integer}
               confirmed_at_ms: {type: integer}
               queue_ms: {type: integer, description: From its turn until its last attempt was sent.}
-              tool_ms: {type: integer, description: For how long it had a call open.}
+              tool_ms: {type: integer, description: For how long it had a call open that it used.}
+              failed_ms: {type: integer, description: "For how long, in its turn, it had calls open that failed and were made again."}
               idle_ms: {type: integer, description: "From its turn until it was confirmed, the time with no call open."}
               commit_ms: {type: integer, description: From confirmed to durable. Known once the workflow has ended; for its last steps only while it is recent.}
               serial_start_at_ms: {type: integer}
@@ -1636,6 +1638,14 @@ components:
               guessed_calls: {type: integer}
               shared: {type: boolean, description: "It used another workflow's call. sent_at_ms is then when it began to wait for that, and attempts counts only its own."}
               guessed: {type: boolean, description: The call was made on a guess that proved right.}
+        stopped:
+          description: The step whose turn it was when a cancel or the deadline ended the workflow.
+          type: object
+          required: [id, turn_at_ms]
+          properties:
+            id: {type: string}
+            turn_at_ms: {type: integer}
+            idle_ms: {type: integer, description: For how long it had waited for a time or a person. Absent if it waited for a tool.}
         discarded:
           description: Calls that no committed step used. Shown once the workflow has ended.
           type: array
@@ -1668,6 +1678,7 @@ components:
         committed_steps: {type: integer}
         waiting: {$ref: "#/components/schemas/Waiting"}
         in_doubt: {$ref: "#/components/schemas/Doubt"}
+        doubt_count: {type: integer, description: "How many of a group's writes are in doubt, if several are. `in_doubt` is the first."}
     BulkCancel:
       type: object
       additionalProperties: false
@@ -2103,7 +2114,7 @@ components:
         term: {type: integer}
         replicas: {type: array, items: {type: string}}
         moving: {type: boolean}
-        lag: {type: integer, description: The most log entries that a replica lacks.}
+        lag: {type: integer, description: The most log entries that a replica on a coordinator that answers lacks.}
         live_workflows: {type: integer}
         waiting_for: {type: string}
     Grow:

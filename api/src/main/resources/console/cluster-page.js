@@ -72,6 +72,13 @@ function warning({ coordinators, metadata, shards, workers, pools }) {
       return refusing && `${id} takes no new workflow: ${refusing}`;
     }),
   ].filter(Boolean);
+  const goesOn =
+    coordinators.some(({ state }) => state !== "ready") &&
+    coordinators.some(({ state, refusing }) => state === "ready" && !refusing) &&
+    leaderless === 0 &&
+    metadata?.leader &&
+    workers.length > 0;
+  if (goesOn) lines.push("Every shard has a leader, so workflows go on.");
   return (
     lines.length > 0 &&
     callout(

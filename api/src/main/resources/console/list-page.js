@@ -84,9 +84,12 @@ function statusOrSnag(workflow) {
   return snag ? [badge(snag.tone, snag.title), snag.reason && note(snag.reason)] : statusBadge(workflow);
 }
 
-/** @param {Summary} workflow */
-function question({ waiting, in_doubt }) {
-  if (in_doubt) return [`Did the write of “${in_doubt.step}” take effect?`, note(clip(in_doubt.reason, 120))];
+/** @param {ListedWorkflow} workflow */
+function question({ waiting, in_doubt, doubt_count }) {
+  if (in_doubt) {
+    const others = doubt_count ? ` It is one of ${doubt_count} in doubt.` : "";
+    return [`Did the write of “${in_doubt.step}” take effect?${others}`, note(clip(in_doubt.reason, 120))];
+  }
   if (waiting?.for === "hold") return `A release of its write to “${waiting.tool}”`;
   const end = waiting?.deadline ?? waiting?.until;
   return [clip(waiting?.message ?? "", 160), end && note("Times out ", when(end))];

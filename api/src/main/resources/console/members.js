@@ -26,7 +26,7 @@ function fateOf({ status, waits_for, reason, error = reason }) {
 }
 
 /** @param {Workflow} workflow */
-export function openGroup({ members = [] }) {
+export function openGroup({ members = [], cancelled }) {
   const isOpen = members.some(
     ({ status, carried_on }) => status === "unsettled" || (status === "in_doubt" && !carried_on),
   );
@@ -38,7 +38,9 @@ export function openGroup({ members = [] }) {
     "Writes side by side",
     named.map((member) => h("p", {}, `${nameOf(member)} ${fateOf(member)}`)),
     named.length < members.length && h("p", {}, `${members.length - named.length} more took effect.`),
-    fails && h("p", {}, "Once the others are settled, the workflow fails, unless the step has on_error: continue."),
+    cancelled
+      ? h("p", {}, "Once the open writes are settled, the workflow ends as cancelled.")
+      : fails && h("p", {}, "Once the others are settled, the workflow fails, unless the step has on_error: continue."),
   );
 }
 

@@ -28,12 +28,21 @@ export function outputForm(own, ofSharers) {
   ];
   /** The text goes as it was typed, because parsing rounds large integers. */
   function read() {
-    const output = JSON.parse(text.value);
+    const output = parsed(text.value);
     const missing = needed.filter((pointer) => lacks(output, keys(pointer)));
     if (missing.length > 0 && !anyway.checked) throw new Error(`Give a value for ${names(missing)}.`);
     return text.value;
   }
   return { body, read, isForced: () => anyway.checked };
+}
+
+/** @param {string} text */
+function parsed(text) {
+  try {
+    return JSON.parse(text);
+  } catch {
+    throw new Error('That is not JSON. Put names and text in double quotes, as in {"id": "INC-1"}, or write null.');
+  }
 }
 
 /** @param {string} pointer */

@@ -61,7 +61,11 @@ function standing(visit, workflow) {
       status === "cancelled"
         ? "Its committed writes stay in effect."
         : "It ends once the write that was already released is settled.";
-    return callout("plain", `Cancelled by ${cancelled.by}`, p(`${dateAndClock(cancelled.at)}. ${rest}`));
+    return callout(
+      "plain",
+      `Cancelled by ${cancelled.by}${whereItStopped(workflow)}`,
+      p(`${dateAndClock(cancelled.at)}. ${rest}`),
+    );
   }
   if (retrying?.attempts === 0) {
     return callout("warn", "The workflow cannot go on", h("blockquote", { tabIndex: 0 }, retrying.reason));
@@ -92,6 +96,11 @@ function standing(visit, workflow) {
       p("If it seems stuck, look at the ", tools, "."),
     )
   );
+}
+
+/** @param {Workflow} workflow */
+function whereItStopped({ stopped_at_step: step }) {
+  return step ? ` at step “${step}”` : "";
 }
 
 /** What has left before a held write. @param {NextStep} [next] */
@@ -234,11 +243,14 @@ function restoredDoubt(visit, workflow, doubt) {
 function failure(visit, workflow) {
   const all = (workflow.steps ?? []).filter((step) => step.status === "failed" && !step.carried_on);
   const failed = all.at(0);
+  // Of the steps that fail with no call, only a refused approval has an output.
+  const comment = failed?.output && !failed.args && JSON.parse(failed.output)?.comment;
   const names = all.map(({ id }) => `“${id}”`).join(", ");
   return callout(
     "bad",
-    failed ? `${all.length > 1 ? "Steps" : "Step"} ${names} failed` : "The workflow failed",
+    failed ? `${all.length > 1 ? "Steps" : "Step"} ${names} failed` : `The workflow failed${whereItStopped(workflow)}`,
     h("blockquote", { tabIndex: 0 }, workflow.error),
+    comment && h("blockquote", { tabIndex: 0 }, comment),
     workflow.resume
       ? p("It has been resumed as ", link(workflowLink(visit.namespace, workflow.resume), workflow.resume), ".")
       : [

@@ -22,16 +22,17 @@ const KINDS = {
 
 /** @param {Timeline} timeline */
 export function timelineCard(timeline) {
-  const { steps, discarded = [], wait_ms, serial_ms } = timeline;
-  if (steps.length === 0 && discarded.length === 0) return null;
+  const { steps, stopped, discarded = [], wait_ms, serial_ms } = timeline;
+  if (steps.length === 0 && !stopped && discarded.length === 0) return null;
   const calls = Map.groupBy(discarded, (call) => call.step ?? `step ${call.index + 1}`);
   const reached = new Set(steps.map(({ id }) => id));
   const span = Math.max(1, serial_ms, wait_ms);
   const tick = TICKS_MS.find((ms) => span / ms <= 6) ?? span / 5;
   const rows = [
     steps.map((step) => stepRow(step, calls.get(step.id) ?? [], wait_ms)),
+    stopped && stoppedRow(stopped, calls.get(stopped.id) ?? [], wait_ms),
     [...calls]
-      .filter(([id]) => !reached.has(id))
+      .filter(([id]) => !reached.has(id) && id !== stopped?.id)
       .map(([id, wasted]) => row(id, `never reached, ${waste(wasted)}`, discardedLanes(wasted, wait_ms), [])),
   ];
   const columns = ["Waiting", "Tool", "Commit"].map((title) => h("th", { scope: "col", className: "number" }, title));
@@ -87,11 +88,11 @@ function stepRow(step, discarded, end) {
   const called = step.attempts > 0 || step.shared;
   const real = called
     ? [
-        span("queue", step.turn_at_ms, step.sent_at_ms),
+        span(step.failed_ms > 0 ? "repeated" : "queue", step.turn_at_ms, step.sent_at_ms),
         span(callKind(step), step.sent_at_ms, step.replied_at_ms),
         span("queue", Math.max(step.turn_at_ms, step.replied_at_ms), step.confirmed_at_ms),
       ]
-    : span("queue", step.turn_at_ms, step.confirmed_at_ms);
+    : span("queue", step.turn_at_ms, step.turn_at_ms + step.idle_ms);
   const lanes = [
     discardedLanes(discarded, end),
     h("div", "lane", real, span("commit", step.confirmed_at_ms, step.confirmed_at_ms + (step.commit_ms ?? 0))),
@@ -104,10 +105,20 @@ function stepRow(step, discarded, end) {
     step.prepared && `prepared ${duration(-step.sent_at_ms)} ahead`,
     step.items !== undefined && plural(step.items, "item"),
     step.attempts > 1 && step.attempts !== step.items && plural(step.attempts, "call"),
+    step.failed_ms > 0 && `${duration(step.failed_ms)} in failed calls`,
     discarded.length > 0 && waste(discarded),
   ];
-  const times = [step.idle_ms, called ? step.tool_ms : undefined, step.commit_ms];
+  const times = [step.idle_ms, called ? step.tool_ms + step.failed_ms : undefined, step.commit_ms];
   return row(step.id, remarks.filter(Boolean).join(", "), lanes, times);
+}
+
+/** @param {StoppedStep} step @param {DiscardedCall[]} discarded @param {number} end */
+function stoppedRow({ id, turn_at_ms, idle_ms }, discarded, end) {
+  const lanes = [
+    discardedLanes(discarded, end),
+    h("div", "lane", span("queue", turn_at_ms, turn_at_ms + (idle_ms ?? 0))),
+  ];
+  return row(id, discarded.length > 0 ? `stopped, ${waste(discarded)}` : "stopped", lanes, [idle_ms]);
 }
 
 /** @param {DiscardedCall[]} calls */

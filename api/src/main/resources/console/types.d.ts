@@ -88,6 +88,7 @@ interface Snag {
 }
 interface ListedWorkflow extends Summary {
   committed_steps: number;
+  doubt_count?: number;
   /** Added by the console. */
   snag?: Snag;
 }
@@ -113,6 +114,7 @@ interface Workflow extends Summary {
   priority?: string;
   dry_run?: true;
   resumed_from?: string;
+  stopped_at_step?: string;
   trace_id?: string;
   resolved_later?: LateResolution[];
   undelivered_notices?: UndeliveredNotice[];
@@ -159,7 +161,13 @@ interface Timeline {
   serial_ms: number;
   parallel_ms?: number;
   steps: TimedStep[];
+  stopped?: StoppedStep;
   discarded?: DiscardedCall[];
+}
+interface StoppedStep {
+  id: string;
+  turn_at_ms: number;
+  idle_ms?: number;
 }
 interface TimedStep {
   id: string;
@@ -176,6 +184,7 @@ interface TimedStep {
   confirmed_at_ms: number;
   idle_ms: number;
   tool_ms: number;
+  failed_ms: number;
   commit_ms?: number;
   serial_start_at_ms: number;
   serial_end_at_ms: number;

@@ -21,22 +21,27 @@ public final class Timings {
 
   /** From its turn to its end, the time with no call open: queues, pauses, holds and people. */
   public static long idleMillis(StepRecord.Timing timing) {
+    return besideUsedCallsMillis(timing) - failedMillis(timing);
+  }
+
+  /** The time for which it had only a call open that then failed, and was made again. */
+  public static long failedMillis(StepRecord.Timing timing) {
+    return Math.min(timing.failedMillisOrZero(), besideUsedCallsMillis(timing));
+  }
+
+  private static long besideUsedCallsMillis(StepRecord.Timing timing) {
     return Math.max(
-        0, timing.confirmedAt() - timing.dueAt() - (openMillis(timing) - earlyMillis(timing)));
+        0, timing.confirmedAt() - timing.dueAt() - (openMillis(timing) - timing.earlyMillis()));
   }
 
   /**
    * The tool's time before the step's turn or beside other writes, which a serial run waits out.
    */
   public static long savedMillis(StepRecord.Timing timing) {
-    return earlyMillis(timing) + overlapMillis(timing);
+    return timing.earlyMillis() + overlapMillis(timing);
   }
 
   private static long overlapMillis(StepRecord.Timing timing) {
     return requireNonNullElse(timing.overlapMillis(), 0L);
-  }
-
-  private static long earlyMillis(StepRecord.Timing timing) {
-    return Math.max(0, Math.min(timing.repliedAt(), timing.dueAt()) - timing.sentAt());
   }
 }

@@ -6,6 +6,7 @@ import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.coordinator.routing.Abridging;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Names;
 import dev.forkline.store.Cursor;
@@ -39,7 +40,8 @@ public final class ListingRoutes {
       @Nullable Instant endedAt,
       int committedSteps,
       @Nullable WaitingView waiting,
-      @Nullable DoubtView inDoubt) {
+      @Nullable DoubtView inDoubt,
+      @Nullable Integer doubtCount) {
 
     static Row of(Summary row, Lead lead) {
       return new Row(
@@ -51,7 +53,10 @@ public final class ListingRoutes {
           row.status().isEnded() ? Instant.ofEpochMilli(lead.timeOfDay(row.endedAt())) : null,
           row.committed(),
           WaitingView.of(row.phase(), lead),
-          DoubtView.of(row.key(), row.phase()));
+          DoubtView.of(row.key(), row.phase()),
+          row.phase() instanceof Phase.Doubting doubting && doubting.all().size() > 1
+              ? Integer.valueOf(doubting.all().size())
+              : null);
     }
   }
 

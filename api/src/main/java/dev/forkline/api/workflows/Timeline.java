@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where a workflow's time went, beside where it would have gone one step at a time. */
@@ -27,7 +28,11 @@ record Timeline(
     long serialMs,
     @Nullable Long parallelMs,
     List<Row> steps,
+    @Nullable StoppedRow stopped,
     @Nullable List<Waste> discarded) {
+
+  /** The step at which a cancel or the deadline ended it. */
+  record StoppedRow(String id, long turnAtMs, @Nullable Long idleMs) {}
 
   record Row(
       String id,
@@ -38,6 +43,7 @@ record Timeline(
       long confirmedAtMs,
       long queueMs,
       long toolMs,
+      long failedMs,
       long idleMs,
       @Nullable Long commitMs,
       long serialStartAtMs,
@@ -82,6 +88,12 @@ record Timeline(
     }
     long last = rows.isEmpty() ? 0 : rows.getLast().confirmedAtMs();
     long wait = ended == null ? last : ended.at() - start;
+    Phase.Stopped stopped = ended == null ? null : ended.stopped();
+    var ids =
+        Stream.concat(
+                found.steps().stream().map(StepRecord::id),
+                Stream.ofNullable(stopped).map(Phase.Stopped::step))
+            .toList();
     return new Timeline(
         submission.key().id(),
         submission.runbook(),
@@ -95,11 +107,13 @@ record Timeline(
             ? null
             : Long.valueOf(wait + Math.min(saved, ended.savedByGuessing())),
         rows,
+        stopped == null
+            ? null
+            : new StoppedRow(
+                stopped.step(), last, stopped.waited() ? Long.valueOf(wait - last) : null),
         ended == null
             ? null
-            : ended.discarded().stream()
-                .map(call -> waste(call, found.steps(), submission))
-                .toList());
+            : ended.discarded().stream().map(call -> waste(call, ids, submission)).toList());
   }
 
   /** An inherited member of a group is confirmed again, with those that are sent again. */
@@ -125,7 +139,7 @@ record Timeline(
     if (timing.overlapMillis() != null && timing.sums() == null) {
       // The members of a group have one turn, and are confirmed together.
       serialStart = Math.max(serialStart, serialBefore);
-      serialEnd = serialStart + timing.toolMillis();
+      serialEnd = serialStart + timing.toolMillis() + Timings.failedMillis(timing);
     }
     return new Row(
         step.id(),
@@ -136,7 +150,9 @@ record Timeline(
         timing.confirmedAt() - start,
         Timings.queueMillis(timing),
         Timings.openMillis(timing),
-        Timings.idleMillis(timing),
+        Timings.failedMillis(timing),
+        // A skipped member of a group is confirmed with the others, but waits for nothing.
+        step.result() == StepRecord.Result.SKIPPED ? 0 : Timings.idleMillis(timing),
         committedAt == 0 ? null : committedAt - timing.confirmedAt(),
         serialStart,
         serialEnd,
@@ -155,7 +171,7 @@ record Timeline(
         : null;
   }
 
-  private static Waste waste(Phase.Discarded call, List<StepRecord> steps, Submission workflow) {
+  private static Waste waste(Phase.Discarded call, List<String> steps, Submission workflow) {
     long start = workflow.startedAt();
     return new Waste(
         call.step(),
@@ -166,7 +182,7 @@ record Timeline(
         idOf(call.refutedBy(), steps));
   }
 
-  private static @Nullable String idOf(@Nullable Integer step, List<StepRecord> reached) {
-    return step != null && step < reached.size() ? reached.get(step).id() : null;
+  private static @Nullable String idOf(@Nullable Integer step, List<String> reached) {
+    return step != null && step < reached.size() ? reached.get(step) : null;
   }
 }

@@ -32,7 +32,8 @@ class MemberViewTest {
         new StepRecord(
             "wake", StepRecord.Result.COMPLETED, SENT, Json.NULL, null, null, null, false, timing);
     var end =
-        new Phase.Ended(Status.CANCELLED, null, "", 1, List.of(), List.of(), 0L, null, setAside);
+        new Phase.Ended(
+            Status.CANCELLED, null, "", 1, List.of(), List.of(), 0L, null, setAside, null);
     var program = new Program("digest", Json.NULL, Map.of());
     var submission =
         Submission.unlogged(

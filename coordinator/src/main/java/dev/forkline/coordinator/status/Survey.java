@@ -102,7 +102,9 @@ public final class Survey {
         members.stream().sorted().toList(),
         moving,
         leader.stream()
-            .flatMap(l -> l.getValue().log().lag().values().stream())
+            .flatMap(l -> l.getValue().log().lag().entrySet().stream())
+            .filter(follower -> answering.contains(follower.getKey()))
+            .map(Map.Entry::getValue)
             .reduce(0L, Math::max),
         leader.map(l -> l.getValue().work()).map(NodeStatus.Work::workflows).orElse(0),
         replicas.isEmpty()

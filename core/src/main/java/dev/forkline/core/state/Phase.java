@@ -79,6 +79,7 @@ public sealed interface Phase {
    *     repeat
    * @param setAside true if no step records its {@link Progress#items}, which have all the writes
    *     of its last turn
+   * @param stopped set if a cancel or its deadline ended it before its last step
    */
   record Ended(
       Status status,
@@ -89,7 +90,8 @@ public sealed interface Phase {
       List<Long> committedAt,
       @Since(Formats.SECOND) @Nullable Long savedByGuessing,
       @Since(Formats.FOURTH) @Nullable Boolean unrecorded,
-      @Since(Formats.FIFTH) @Nullable Boolean setAside)
+      @Since(Formats.FIFTH) @Nullable Boolean setAside,
+      @Since(Formats.SIXTH) @Nullable Stopped stopped)
       implements Phase {
     public Ended(
         Status status,
@@ -99,7 +101,7 @@ public sealed interface Phase {
         List<Discarded> discarded,
         List<Long> committedAt,
         @Nullable Long savedByGuessing) {
-      this(status, output, error, at, discarded, committedAt, savedByGuessing, null, null);
+      this(status, output, error, at, discarded, committedAt, savedByGuessing, null, null, null);
     }
 
     /** Whether a resume could repeat a write. */
@@ -109,9 +111,26 @@ public sealed interface Phase {
 
     public Ended withOutput(@Nullable Json result) {
       return new Ended(
-          status, result, error, at, discarded, committedAt, savedByGuessing, unrecorded, setAside);
+          status,
+          result,
+          error,
+          at,
+          discarded,
+          committedAt,
+          savedByGuessing,
+          unrecorded,
+          setAside,
+          stopped);
     }
   }
+
+  /**
+   * The step whose turn it was, and which so has no record.
+   *
+   * @param waited whether it waited for a time or a person, and not for a tool
+   */
+  @Since(Formats.SIXTH)
+  record Stopped(String step, boolean waited) {}
 
   /**
    * A wasted call, without its guessed arguments.

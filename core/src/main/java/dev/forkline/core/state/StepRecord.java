@@ -91,6 +91,7 @@ public record StepRecord(
    *     workflow began to wait for that call, which is none of its attempts
    * @param overlapMillis for writes side by side, the tool time that lay beside earlier members'
    *     calls
+   * @param failedMillis the tool time, in its turn, of the attempts that it did not use
    */
   public record Timing(
       long turnAt,
@@ -102,11 +103,12 @@ public record StepRecord(
       @Since(Formats.SECOND) @Nullable Long readyAt,
       @Since(Formats.SECOND) @Nullable Sums sums,
       @Since(Formats.SECOND) @Nullable Boolean shared,
-      @Since(Formats.FIFTH) @Nullable Long overlapMillis) {
+      @Since(Formats.FIFTH) @Nullable Long overlapMillis,
+      @Since(Formats.SIXTH) @Nullable Long failedMillis) {
 
     public Timing(
         long turnAt, long sentAt, long repliedAt, long confirmedAt, int attempts, boolean guessed) {
-      this(turnAt, sentAt, repliedAt, confirmedAt, attempts, guessed, null, null, null, null);
+      this(turnAt, sentAt, repliedAt, confirmedAt, attempts, guessed, null, null, null, null, null);
     }
 
     public Timing asShared() {
@@ -120,17 +122,59 @@ public record StepRecord(
           readyAt,
           sums,
           true,
-          overlapMillis);
+          overlapMillis,
+          failedMillis);
     }
 
     public Timing confirmed(long at) {
       return new Timing(
-          turnAt, sentAt, repliedAt, at, attempts, guessed, readyAt, sums, shared, overlapMillis);
+          turnAt,
+          sentAt,
+          repliedAt,
+          at,
+          attempts,
+          guessed,
+          readyAt,
+          sums,
+          shared,
+          overlapMillis,
+          failedMillis);
     }
 
     public Timing overlapping(long millis) {
       return new Timing(
-          turnAt, sentAt, repliedAt, confirmedAt, attempts, guessed, readyAt, sums, shared, millis);
+          turnAt,
+          sentAt,
+          repliedAt,
+          confirmedAt,
+          attempts,
+          guessed,
+          readyAt,
+          sums,
+          shared,
+          millis,
+          failedMillis);
+    }
+
+    public Timing afterFailuresOf(long millis) {
+      return millis <= 0
+          ? this
+          : new Timing(
+              turnAt,
+              sentAt,
+              repliedAt,
+              confirmedAt,
+              attempts,
+              guessed,
+              readyAt,
+              sums,
+              shared,
+              overlapMillis,
+              millis);
+    }
+
+    public long failedMillisOrZero() {
+      return failedMillis == null ? 0 : failedMillis;
     }
 
     public boolean isShared() {
@@ -147,12 +191,29 @@ public record StepRecord(
       return sums == null ? Math.max(0, repliedAt - sentAt) : sums.toolMillis();
     }
 
+    /** The part of that which lay before the step was due. */
+    public long earlyMillis() {
+      return sums != null && sums.earlyMillis() != null
+          ? sums.earlyMillis()
+          : Math.max(0, Math.min(repliedAt, dueAt()) - sentAt);
+    }
+
     public int guessedCalls() {
       return sums != null ? sums.guessedCalls() : guessed ? 1 : 0;
     }
   }
 
-  /** Over all the calls that a step used. */
+  /**
+   * Over all the calls that a step used.
+   *
+   * @param earlyMillis of a poll whose first round left before its turn and was not its last, the
+   *     tool time that lay before that turn
+   */
   @Since(Formats.SECOND)
-  public record Sums(long toolMillis, int guessedCalls) {}
+  public record Sums(
+      long toolMillis, int guessedCalls, @Since(Formats.SIXTH) @Nullable Long earlyMillis) {
+    public Sums(long toolMillis, int guessedCalls) {
+      this(toolMillis, guessedCalls, null);
+    }
+  }
 }

@@ -113,7 +113,82 @@ public record Write(Order order, State state) {
       @Since(Formats.THIRD) @Nullable Attempt original,
       @Since(Formats.THIRD) @Nullable Boolean firstToLeave,
       @Since(Formats.FOURTH) @Nullable OriginalDigest digest,
-      @Since(Formats.FIFTH) @Nullable Boolean answeredLate) {
+      @Since(Formats.FIFTH) @Nullable Boolean answeredLate,
+      @Since(Formats.SIXTH) @Nullable OpenTimes openTimes) {
+
+    /** As the rules see it, for which the times are nothing. */
+    public State(
+        Stage stage,
+        int attempts,
+        List<Attempt> senders,
+        boolean maybeApplied,
+        boolean doubted,
+        boolean halted,
+        boolean detached,
+        long firstAt,
+        long retryUntil,
+        @Nullable Resolution resolved,
+        int revision,
+        @Nullable String clearedFor,
+        @Nullable Long lastSentAt,
+        @Nullable Attempt original,
+        @Nullable Boolean firstToLeave,
+        @Nullable OriginalDigest digest,
+        @Nullable Boolean answeredLate) {
+      this(
+          stage,
+          attempts,
+          senders,
+          maybeApplied,
+          doubted,
+          halted,
+          detached,
+          firstAt,
+          retryUntil,
+          resolved,
+          revision,
+          clearedFor,
+          lastSentAt,
+          original,
+          firstToLeave,
+          digest,
+          answeredLate,
+          null);
+    }
+
+    public State with(@Nullable OpenTimes times) {
+      return new State(
+          stage,
+          attempts,
+          senders,
+          maybeApplied,
+          doubted,
+          halted,
+          detached,
+          firstAt,
+          retryUntil,
+          resolved,
+          revision,
+          clearedFor,
+          lastSentAt,
+          original,
+          firstToLeave,
+          digest,
+          answeredLate,
+          times);
+    }
+
+    /** Its times, once it has moved to this stage. */
+    public @Nullable OpenTimes openTimesAt(Stage next, long now) {
+      if (!(stage instanceof Stage.Released released)
+          || next instanceof Stage.Released
+          || next instanceof Stage.Applied) {
+        return openTimes;
+      }
+      return new OpenTimes(
+          openTimes == null ? 0 : openTimes.allMillis(), Math.max(0, now - released.at()));
+    }
+
     /** As the fourth format has it. */
     public State(
         Stage stage,
@@ -150,6 +225,14 @@ public record Write(Order order, State state) {
           firstToLeave,
           digest,
           null);
+    }
+  }
+
+  /** For how long its attempts were open, of those that ended with no success. It is only shown. */
+  @Since(Formats.SIXTH)
+  public record OpenTimes(long earlierMillis, long latestMillis) {
+    public long allMillis() {
+      return earlierMillis + latestMillis;
     }
   }
 

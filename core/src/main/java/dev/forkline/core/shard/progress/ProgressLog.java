@@ -300,7 +300,14 @@ public final class ProgressLog {
       @Nullable String error,
       boolean unrecorded,
       List<Phase.Discarded> discarded,
-      long savedByGuessing) {
+      long savedByGuessing,
+      @Nullable Step unfinished) {
+    Phase.Stopped stopped =
+        unfinished != null && context.hasFormat(Formats.SIXTH)
+            ? new Phase.Stopped(
+                unfinished.id(),
+                unfinished.tool() == null || !(progress.phase() instanceof Phase.Running))
+            : null;
 
     enter(
         new Phase.Ended(
@@ -314,7 +321,8 @@ public final class ProgressLog {
             (status == Status.FAILED && context.hasFormat(Formats.FOURTH))
                 ? Boolean.valueOf(unrecorded)
                 : null,
-            null));
+            null,
+            stopped));
   }
 
   /** Ends a workflow that is set aside, whose items then show its last writes. */
@@ -323,7 +331,7 @@ public final class ProgressLog {
     List<Long> times = List.copyOf(committedAt);
     enter(
         new Phase.Ended(
-            status, null, error, context.now(), List.of(), times, 0L, unresumable, true));
+            status, null, error, context.now(), List.of(), times, 0L, unresumable, true, null));
   }
 
   /** Logs a new workflow's first progress, with any items that it inherits. */

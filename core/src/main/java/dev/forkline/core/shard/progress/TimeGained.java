@@ -74,8 +74,12 @@ public final class TimeGained {
         }
         free = free.orLater(pastGuards);
       }
-      long sentAt =
-          lap.timing().guessed() ? Math.min(lap.timing().sentAt(), free.real()) : free.real();
+      // A poll's first round may have been over long before the rest could follow.
+      long leftAt =
+          step.poll() == null || lap.timing().repliedAt() < free.real()
+              ? lap.timing().sentAt()
+              : lap.timing().dueAt() - lap.timing().earlyMillis();
+      long sentAt = lap.timing().guessed() ? Math.min(leftAt, free.real()) : free.real();
       Moment end =
           lap.skipped()
               ? free

@@ -3,6 +3,7 @@ package dev.forkline.core.shard.turns;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.shard.reads.ItemCalls;
 import dev.forkline.core.shard.reads.ReadCall;
@@ -44,6 +45,9 @@ final class ReadTurn implements Turn {
 
   private static final Demand.Calls BETWEEN_ROUNDS = new Demand.Calls(List.of(), false);
 
+  /** A poll's first round, which left before its turn. */
+  private record EarlyRound(long sentAt, long millisAhead, boolean guessed) {}
+
   private final TurnHost host;
   private StepRecorder entry;
   private final Step step;
@@ -63,6 +67,7 @@ final class ReadTurn implements Turn {
   // Of the rounds of a poll that are over.
   private int earlierTries;
   private long earlierToolMillis;
+  private @Nullable EarlyRound earlyRound;
   private long crowdedMillis;
 
   ReadTurn(TurnHost host, StepRecorder entry, Demand.Calls demand, KeptCalls kept) {
@@ -257,6 +262,10 @@ final class ReadTurn implements Turn {
     if (answeredAt >= pollEnd() || (round + 1) * poll.everyMillis() > poll.forMillis()) {
       return failed("its until condition was still false after " + (round + 1) + " tries", calls);
     }
+    long ahead = Math.min(call.repliedAt(), entry.timing().dueAt()) - call.awaitedAt();
+    if (round == 0 && ahead > 0 && entry.context().hasFormat(Formats.SIXTH)) {
+      earlyRound = new EarlyRound(call.awaitedAt(), ahead, call.wasGuessed());
+    }
     host.reads().retire(step.index(), calls);
     earlierTries += calls.getFirst().tries();
     earlierToolMillis += toolMillis(calls.getFirst());
@@ -298,14 +307,22 @@ final class ReadTurn implements Turn {
       shared |= call.isShared();
     }
     StepRecord.Timing timing =
-        entry.timing(
-            round == 0 ? last.awaitedAt() : entry.turnAt(),
-            last.repliedAt(),
-            tries,
-            last.wasGuessed(),
-            demand.forEach() || step.poll() != null
-                ? new StepRecord.Sums(toolMillis, guessed)
-                : null);
+        earlyRound != null
+            ? entry.timing(
+                earlyRound.sentAt(),
+                last.repliedAt(),
+                tries,
+                earlyRound.guessed(),
+                new StepRecord.Sums(
+                    toolMillis, earlyRound.guessed() ? 1 : 0, earlyRound.millisAhead()))
+            : entry.timing(
+                round == 0 ? last.awaitedAt() : entry.turnAt(),
+                last.repliedAt(),
+                tries,
+                last.wasGuessed(),
+                demand.forEach() || step.poll() != null
+                    ? new StepRecord.Sums(toolMillis, guessed)
+                    : null);
     return shared ? timing.asShared() : timing;
   }
 

@@ -83,6 +83,7 @@ record StepRecorder(Context context, Step step, long turnAt, long readyAt) {
         readyAt < turnAt ? Long.valueOf(readyAt) : null,
         sums,
         null,
+        null,
         null);
   }
 

@@ -58,11 +58,6 @@ public final class StepWrite {
   private @Nullable KeyClaim claim;
   private Reply.@Nullable Retrying retrying;
 
-  // When its latest attempt left, and when that was last seen to be open; 0 if not seen.
-  private long sentAt;
-  private long openUntil;
-  private boolean open;
-
   /** {@code call} is null if only the log knows of it. */
   StepWrite(
       TurnParts parts, WritePlace place, StepRecorder entry, int item, @Nullable Invocation call) {
@@ -211,19 +206,20 @@ public final class StepWrite {
 
   /** Only the time for which an attempt was open is the tool's: a hold or a doubt is not. */
   private StepRecord.Timing timing(Write.State state) {
-    long now = entry.context().now();
-    openUntil = open ? now : openUntil;
-    open = state.stage() instanceof Write.Stage.Released;
-    if (state.stage() instanceof Write.Stage.Released released) {
-      sentAt = released.at();
-    }
+    Write.OpenTimes open = state.openTimes();
     if (state.stage() instanceof Write.Stage.Applied applied
         && (state.resolved() == null || !state.resolved().applied())) {
-      return entry.timing(applied.sentAt(), applied.at(), state.attempts(), false, null);
+      return entry
+          .timing(applied.sentAt(), applied.at(), state.attempts(), false, null)
+          .afterFailuresOf(open == null ? 0 : open.allMillis());
     }
-    return sentAt == 0
+    Long sentAt = state.lastSentAt();
+    long now = entry.context().now();
+    return open == null || sentAt == null
         ? entry.timing(now, now, state.attempts(), false, null)
-        : entry.timing(sentAt, openUntil, state.attempts(), false, null);
+        : entry
+            .timing(sentAt, sentAt + open.latestMillis(), state.attempts(), false, null)
+            .afterFailuresOf(open.earlierMillis());
   }
 
   private StepRecord.Timing timing() {

@@ -305,7 +305,11 @@ final class WriteTurn implements Turn, WriteInTurn {
     // Items that a resumed workflow inherits were sent before its start.
     long firstAt =
         tried.isEmpty() ? now : Math.max(entry.readyAt(), tried.getFirst().timing().sentAt());
-    var timing = entry.timing(firstAt, now, attempts, false, new StepRecord.Sums(toolMillis, 0));
+    var timing =
+        entry
+            .timing(firstAt, now, attempts, false, new StepRecord.Sums(toolMillis, 0))
+            .afterFailuresOf(
+                tried.stream().mapToLong(item -> item.timing().failedMillisOrZero()).sum());
     return new Verdict.Confirmed(
         entry.of(result, demand.args(args), output, error, sharedFrom, resolutions(tried), timing));
   }

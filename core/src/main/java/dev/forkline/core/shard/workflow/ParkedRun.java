@@ -271,7 +271,7 @@ public final class ParkedRun {
 
   private void end(String error, boolean unrecorded) {
     progressLog.end(
-        endStatus(), null, unrecorded ? error : withCaveat(error), unrecorded, List.of(), 0);
+        endStatus(), null, unrecorded ? error : withCaveat(error), unrecorded, List.of(), 0, null);
     onEnded();
   }
 

@@ -98,6 +98,7 @@ public final class Run implements ReadsOwner, TurnHost {
   private boolean plansClosed;
 
   private boolean over;
+  private @Nullable Step stoppedAt;
 
   Run(
       RunParts parts,
@@ -602,6 +603,7 @@ public final class Run implements ReadsOwner, TurnHost {
   }
 
   private void endStopped() {
+    stoppedAt = prefix.isWhole() ? null : prefix.next();
     if (isCancelled()) {
       end(Status.CANCELLED, null, null);
     } else {
@@ -630,7 +632,7 @@ public final class Run implements ReadsOwner, TurnHost {
   private void endFailed(String error) {
 
     if (isCancelled()) {
-      endStopped();
+      end(Status.CANCELLED, null, null);
     } else {
       end(Status.FAILED, null, error + progressLog.caveat());
     }
@@ -644,7 +646,8 @@ public final class Run implements ReadsOwner, TurnHost {
         error,
         false,
         reads.discarded(),
-        prefix.stopwatch().savedByGuessing(prefix::tool));
+        prefix.stopwatch().savedByGuessing(prefix::tool),
+        stoppedAt);
     context.pendingFacts.eventually(prefix.submission().key().namespace(), onEndCommitted);
   }
 

@@ -350,9 +350,13 @@ public final class WriteDriver {
   private void change(Consumer<WriteMachine> move) {
     var machine = machine();
     blamed(() -> move.accept(machine));
-    if (!machine.state(state.revision()).equals(state)) {
+    if (!machine.state(state.revision()).with(state.openTimes()).equals(state)) {
       boolean wasInDoubt = doubt() != null;
-      state = machine.state(state.revision() + 1);
+      Write.State next = machine.state(state.revision() + 1);
+      state =
+          context.hasFormat(Formats.SIXTH)
+              ? next.with(state.openTimesAt(next.stage(), context.now()))
+              : next;
       log();
       if (!wasInDoubt && doubt() != null && isNoticeKeptBack()) {
         LostNotices.reportLost(context, order().id(), Write.RESTORED);
