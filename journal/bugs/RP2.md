@@ -7,4 +7,4 @@ Found by a test against outside services' documented behaviour.
 - **Fix.** A 2xx is like a sign-in page if it is blank under an HTML type, or if a header marks it: `x-amzn-waf-action` or `cf-mitigated`, as their makers document them, or Vercel's `x-vercel-mitigated`, as its users report it.
 - **Test.** `HttpCallsTest.aFirewallsChallengeIsNoAnswer`.
 - **Cost.** Flask and PHP label an empty reply as HTML, even a 204. Such a tool now needs `replies: text` or an `outcome`.
-- **Limit.** As for any page, `replies: text` and an `outcome` that gives a verdict are believed.
+- **Limit.** As for any page, an `outcome` that gives a verdict without the body is believed. `replies: text` excuses a page, but no marked challenge: that would pass for an empty log.

@@ -90,7 +90,9 @@ class HttpCallsTest extends Rig {
           .contains("Rejected", "firewall");
     }
     assertThat(leader.write(tool("write", "replies: text"), "{}"))
-        .isInstanceOf(Outcome.Succeeded.class);
+        .as("a tool of text may answer with a page, but a marked challenge is never its own")
+        .isInstanceOf(
+            header.startsWith("Content-Type") ? Outcome.Succeeded.class : Outcome.Unknown.class);
   }
 
   @Test

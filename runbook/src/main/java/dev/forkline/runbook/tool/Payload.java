@@ -66,10 +66,8 @@ public sealed interface Payload {
   }
 
   /** For a 2xx that a firewall's header marks as its challenge, whatever the body. Or else null. */
-  static @Nullable Payload ofChallenge(
-      Tool tool, int status, Function<String, @Nullable String> headers) {
-    String mark =
-        status / 100 == 2 && !tool.endpoint().textReplies() ? Challenges.markIn(headers) : null;
+  static @Nullable Payload ofChallenge(int status, Function<String, @Nullable String> headers) {
+    String mark = status / 100 == 2 ? Challenges.markIn(headers) : null;
     return mark == null
         ? null
         : new Unreadable(
