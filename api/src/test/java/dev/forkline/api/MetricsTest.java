@@ -41,6 +41,16 @@ class MetricsTest {
   }
 
   @Test
+  void aRunbookThatHasNeverRunHasEndedNoTimes() {
+    Client team = Rig.shared().namespace();
+    team.put("/runbooks/never-run", "steps: [{id: a, tool: echo}]").expect(201);
+
+    assertThat(Rig.shared().root.get("/metrics").text())
+        .containsPattern("forkline_runbook_failed_total.*never-run.* 0.0")
+        .containsPattern("forkline_runbook_completed_total.*never-run.* 0.0");
+  }
+
+  @Test
   void statisticsShowTheCallsThatQueueForATool() throws IOException {
     Client team = Rig.shared().namespace();
     try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

@@ -23,13 +23,18 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** This node's metrics, in Prometheus's format. */
 public final class Metrics implements Observer, Server.Listener {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final PrometheusRegistry ofTheNode = new PrometheusRegistry();
   private final CommitCounts tallies;
+  private volatile Supplier<Stream<Level>> definedRunbooks = Stream::empty;
   private final Histogram waits =
       histogram(
           "forkline_workflow_seconds",
@@ -119,6 +124,7 @@ public final class Metrics implements Observer, Server.Listener {
 
   /** Adds the gauges, once there is a coordinator to read them from. */
   public void watch(Coordinator coordinator) {
+    definedRunbooks = () -> coordinator.catalog().state().volumes().runbooksInUse();
     var gauges = new NodeGauges(coordinator);
     registry.register(gauges);
     ofTheNode.register(gauges);
@@ -178,8 +184,7 @@ public final class Metrics implements Observer, Server.Listener {
         .labelNames("namespace", ApiJson.word(kind))
         .callback(
             series ->
-                tallies
-                    .read(level -> level.kind() == kind)
+                talliesOf(kind, count)
                     .forEach(
                         tally ->
                             series.call(
@@ -187,6 +192,19 @@ public final class Metrics implements Observer, Server.Listener {
                                 tally.level().namespace(),
                                 tally.level().name())))
         .register(registry);
+  }
+
+  /** Prometheus sees a rise only from an earlier sample, so the counts of ends begin at 0. */
+  private List<CommitCounts.Tally> talliesOf(Level.Kind kind, Count count) {
+    var all = new LinkedHashMap<Level, CommitCounts.Tally>();
+    tallies.read(level -> level.kind() == kind).forEach(tally -> all.put(tally.level(), tally));
+    if (count == Count.COMPLETED || count == Count.FAILED) {
+      definedRunbooks
+          .get()
+          .takeWhile(_ -> all.size() < CommitCounts.NAMES_IN_METRICS)
+          .forEach(level -> all.putIfAbsent(level, new CommitCounts.Tally(level, Map.of())));
+    }
+    return List.copyOf(all.values());
   }
 
   private Histogram histogram(String name, String help, double... bounds) {

@@ -59,6 +59,11 @@ final class Volume {
     return deadlines != null;
   }
 
+  /** Null if it is on the shelf. This is no use of it. */
+  @Nullable OpenNamespace peek() {
+    return open;
+  }
+
   boolean isOpen() {
     return open != null;
   }

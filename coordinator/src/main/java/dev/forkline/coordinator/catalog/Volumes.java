@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -94,6 +95,16 @@ public final class Volumes extends AbstractMap<String, Namespace> {
 
   List<Volume> open() {
     return byName.values().stream().filter(Volume::isOpen).toList();
+  }
+
+  /** Those of the namespaces that are not idle. It keeps none from becoming so. */
+  public Stream<Level> runbooksInUse() {
+    return byName.entrySet().stream()
+        .flatMap(
+            entry ->
+                Stream.ofNullable(entry.getValue().peek())
+                    .flatMap(open -> open.namespace.runbooks().keySet().stream())
+                    .map(runbook -> Level.runbook(entry.getKey(), runbook)));
   }
 
   /** Puts them all on the shelf, from which other nodes can then fetch them. */
