@@ -66,6 +66,7 @@ public final class ReadCall implements Outlook.Call {
   private @Nullable JsonNode view;
   private int unsent;
   private boolean inTurn;
+  private long failedMillis;
   private boolean retired;
 
   /** Whether an early attempt has shown that only one in its turn can give a result. */
@@ -467,6 +468,9 @@ public final class ReadCall implements Outlook.Call {
         sharer.onFailed(attempt);
       }
       attempts.remove(attempt);
+      if (inTurn && open() == 0) {
+        failedMillis += Math.min(attempt.tookMillis, context.now() - reads.turnAt());
+      }
       attempt.settle(false, context.now());
       if (pause == null) {
         reads.forget(attempt);
@@ -806,6 +810,11 @@ public final class ReadCall implements Outlook.Call {
 
   public long crowdedMillis() {
     return retries.crowdedMillis(sentAt());
+  }
+
+  /** The tool time, in its turn, of the attempts that left it to be made again. */
+  public long failedMillis() {
+    return failedMillis;
   }
 
   public int tries() {

@@ -67,6 +67,7 @@ final class ReadTurn implements Turn {
   // Of the rounds of a poll that are over.
   private int earlierTries;
   private long earlierToolMillis;
+  private long earlierFailedMillis;
   private @Nullable EarlyRound earlyRound;
   private long crowdedMillis;
 
@@ -268,6 +269,7 @@ final class ReadTurn implements Turn {
     }
     host.reads().retire(step.index(), calls);
     earlierTries += calls.getFirst().tries();
+    earlierFailedMillis += call.failedMillis();
     earlierToolMillis += toolMillis(calls.getFirst());
     host.reads().onRoundAnswered(step);
     round++;
@@ -323,6 +325,9 @@ final class ReadTurn implements Turn {
                 demand.forEach() || step.poll() != null
                     ? new StepRecord.Sums(toolMillis, guessed)
                     : null);
+    if (entry.context().hasFormat(Formats.SIXTH)) {
+      timing = timing.afterFailuresOf(earlierFailedMillis + last.failedMillis());
+    }
     return shared ? timing.asShared() : timing;
   }
 
