@@ -33,6 +33,10 @@ record BulkItem(
     return of(row.key(), row.runbook(), row.status(), DoubtView.of(row.key(), row.phase()));
   }
 
+  static BulkItem whole(Summary row) {
+    return of(row.key(), row.runbook(), row.status(), null);
+  }
+
   static BulkItem of(Reply.Found found) {
     return of(
         found.submission().key(),

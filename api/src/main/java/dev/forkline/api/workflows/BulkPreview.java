@@ -135,12 +135,18 @@ final class BulkPreview {
     boolean onlyRestored = body.flag("restored", false);
     apiRequest.hold(SCAN_BYTES);
     Span span = WorkflowFilter.read(apiRequest, body, allowed).span(false, MOST + 1);
+    Set<Status> statuses = span.query().statuses();
     while (true) {
       List<Summary> rows = apiRequest.coordinator().list(span).join();
       List<BulkItem> page =
           rows.stream()
               .filter(fits)
-              .map(BulkItem::of)
+              // One that is asked for by its own status is meant whole, whatever doubt it has left.
+              .map(
+                  row ->
+                      row.status() != Status.IN_DOUBT && statuses.contains(row.status())
+                          ? BulkItem.whole(row)
+                          : BulkItem.of(row))
               .filter(item -> step == null || step.equals(item.step()))
               .filter(item -> !onlyRestored || item.restored() != null)
               .toList();

@@ -75,6 +75,8 @@ class FiguresTest extends Stage {
 
     sees("Needs a person (1)", "Did the write of “wake” take effect?");
     seesExactly("td.name", "w");
+    cluster.forkline("cancel", "--all", "--runbook", "r", "--yes", "-n", namespace).exits(0);
+    seesExactly("td.status", "Cancelled");
   }
 
   @ParameterizedTest
@@ -154,7 +156,7 @@ class FiguresTest extends Stage {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"write"})
+  @ValueSource(strings = {"read", "write"})
   void failedCallsAreTheToolsTimeAndNoWaiting(String effect) throws Exception {
     var calls = new AtomicInteger();
     tool("slow", effect, _ -> calls.incrementAndGet() <= 2 ? slowly(new Reply(429, "{}")) : OK);
