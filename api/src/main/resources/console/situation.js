@@ -88,7 +88,7 @@ function standing(visit, workflow) {
         : "It ends once the write that was already released is settled.";
     return callout(
       "plain",
-      `Cancelled by ${cancelled.by}`,
+      `Cancelled by ${cancelled.by}${whereItStopped(workflow)}`,
       p(`${dateAndClock(cancelled.at)}. ${rest}`),
       workflow.error && h("blockquote", { tabIndex: 0 }, workflow.error),
     );
@@ -159,6 +159,11 @@ function holder({ namespace, signal }, key) {
     () => {},
   );
   return line;
+}
+
+/** @param {Workflow} workflow */
+function whereItStopped({ stopped_at_step: step }) {
+  return step ? ` at step “${step}”` : "";
 }
 
 /** What has left before a held write. @param {NextStep} [next] */
@@ -316,11 +321,14 @@ function restoredDoubt(visit, workflow, doubt) {
 function failure(visit, workflow) {
   const all = (workflow.steps ?? []).filter((step) => step.status === "failed" && !step.carried_on);
   const failed = all.at(0);
+  // Of the steps that fail with no call, only a refused approval has an output.
+  const comment = failed?.output && !failed.args && JSON.parse(failed.output)?.comment;
   const names = all.map(({ id }) => `“${id}”`).join(", ");
   return callout(
     "bad",
-    failed ? `${all.length > 1 ? "Steps" : "Step"} ${names} failed` : "The workflow failed",
+    failed ? `${all.length > 1 ? "Steps" : "Step"} ${names} failed` : `The workflow failed${whereItStopped(workflow)}`,
     h("blockquote", { tabIndex: 0 }, workflow.error),
+    comment && h("blockquote", { tabIndex: 0 }, comment),
     workflow.undone?.length
       ? p("It had writes to undo, so it cannot be resumed. Start a new workflow.")
       : [

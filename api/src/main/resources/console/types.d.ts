@@ -94,6 +94,7 @@ interface Snag {
 }
 interface ListedWorkflow extends Summary {
   committed_steps: number;
+  doubt_count?: number;
   /** Added by the console. */
   snag?: Snag;
 }
@@ -119,6 +120,7 @@ interface Workflow extends Summary {
   resume_id?: string;
   /** Its resume, or null if it is known to have none. Added by the console. */
   successor?: Workflow | null;
+  stopped_at_step?: string;
   trace_id?: string;
   resolved_later?: LateResolution[];
   undelivered_notices?: UndeliveredNotice[];
@@ -171,7 +173,13 @@ interface Timeline {
   serial_ms: number;
   parallel_ms?: number;
   steps: TimedStep[];
+  stopped?: StoppedStep;
   discarded?: DiscardedCall[];
+}
+interface StoppedStep {
+  id: string;
+  turn_at_ms: number;
+  idle_ms?: number;
 }
 interface TimedStep {
   id: string;
@@ -188,6 +196,7 @@ interface TimedStep {
   confirmed_at_ms: number;
   idle_ms: number;
   tool_ms: number;
+  failed_ms: number;
   commit_ms?: number;
   serial_start_at_ms: number;
   serial_end_at_ms: number;

@@ -147,6 +147,11 @@ public final class Step {
     return condition != null;
   }
 
+  /** Whether it has a condition, or is in a block that has one. */
+  public boolean mayBeSkipped() {
+    return hasCondition() || standpoint().setting.guard() != null;
+  }
+
   public boolean isForEach() {
     return action instanceof Action.Call call && call.forEach() != null;
   }

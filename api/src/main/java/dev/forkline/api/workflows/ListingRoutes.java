@@ -45,7 +45,8 @@ public final class ListingRoutes {
       @Nullable Instant endedAt,
       int committedSteps,
       @Nullable WaitingView waiting,
-      @Nullable DoubtView inDoubt) {
+      @Nullable DoubtView inDoubt,
+      @Nullable Integer doubtCount) {
 
     static Row of(Summary row, Lead lead) {
       Caption caption = row.caption();
@@ -61,7 +62,10 @@ public final class ListingRoutes {
           row.status().isEnded() ? Instant.ofEpochMilli(lead.timeOfDay(row.endedAt())) : null,
           row.committed(),
           WaitingView.of(row.phase(), lead),
-          DoubtView.of(row.key(), row.phase()));
+          DoubtView.of(row.key(), row.phase()),
+          row.phase() instanceof Phase.Doubting doubting && doubting.all().size() > 1
+              ? Integer.valueOf(doubting.all().size())
+              : null);
     }
   }
 

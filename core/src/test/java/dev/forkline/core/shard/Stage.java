@@ -10,6 +10,7 @@ import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.port.SealKey;
+import dev.forkline.core.port.WorkerLosses;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.speculation.Outlook;
@@ -103,9 +104,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   private final List<Guess> guesses = new ArrayList<>();
   private final Json runbook;
   private final LongSupplier clock;
+  private final WorkerLosses losses;
 
   Stage(List<Document> documents, LongSupplier clock) {
     this.clock = clock;
+    losses = new WorkerLosses(clock, 0);
     runbook =
         documents.stream()
             .filter(it -> it.name().equals("story"))
@@ -289,6 +292,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   public boolean isBelieved(WorkerId worker) {
     PoolId pool = worker.pool();
     return pool == null || !pool(pool).deleted;
+  }
+
+  @Override
+  public WorkerLosses losses() {
+    return losses;
   }
 
   @Override

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.shard.copies.CopyLedger.HandOver;
 import dev.forkline.core.shard.permits.Allowances;
 import dev.forkline.core.shard.reads.OpenReadAttempts;
 import dev.forkline.core.shard.reads.WorkflowReads;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Uplink;
@@ -100,7 +103,7 @@ final class Adoption {
     if (awaited.retainAll(up) && awaited.isEmpty()) {
       finishIfAllAnswered();
     }
-    if (attempts.isAdopting(pool)) {
+    if (!awaited.isEmpty() || attempts.isAdopting(pool)) {
       patience.ringBy(context.now() + PATIENCE_MILLIS);
     }
   }
@@ -115,7 +118,6 @@ final class Adoption {
     boolean isNew = !firstAskedAt.containsKey(worker) && context.now() < askUntil;
     if (isFirst) {
       attempts.setAdopting(pool, true);
-      patience.ringBy(context.now() + PATIENCE_MILLIS);
     }
     if (isFirst || isNew || unanswered.contains(worker)) {
       ask(worker);
@@ -124,6 +126,7 @@ final class Adoption {
 
   private void ask(WorkerId worker) {
     await(worker);
+    patience.ringBy(context.now() + PATIENCE_MILLIS);
     sendQuestion(context, worker);
   }
 
@@ -131,6 +134,7 @@ final class Adoption {
     firstAskedAt.putIfAbsent(worker, context.now());
     unanswered.add(worker);
     awaited.add(worker);
+    attempts.copies.note(pool, HandOver.AWAITED);
   }
 
   private static void sendQuestion(Context context, WorkerId worker) {
@@ -155,12 +159,33 @@ final class Adoption {
         reads.guarded(() -> adopt(reads, worker, held, sentAt));
       }
     }
-    holding
-        .open()
-        .forEach(read -> attempts.countStray(worker, read, context.now() - read.ageMillis()));
+    countStrays(worker, holding, askedAt);
+    attempts.copies.onHandedOver();
     allowances.inheritance.heard(worker, holding.open());
     unanswered.remove(worker);
     expectNothingFrom(worker);
+  }
+
+  private void countStrays(WorkerId worker, FromWorker.Holding holding, long askedAt) {
+    var named = new HashMap<CallId, FromWorker.HeldRead>();
+    holding.reads().forEach(held -> named.put(held.call(), held));
+    for (FromWorker.OpenRead read : holding.open()) {
+      FromWorker.HeldRead held = named.get(read.call());
+      if (held == null) {
+        attempts.countStray(worker, read, null, (_, _) -> {});
+      } else {
+        long sentAt = askedAt - held.ageMillis();
+        attempts.countStray(
+            worker, read, held.version(), (end, took) -> onStrayEnded(held, sentAt, end, took));
+      }
+    }
+  }
+
+  private void onStrayEnded(FromWorker.HeldRead held, long sentAt, Outcome outcome, long took) {
+    WorkflowReads reads = inheritors.readsOf(held.version());
+    if (reads != null) {
+      reads.guarded(() -> reads.onStrayEnded(held, sentAt, outcome, took));
+    }
   }
 
   private void adopt(WorkflowReads reads, WorkerId worker, FromWorker.HeldRead held, long sentAt) {
@@ -201,6 +226,8 @@ final class Adoption {
   private void finish() {
     patience.clear();
     lookingAgain.clear();
+    boolean whole = unanswered.isEmpty() && (summons == null || summons.getAsBoolean());
+    attempts.copies.note(pool, whole ? HandOver.WHOLE : HandOver.PARTIAL);
     if (attempts.isAdopting(pool)) {
       attempts.setAdopting(pool, false);
       if (pool == null) {

@@ -40,6 +40,9 @@ final class Adoptions {
       Inheritors inheritors,
       List<WorkerId> asked) {
     this.context = context;
+    inheritors
+        .runs()
+        .forEach(run -> run.reads().guarded(() -> attempts.copies.inherit(run.prefix())));
     own = new Adoption(context, allowances, attempts, inheritors, null, asked);
     Stream.concat(inheritors.pools(), allowances.inheritance.pools())
         .distinct()

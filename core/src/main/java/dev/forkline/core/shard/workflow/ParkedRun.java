@@ -330,7 +330,7 @@ public final class ParkedRun {
   private void end(String at, String error, boolean unrecorded) {
     tellOfEnd(at, error);
     progressLog.end(
-        endStatus(), null, unrecorded ? error : withCaveat(error), unrecorded, List.of(), 0);
+        endStatus(), null, unrecorded ? error : withCaveat(error), unrecorded, List.of(), 0, null);
     onEnded();
   }
 

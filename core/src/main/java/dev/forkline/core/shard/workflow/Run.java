@@ -108,6 +108,7 @@ public final class Run implements ReadsOwner, TurnHost {
   private boolean plansClosed;
 
   private boolean over;
+  private @Nullable Step stoppedAt;
 
   /** Until the log says that it has won its lock. */
   private boolean awaitsLock;
@@ -739,9 +740,16 @@ public final class Run implements ReadsOwner, TurnHost {
   }
 
   private void endStopped() {
-    if (!isCancelled()) {
-      failLate(prefix.isWhole() ? null : prefix.next());
-    } else if (!progress().asksUndo() || !beginsUndoing(null)) {
+    stoppedAt = prefix.isWhole() ? null : prefix.next();
+    if (isCancelled()) {
+      endCancelled();
+    } else {
+      failLate(stoppedAt);
+    }
+  }
+
+  private void endCancelled() {
+    if (!progress().asksUndo() || !beginsUndoing(null)) {
       end(Status.CANCELLED, null, null);
     }
   }
@@ -808,7 +816,7 @@ public final class Run implements ReadsOwner, TurnHost {
 
   private void endFailed(String step, String error) {
     if (isCancelled() && !isUndoing()) {
-      endStopped();
+      endCancelled();
     } else {
       end(
           progress().wasCancelledPlainly() ? Status.CANCELLED : Status.FAILED,
@@ -825,7 +833,7 @@ public final class Run implements ReadsOwner, TurnHost {
   private void endAsOwed(Progress.OwedNotice owed, Status ending) {
     if (ending == Status.FAILED && isCancelled() && !isUndoing()) {
       progressLog.owe(null);
-      endStopped();
+      endCancelled();
     } else {
       end(
           progress().wasCancelledPlainly() ? Status.CANCELLED : ending,
@@ -866,7 +874,8 @@ public final class Run implements ReadsOwner, TurnHost {
         error,
         false,
         reads.discarded().stream().map(prefix::asShown).toList(),
-        prefix.stopwatch().savedByGuessing(prefix::tool));
+        prefix.stopwatch().savedByGuessing(prefix::tool),
+        stoppedAt);
     context.pendingFacts.eventually(prefix.submission().key().namespace(), onEndCommitted);
   }
 
