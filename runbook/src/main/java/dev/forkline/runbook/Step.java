@@ -143,13 +143,9 @@ public final class Step {
     return action instanceof Action.Call call && call.continuesPerItem();
   }
 
-  public boolean hasCondition() {
-    return condition != null;
-  }
-
   /** Whether it has a condition, or is in a block that has one. */
   public boolean mayBeSkipped() {
-    return hasCondition() || standpoint().setting.guard() != null;
+    return condition != null || standpoint().setting.guard() != null;
   }
 
   public boolean isForEach() {
