@@ -27,8 +27,8 @@ export function judgeGlimpses({ rule, calls, callsOf, triesOf }, name, final) {
   for (const scout of own.filter(isScout))
     rule(
       "a scout and its read pass caches",
-      [scout, ...committed.filter((call) => call.step === scout.step && same(call.args, scout.args))].every(
-        (call) => call.cache?.includes("no-cache"),
+      [scout, ...committed.filter((call) => call.step === scout.step && same(call.args, scout.args))].every((call) =>
+        call.cache?.includes("no-cache"),
       ),
       () => canon(scout),
     );

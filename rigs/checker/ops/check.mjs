@@ -1,10 +1,10 @@
 // Judges the operators' scenes, from the documents alone.
 
-import { JUDGES as POOLS } from "../pools/check.mjs";
 import { judgeFirings } from "../firings/check.mjs";
-import { judgeSites } from "../sites/check.mjs";
+import { JUDGES as POOLS } from "../pools/check.mjs";
 import { judgeRevisions } from "../revisions/check.mjs";
 import { judgeRollouts } from "../rollouts/check.mjs";
+import { judgeSites } from "../sites/check.mjs";
 import { canon, ended, finalOf, groupBy, same, seconds } from "../util.mjs";
 import { JUDGES as DRILLS } from "./drills.mjs";
 import { judgeEpilogues } from "./epilogues.mjs";

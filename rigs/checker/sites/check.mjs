@@ -21,7 +21,7 @@ export function judgeSites(world, play, isExcused) {
   for (const id of new Set(play.log.filter(({ label }) => label === "submit").map(({ wf }) => wf))) {
     const [state, calls] = [finals.get(`ops/${id}`), callsOf.get(id) ?? []];
     const tell = () => canon({ id, steps: state?.steps, calls, harms: play.facts.harms });
-    if (id.endsWith("-late")) rule("a deleted pool's worker gets no call", !calls.length, tell);
+    if (id.endsWith("-late")) rule("a deleted pool's worker gets no call of its successor either", !calls.length, tell);
     else if (id.endsWith("-unsent")) unsent(world, { state, calls, tell });
     else visit(world, play, { state, calls, tell }, isExcused);
   }

@@ -16,7 +16,7 @@ export const FORGERIES = {
   "a call waits unsent while its pool has no worker": (record) => {
     for (const { json } of entries(record, "no worker").filter(({ status }) => status === 200)) json.next_step = {};
   },
-  "a deleted pool's worker gets no call": again("west", { wf: "pools-0-late" }),
+  "a deleted pool's worker gets no call of its successor either": again("west", { wf: "pools-0-late" }),
   "only the machine's owner says what a pool may call": again("west", { wf: "pools-0-unsent" }),
   "a pool's workers make its calls, and no others": changed("west", { site: "the-cluster" }),
   "no pool's value is a guess for another": changed("east", { arrived: 0 }),

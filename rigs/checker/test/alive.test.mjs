@@ -11,12 +11,6 @@ import { check } from "../check.mjs";
 import { doctor } from "../doctor.mjs";
 import { FORGERIES as FIRINGS } from "../firings/forgeries.mjs";
 import { documents as firings } from "../firings/scene.mjs";
-import { FORGERIES as REVISIONS } from "../revisions/forgeries.mjs";
-import { documents as revisions } from "../revisions/scene.mjs";
-import { FORGERIES as ROLLOUTS } from "../rollouts/forgeries.mjs";
-import { documents as rollouts } from "../rollouts/scene.mjs";
-import { FORGERIES as SITES } from "../sites/forgeries.mjs";
-import { documents as sites } from "../sites/scene.mjs";
 import { historyOf, shardOf } from "../history.mjs";
 import { sparedBefore, stallsBefore } from "../newer/check.mjs";
 import * as newer from "../newer/workload.mjs";
@@ -25,7 +19,13 @@ import { documentsOf } from "../ops/play.mjs";
 import { definitions } from "../ops/workload.mjs";
 import * as pools from "../pools/workload.mjs";
 import * as records from "../records.mjs";
+import { FORGERIES as REVISIONS } from "../revisions/forgeries.mjs";
+import { documents as revisions } from "../revisions/scene.mjs";
+import { FORGERIES as ROLLOUTS } from "../rollouts/forgeries.mjs";
+import { documents as rollouts } from "../rollouts/scene.mjs";
 import { RULES } from "../rules.mjs";
+import { FORGERIES as SITES } from "../sites/forgeries.mjs";
+import { documents as sites } from "../sites/scene.mjs";
 import * as first from "../workload.mjs";
 
 const PORT = 14_000;
@@ -48,7 +48,8 @@ test("a sound record passes, on cases of most rules", () => {
     rules.flatMap(({ broken }) => broken),
     [],
   );
-  assert.ok(rules.filter(({ cases }) => cases).length > RULES.size / 2);
+  const met = [rules, ...[loadPools, loadScenes].map((other) => [...check(other()).rules.values()])].flat();
+  assert.ok(new Set(met.filter(({ cases }) => cases).map(({ id }) => id)).size > (2 * RULES.size) / 3);
 });
 
 test("a record is read as it was saved", () => {
@@ -76,7 +77,12 @@ test("each rule of rollouts, sites, revisions and firings passes a sound record,
     [],
   );
   const names = Object.keys({ ...ROLLOUTS, ...SITES, ...REVISIONS, ...FIRINGS });
-  assert.ok(doctor([loadScenes], names.map((name) => RULES.get(name).id)));
+  assert.ok(
+    doctor(
+      [loadScenes],
+      names.map((name) => RULES.get(name).id),
+    ),
+  );
 });
 
 test("a notice may be delivered after a cancel has shown the end, but nothing else may change", () => {
@@ -158,7 +164,8 @@ test("the product still takes each workload's definitions", () => {
       ...each("tool", newer.TOOLS, (name) => newer.toolDocument(name, PORT)),
       ...each("runbook", newer.RUNBOOKS, newer.runbookDocument),
     ],
-    operators.map(([, path, body]) => ({ kind: path.split("/")[1].slice(0, -1), name: path.split("/")[2], ...body }))
+    operators
+      .map(([, path, body]) => ({ kind: path.split("/")[1].slice(0, -1), name: path.split("/")[2], ...body }))
       .concat(rollouts(PORT), sites(PORT, "pools"), revisions(PORT, "revisions", 1)),
     firings(PORT),
   ];

@@ -133,7 +133,7 @@ final class PoolLink {
     }
     long clock = Math.clamp(beat.clockMillis(), 0, Limits.MAX_DURATION_MILLIS);
     long offset = clock - now - CLOCK_SLACK_MILLIS;
-    Boolean stages = owed != null && clusterFormat >= Formats.SIXTH ? true : null;
+    Boolean stages = (owed != null && clusterFormat >= Formats.SIXTH) ? true : null;
     if (member != null
         && Objects.equals(member.stages(), stages)
         && member.draining() == beat.draining()
