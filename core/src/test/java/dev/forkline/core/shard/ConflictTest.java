@@ -396,6 +396,23 @@ class ConflictTest {
   }
 
   @Test
+  void norDoesItsLastPauseTakeThatTime() {
+    var urgent = new Story("deadline: 20s\nsteps: [{id: look, tool: logs}]");
+    urgent.submit("a");
+    urgent.on(new Event.WorkerLost(Story.WORKER));
+    for (int tick = 0; tick < 150; tick++) {
+      urgent.end(urgent.reads.getLast(), CONFLICT);
+      urgent.pass(100);
+    }
+    urgent.end(urgent.reads.getLast(), CONFLICT);
+
+    urgent.pass(600);
+    urgent.reply("look", "1");
+
+    assertThat(urgent.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
   void aLostCopyThatOutlastsItsStepsTimeOutCostsOnlyTries() {
     var hasty = new Story("steps: [{id: look, tool: owners, timeout: 1s}]");
     hasty.submit("a");

@@ -59,7 +59,9 @@ final class SuspectFailures {
     }
     failed = null;
     if (verdict instanceof Verdict.SendAgain(long by)) {
-      retries.metACopy(attempt.id, heldSince, Math.min(by, patientUntil), now);
+      // A lost copy may end at any moment, so no pause takes much of the time to a deadline.
+      long latest = Math.min(Math.min(by, patientUntil), reads.patientUntil(now));
+      retries.metACopy(attempt.id, heldSince, latest, now);
       reads.pauses.doubt(attempt.call.version(), attempt.call.tool());
       return null;
     }
