@@ -141,6 +141,38 @@ class SlowLineTest {
   }
 
   @Test
+  void limitedReadsThatComeLateCrossOnce() throws IOException {
+    site.start(site.configure(line.getLocalPort(), "commands: {r: {effect: read, run: ['true']}}"));
+    Client team = site.team;
+    team.put("/tools/r", "{pool: site, command: r, effect: read, max_rate: 200}").expect(201);
+    String sweep =
+        "steps: [{id: a, tool: r, for_each: %s, args: {n: '${{ item }}', q: %s}}]"
+            .formatted(IntStream.range(0, 150).boxed().toList(), "q".repeat(3_000));
+    team.put("/runbooks/sweep", sweep).expect(201);
+    team.put("/workflows/sweep", "{'runbook': 'sweep', 'mode': 'parallel'}").expect(201);
+
+    assertThat(team.settled("sweep").get("status").asText()).isEqualTo("completed");
+    assertThat(carriedDown.get()).isLessThan(150 * 3_000 * 5 / 4);
+  }
+
+  @Test
+  void soDoWrites() throws IOException {
+    site.start(
+        site.configure(
+            line.getLocalPort(), "commands: {c: {effect: write, run: ['true'], at_once: 100}}"));
+    Client team = site.team;
+    team.put("/tools/t", "{pool: site, command: c, effect: write}").expect(201);
+    String burst =
+        "steps: [{id: a, tool: t, for_each: %s, at_once: 100, args: {q: %s}}]"
+            .formatted(IntStream.range(0, 100).boxed().toList(), "q".repeat(6_000));
+    team.put("/runbooks/r", burst).expect(201);
+    team.put("/workflows/w", "{'runbook': 'r'}").expect(201);
+
+    assertThat(team.settled("w").get("status").asText()).isEqualTo("completed");
+    assertThat(carriedDown.get()).isLessThan(100 * 6_000 * 5 / 4);
+  }
+
+  @Test
   void aWorkerWaitsAsLongForItsNextLinkAsItsLastOneTook() throws IOException {
     openingMillis = 3_000;
     site.start(site.configure(line.getLocalPort(), "commands: {c: {effect: read, run: [echo]}}"));

@@ -96,6 +96,9 @@ final class LargeOrders {
         queue(QUESTIONS, order);
         yield true;
       }
+      // Its job has not crossed either, and a burst of jobs has one for each.
+      case ToWorker.Renew(var jobs) ->
+          jobs.size() == 1 && waiting.containsKey(jobs.getFirst()) && queueBehindSmallReads(order);
       case ToWorker.Forget(var calls) ->
           (calls.size() == 1 && withdraw(calls.getFirst(), ToWorker.Release.class))
               || queueBehindSmallReads(order);

@@ -19,6 +19,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -124,6 +125,10 @@ final class HeldReads {
             renewOne(from, call, now);
           }
         });
+  }
+
+  void keepRenewed(Set<CallId> leased, long now) {
+    leased.stream().filter(open::containsKey).forEach(job -> jobs.renewed(job, now));
   }
 
   private void askedAbout(String from, CallId call) {

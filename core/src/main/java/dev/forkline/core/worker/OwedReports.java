@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reports that a pool's worker owes its gateway over one link. A link loses nothing while it
@@ -26,10 +28,17 @@ public final class OwedReports {
   /** A leader that missed a {@code ReadLeft} would hold a token for as long as a job runs. */
   private static final int LEFT_TICKS = 10;
 
-  /** A read, or what is staged for a write. It counts the ticks since its phase began. */
+  private static final long LEASE_TICKS = ToWorker.Renew.LASTS_MILLIS / TICK_MILLIS;
+
+  /** A read, or what is staged for a write. Its times are ticks. */
   private static final class Call {
     Phase phase = Phase.UNDER_WAY;
     long since;
+
+    /** Of a job that its worker has been told to keep for as long as the link lasts. */
+    @Nullable Long renewedAt;
+
+    boolean overdue;
 
     Call(long since) {
       this.since = since;
@@ -83,13 +92,43 @@ public final class OwedReports {
       }
       case ToWorker.Withdraw(var staged) ->
           calls.computeIfPresent(staged, (_, call) -> call.phase == Phase.LEFT ? call : null);
+      case ToWorker.Renew renew when renew.questions().isEmpty() -> {
+        renew(renew.jobs());
+        return false;
+      }
       case ToWorker.Renew renew -> renew.questions().forEach(this::expect);
+      case ToWorker.Adopt _ ->
+          calls.values().stream()
+              .filter(call -> call.renewedAt != null)
+              .forEach(job -> job.renewedAt = ticks);
+      case ToWorker.Forget(var reads) ->
+          reads.stream()
+              .map(calls::get)
+              .filter(Objects::nonNull)
+              .forEach(read -> read.overdue = false);
       case ToWorker.Inquire inquiry -> {
         return !answersLater(inquiry);
       }
       default -> {}
     }
     return true;
+  }
+
+  /** The worker hears of each open job once. From then on, its lease is kept here. */
+  private void renew(List<CallId> jobs) {
+    var news = new ArrayList<CallId>();
+    for (CallId id : jobs) {
+      Call job = calls.get(id);
+      if (job == null || job.renewedAt == null) {
+        news.add(id);
+      }
+      if (job != null) {
+        job.renewedAt = ticks;
+      }
+    }
+    if (!news.isEmpty()) {
+      worker.accept(new ToWorker.Renew(news));
+    }
   }
 
   private void expect(CallId call) {
@@ -124,6 +163,12 @@ public final class OwedReports {
       case FromWorker.ReadEnded read -> calls.remove(read.call());
       case FromWorker.ReadDropped read -> calls.remove(read.call());
       case FromWorker.ReadLeft read -> move(read.call(), Phase.UNDER_WAY, Phase.LEFT);
+      case FromWorker.ReadOverdue(var id, var pause) when pause == null -> {
+        Call read = calls.get(id);
+        if (read != null) {
+          read.overdue = true;
+        }
+      }
       case FromWorker.Ready(var call) -> {
         expect(call);
         move(call, Phase.UNDER_WAY, Phase.READY);
@@ -151,8 +196,16 @@ public final class OwedReports {
     justEnded.values().removeIf(at -> ticks - at > 1);
     var open = new LinkedHashMap<Integer, List<CallId>>();
     var abandoned = new ArrayList<CallId>();
+    var lapsed = new ArrayList<CallId>();
     calls.forEach(
         (id, call) -> {
+          if (call.renewedAt != null && ticks - call.renewedAt > LEASE_TICKS) {
+            call.renewedAt = null;
+            lapsed.add(id);
+          }
+          if (call.overdue) {
+            leaders.accept(new FromWorker.ReadOverdue(id));
+          }
           long age = ticks - call.since;
           if (call.phase == Phase.READY && age > READY_TICKS) {
             abandoned.add(id);
@@ -166,6 +219,9 @@ public final class OwedReports {
           }
         });
     open.forEach((shard, ids) -> leaders.accept(new FromWorker.ReadsDelayed(shard, ids)));
+    if (!lapsed.isEmpty()) {
+      worker.accept(new ToWorker.Forget(lapsed));
+    }
     for (CallId id : abandoned) {
       calls.remove(id);
       worker.accept(new ToWorker.Withdraw(id));

@@ -19,6 +19,7 @@ final class SentReports {
 
   private final Set<CallId> waiting = new HashSet<>();
   private final Map<CallId, Long> leftAt = new LinkedHashMap<>();
+  private final Set<CallId> overdue = new HashSet<>();
 
   /** Whether to carry out this effect of that event. */
   boolean admits(WorkerEffect effect, WorkerEvent cause) {
@@ -28,11 +29,15 @@ final class SentReports {
           case WorkerEffect.TellAll tell -> tell.message();
           default -> null;
         };
+    if (cause instanceof WorkerEvent.Ordered(_, ToWorker.Adopt _)) {
+      overdue.clear();
+    }
     boolean repeats =
         effect instanceof WorkerEffect.TellAll
             || cause instanceof WorkerEvent.Ordered(_, ToWorker.Renew _);
     return switch (report) {
       case FromWorker.ReadsDelayed _ -> false;
+      case FromWorker.ReadOverdue(var call, var pause) -> pause != null || overdue.add(call);
       case FromWorker.ReadEnded read -> !(repeats && isRecent(read.call())) && queue(read.call());
       case FromWorker.ReadDropped read -> !(repeats && waiting.contains(read.call()));
       case FromWorker.WriteEnded write when repeats ->
@@ -63,6 +68,10 @@ final class SentReports {
   /** Its leader has no more use for it. */
   void forget(CallId call) {
     leftAt.remove(call);
+  }
+
+  void ended(CallId call) {
+    overdue.remove(call);
   }
 
   void sweep(long now) {

@@ -7,7 +7,9 @@ import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ public final class WorkerState {
 
   /** Null unless it is linked to a gateway that answers for it. */
   private @Nullable SentReports sent;
+
+  /** The jobs whose leases that gateway keeps. Their orders may still be on the line. */
+  private final Set<CallId> leased = new LinkedHashSet<>();
 
   private boolean draining;
   private long stopJobsAt = Long.MAX_VALUE;
@@ -64,6 +69,7 @@ public final class WorkerState {
       case WorkerEvent.FoundPlace(var call) -> stagedReads.foundPlace(call, now);
       case WorkerEvent.LineChanged(boolean vouched) -> {
         sent = vouched ? new SentReports() : null;
+        leased.clear();
         stagedReads.withdrawAll(now);
         stagedWrites.dropAll();
       }
@@ -86,6 +92,10 @@ public final class WorkerState {
         reads.ended(call, outcome, now);
         attempts.ended(call, outcome, now);
         stagedReads.ended(call);
+        leased.remove(call);
+        if (sent != null) {
+          sent.ended(call);
+        }
         stagedWrites.ended(call, !(outcome instanceof Outcome.NotSent));
       }
       case WorkerEvent.WriteLeft(var call) -> attempts.left(call, now);
@@ -172,7 +182,12 @@ public final class WorkerState {
         stagedWrites.drop(staged);
       }
       case ToWorker.Forget(var calls) -> calls.forEach(call -> forget(call, now));
-      case ToWorker.Renew(var jobs) -> reads.renewed(from, jobs, now);
+      case ToWorker.Renew renew -> {
+        reads.renewed(from, renew.jobs(), now);
+        if (sent != null && renew.questions().isEmpty()) {
+          leased.addAll(renew.jobs());
+        }
+      }
       case ToWorker.Adopt order -> adopt(from, order, now);
       case ToWorker.Release release -> {
         leaders.heard(release.call().id().shard(), release.call().id().term());
@@ -210,6 +225,7 @@ public final class WorkerState {
     stagedReads.withdraw(read, now);
     if (sent != null) {
       sent.forget(read);
+      leased.remove(read);
     }
   }
 
@@ -245,6 +261,7 @@ public final class WorkerState {
     }
     if (sent != null) {
       sent.sweep(now);
+      reads.keepRenewed(leased, now);
     }
     reads.sweep(now);
     attempts.sweep(now);

@@ -139,6 +139,47 @@ class PoolLinkTest {
   }
 
   @Test
+  void aJobIsNamedOnTheLineOnceAndStopsWhenItsLeaderDoes() {
+    order(new ToWorker.Read(call(CALL, null), VERSION));
+    for (int renewal = 0; renewal < 30; renewal++) {
+      order(new ToWorker.Renew(List.of(CALL)));
+      pass(2_000);
+    }
+    assertThat(crossed).filteredOn(ToWorker.Renew.class::isInstance).hasSize(1);
+    assertThat(effects).noneMatch(WorkerEffect.StopJob.class::isInstance);
+
+    pass(9_000);
+
+    assertThat(effects).anyMatch(WorkerEffect.StopJob.class::isInstance);
+  }
+
+  @Test
+  void orWhenItsLinkHasGoneThoughItsRenewalOvertookItsOrder() {
+    deliver(new ToWorker.Renew(List.of(CALL)));
+    deliver(new ToWorker.Read(call(CALL, null), VERSION));
+    pass(30_000);
+    assertThat(effects).noneMatch(WorkerEffect.StopJob.class::isInstance);
+
+    on(new WorkerEvent.LineChanged(false));
+    pass(11_000);
+
+    assertThat(effects).anyMatch(WorkerEffect.StopJob.class::isInstance);
+  }
+
+  @Test
+  void anOverdueReadIsToldOnceAndItsGatewayRepeatsThat() {
+    order(new ToWorker.Read(call(CALL, 300L), VERSION));
+    pass(500);
+    assertThat(queued).containsExactly(new FromWorker.ReadOverdue(CALL));
+    carry();
+
+    pass(5_000);
+
+    assertThat(queued).isEmpty();
+    assertThat(leaders).contains(new FromWorker.ReadOverdue(CALL));
+  }
+
+  @Test
   void aReadInTimeLeavesAtOnce() {
     stageRead(0);
 
