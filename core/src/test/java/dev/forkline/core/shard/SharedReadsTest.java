@@ -507,6 +507,19 @@ class SharedReadsTest {
   }
 
   @Test
+  void itsReplyStillCountsIfItComesFirst() {
+    var story = new Story("deadline: 20s\n" + READ);
+    Runnable answer = neighbourCalls(story, "1");
+    submit(story, "a", "{}");
+    story.pass(2_100);
+    assertThat(callers(story)).containsExactly("a");
+
+    answer.run();
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
   void andNoneOfAPollsTime() {
     var story =
         new Story(

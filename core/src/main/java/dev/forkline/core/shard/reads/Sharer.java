@@ -226,7 +226,7 @@ final class Sharer {
                 context, sharers, sharedReads, query, attempt, tool.endpoint().job() != null);
       }
       // One that has run out of patience may still get the older call's reply first.
-      if (contending) {
+      if (contending && letdowns == 0) {
         close();
       } else {
         look(false);
