@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,33 @@ class DeclaredLimitTest {
     site.run(10_000);
 
     assertThat(site.sent).isEqualTo(calls);
+  }
+
+  /** The tool is idle at first. Its keeper then changes every 30 s, and a call waits for 130 s. */
+  private static long waitAmidElections(boolean everyShardHasALeader) {
+    var site = new Site(3, "'max_concurrency':4", 1);
+    site.run(60_000);
+    if (!everyShardHasALeader) {
+      site.depose((Site.KEEPERS_SHARD + 1) % Site.SHARDS);
+    }
+    site.elect(Site.KEEPERS_SHARD, site.anyNode(), true);
+    Site.Call call = site.confirmed((Site.KEEPERS_SHARD + 2) % Site.SHARDS, "cart");
+    for (int change = 1; change <= 4; change++) {
+      site.after(change * 30_000L, () -> site.elect(Site.KEEPERS_SHARD, site.anyNode(), true));
+    }
+    site.run(130_000);
+    return call.waited();
+  }
+
+  @Test
+  void aKeeperThatKeepsChangingHoldsUpNoCall() {
+    assertThat(waitAmidElections(true)).isLessThan(1_000);
+  }
+
+  @Test
+  @KnownBug("limit-amid-elections")
+  void norForMinutesWhileAnotherShardHasNoLeader() {
+    assertThat(waitAmidElections(false)).isLessThan(60_000);
   }
 
   @Test
