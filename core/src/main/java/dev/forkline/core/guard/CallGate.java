@@ -1,6 +1,7 @@
 package dev.forkline.core.guard;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
@@ -91,9 +92,7 @@ public interface CallGate {
    * The call that is asked for.
    *
    * @param patientUntil for a write, until when it may wait for guesses to leave its server
-   * @param step for a read, its step's index. Of one workflow's queued calls, the lowest goes
-   *     first.
-   * @param deadline of a workflow that needs it, or {@code Long.MAX_VALUE}
+   * @param read which read it is, if it is one. The simulator judges the gate by it.
    */
   record Target(
       String namespace,
@@ -102,8 +101,7 @@ public interface CallGate {
       Json args,
       Priority priority,
       long patientUntil,
-      int step,
-      long deadline) {
+      @Nullable Version read) {
     public Target(
         String namespace,
         String runbook,
@@ -111,7 +109,7 @@ public interface CallGate {
         Json args,
         Priority priority,
         long patientUntil) {
-      this(namespace, runbook, tool, args, priority, patientUntil, 0, Long.MAX_VALUE);
+      this(namespace, runbook, tool, args, priority, patientUntil, null);
     }
 
     public Target(String namespace, String runbook, Tool tool, Json args, Priority priority) {

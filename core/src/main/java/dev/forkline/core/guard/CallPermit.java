@@ -12,7 +12,6 @@ final class CallPermit implements CallGate.Permit {
   String namespace = "";
   Priority priority = Priority.NORMAL;
   long workflowStartedAt;
-  int step;
   Runnable onGrant = () -> {};
 
   /** The queue that it waits in, until it is granted. */

@@ -11,9 +11,8 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Orders the confirmed calls that wait in one lane: by priority, then the oldest workflow and its
- * earliest step first. At a server that namespaces share, they take turns, so a priority counts
- * only within its own.
+ * Orders the confirmed calls that wait in one lane: by priority, then the oldest workflow first. At
+ * a server that namespaces share, they take turns, so a priority counts only within its own.
  */
 final class WaitingCalls {
   /** Overdue, and then each priority. */
@@ -35,7 +34,6 @@ final class WaitingCalls {
 
   private static final Comparator<CallPermit> OLDEST_FIRST =
       Comparator.<CallPermit>comparingLong(pass -> pass.workflowStartedAt)
-          .thenComparingInt(pass -> pass.step)
           .thenComparingLong(pass -> pass.number);
 
   /** The namespace whose turn it is comes first. None of these is empty. */

@@ -83,14 +83,4 @@ class DeadlineTest {
     assertThat(story.writes).hasSize(10);
     assertThat(story.status("w9")).isEqualTo(Status.FAILED);
   }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"logs", "page"})
-  void theGateIsToldOfIt(String tool) {
-    var story = new Story("deadline: 30s\nsteps: [{id: one, tool: %s}]".formatted(tool));
-    long deadline = story.now() + 30_000;
-    story.submit("a");
-
-    assertThat(story.permits.deadlines).singleElement().isEqualTo(deadline);
-  }
 }

@@ -199,6 +199,23 @@ class EarlyReadsTest {
     assertThat(looksOf("w")).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', 30000, 30000", "deadline: 100s, 9000, 9000", "deadline: 100s, 30000, 0"})
+  void itsPauseHoldsInItsTurnIfADeadlineCanSpareTheWait(String deadline, long pause, long wait) {
+    tell(deadline + "\n" + JUDGE_LOOK_PAGE);
+    story.submit("w");
+    readEarly("w", 1);
+    story.end(looksOf("w").getLast(), new Outcome.NotApplied("HTTP 429", pause, true));
+    long refusedAt = story.now();
+
+    story.reply("judge", "1");
+    while (looksOf("w").size() < 2 && story.now() < refusedAt + 60_000) {
+      pass(10);
+    }
+
+    assertThat(story.now() - refusedAt).isBetween(wait, wait + 100);
+  }
+
   @Test
   void unlessAnOptionalStepHasNoTimeForAnother() {
     tell(

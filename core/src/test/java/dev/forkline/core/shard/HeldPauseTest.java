@@ -318,26 +318,26 @@ class HeldPauseTest {
   }
 
   @Test
-  void anEarlyReadsThatIsTooLongForItsStepIsPassedOverUnderANewLimit() {
+  void oneThatIsTooLongForItsStepOutlastsANewLimit() {
     refuseAnEarlyRead(true, 3_600_000);
 
     story.stage.redefine("logs", "max_concurrency", 20);
     story.reply("slow", "1");
 
-    assertThat(story.readsOf("look")).hasSize(2);
-    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    assertThat(story.readsOf("look")).hasSize(1);
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void andUnderANewLeader(boolean sure) {
+  @CsvSource({"true, FAILED, 1", "false, RUNNING, 2"})
+  void underANewLeaderTooOnlyAGuessesIsPassedOver(boolean sure, Status status, int reads) {
     refuseAnEarlyRead(sure, 3_600_000);
 
     story.failOver();
     story.reply("slow", "1");
 
-    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
-    assertThat(story.readsOf("look")).hasSize(2);
+    assertThat(story.status("a")).isEqualTo(status);
+    assertThat(story.readsOf("look")).hasSize(reads);
   }
 
   @Test

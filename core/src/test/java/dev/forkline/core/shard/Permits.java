@@ -21,8 +21,6 @@ final class Permits implements CallGate {
   /** Of each confirmed call that was asked for. */
   final List<Long> patientUntil = new ArrayList<>();
 
-  final List<Long> deadlines = new ArrayList<>();
-
   /** While true, whoever asks whether a call was crowded out, or bids for a guess, meets a bug. */
   boolean broken;
 
@@ -54,7 +52,6 @@ final class Permits implements CallGate {
   @Override
   public Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now) {
     patientUntil.add(target.patientUntil());
-    deadlines.add(target.deadline());
     var permit = new Counted(!full);
     if (full) {
       queue.add(() -> permit.granted = true);

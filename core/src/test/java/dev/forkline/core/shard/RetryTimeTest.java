@@ -76,7 +76,7 @@ class RetryTimeTest {
   }
 
   @Test
-  void anEarlyReadWhosePauseOutlastsItFailsOnlyByItsOwnAttempt() {
+  void anEarlyReadWhosePauseOutlastsItFailsAsItsTurnComes() {
     var story = new Story("steps: [{id: slow, tool: owners}, {id: look, tool: logs}]");
     story.submit("a");
     story.stage.sure = true;
@@ -84,12 +84,10 @@ class RetryTimeTest {
     story.end(story.readsOf("look").getLast(), refusal(3_600_000));
     story.pass(2_000);
     story.reply("slow", "1");
-    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
-    story.end(story.readsOf("look").getLast(), refusal(3_598_000));
 
     assertThat(story.get("a").steps()).hasSize(2);
     assertThat(story.get("a").steps().getLast().error()).startsWith("HTTP 429");
-    assertThat(story.readsOf("look")).hasSize(2);
+    assertThat(story.readsOf("look")).hasSize(1);
   }
 
   @ParameterizedTest

@@ -578,7 +578,7 @@ public final class ReadCall implements Outlook.Call {
       retries.noteFailure(reason);
       retries.waitedInVain(Math.max(reads.turnAt(), now - failed.tookMillis), now);
     } else if (!retries.failedInTurn(
-        failed, reason, pause, () -> hold(true).until(), spareMillis(), now)) {
+        failed, outcome, reason, pause, () -> hold(true).until(), spareMillis(), now)) {
       String error = gaveUp(pause == null ? reason : pause.reason());
       // No reply is no refusal, and a step's own overdue attempt excuses nothing.
       if (failed.tookMillis >= limits.timeoutMillis() || retries.hasAbandonedOneAtTool()) {
@@ -612,7 +612,8 @@ public final class ReadCall implements Outlook.Call {
     Pause pause = Pause.in(outcome);
     if (pause != null && reads.isToCome(version)) {
       long repliedFrom = attempt.sentAt + attempt.tookMillis;
-      reads.pauses.note(version, tool, pause, originOf(attempt), repliedFrom, attempt.pausedAt);
+      reads.pauses.note(
+          version, tool, pause, originOf(attempt, pause), repliedFrom, attempt.pausedAt);
       if (attempt.wasCrowdedOut() && isTooLongOnlyForItsDeadline(pause)) {
         requireNonNull(attempt.permit).blameGuesses(context.now());
       }
@@ -628,8 +629,12 @@ public final class ReadCall implements Outlook.Call {
     return excess > spareMillis() && excess <= ReadRetries.CROWDED_MILLIS;
   }
 
-  private Origin originOf(ReadAttempt refused) {
-    if (refused.leftEarly() || (refused.kind == ReadAttempt.Kind.HEDGE && isPressed())) {
+  private Origin originOf(ReadAttempt refused, Pause pause) {
+    // The tool's word on an early read holds in its turn too, if a deadline can spare the wait.
+    boolean dear = pause.endsAt(context.now()) > reads.patientUntil(context.now());
+    if (refused.guessed
+        || (refused.kind == ReadAttempt.Kind.EARLY && dear)
+        || (refused.kind == ReadAttempt.Kind.HEDGE && isPressed())) {
       return Origin.EXTRA;
     }
     // Only such an attempt's failure is asked about before it stands.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.guard.servers.ServerGate;
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Backoff;
@@ -141,17 +142,19 @@ final class ReadRetries {
    */
   boolean failedInTurn(
       ReadAttempt failed,
+      Outcome outcome,
       String reason,
       @Nullable Pause pause,
       LongSupplier heldUntil,
       long spareMillis,
       long now) {
     noteFailure(reason);
+    int weight = Backoff.weigh(failures, outcome);
     if (failed.wasCrowdedOut()) {
       crowdedSince = Math.min(crowdedSince, now);
       sparedMillis = sparedBy(now);
       if (sparedMillis < spareMillis) {
-        waitUntil(Backoff.retryAt(failed.id, failures, 0, now, Alarms.NEVER));
+        waitUntil(Backoff.retryAt(failed.id, weight, 0, now, Alarms.NEVER));
         sparedMillis =
             sparedBy(Math.max(retryAt, pause == null ? 0 : pause.endsAt(failed.pausedAt)));
         return true;
@@ -160,7 +163,7 @@ final class ReadRetries {
     budget.start();
     budget.chargeCall(
         Math.max(now - failed.tookMillis, Math.max(failed.sentAt, reads.turnAt())), now);
-    long dueAt = backOff(failed, pause, now);
+    long dueAt = backOff(failed, weight, pause, now);
     if (dueAt != Alarms.NEVER) {
       pauseUntil(Math.max(dueAt, heldUntil.getAsLong()), now);
     }
@@ -171,14 +174,14 @@ final class ReadRetries {
     return Math.min(CROWDED_MILLIS, sparedByEarlierLeaders + time - Math.min(time, crowdedSince));
   }
 
-  private long backOff(ReadAttempt failed, @Nullable Pause pause, long now) {
+  private long backOff(ReadAttempt failed, int weight, @Nullable Pause pause, long now) {
     timedOut = failed.tookMillis >= limits.timeoutMillis();
     if (timedOut) {
       restedAt = now + Backoff.restMillis(failed.id, ++timeouts, limits.timeoutMillis());
     }
     // Another attempt's pause is judged by itself, once the next attempt is due.
     long pauseMillis = pause == null ? 0 : pause.endsAt(failed.pausedAt) - now;
-    return Backoff.retryAt(failed.id, failures, pauseMillis, now, lastAttemptAt(now));
+    return Backoff.retryAt(failed.id, weight, pauseMillis, now, lastAttemptAt(now));
   }
 
   private long lastAttemptAt(long now) {

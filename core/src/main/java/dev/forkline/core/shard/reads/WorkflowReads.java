@@ -571,8 +571,7 @@ public final class WorkflowReads {
         version.args(),
         Priority.of(prefix.submission().priority()),
         Long.MAX_VALUE,
-        version.step(),
-        prefix.deadline());
+        version);
   }
 
   Dialect dialect() {

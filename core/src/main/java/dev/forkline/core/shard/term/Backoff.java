@@ -1,5 +1,6 @@
 package dev.forkline.core.shard.term;
 
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Tool;
 
@@ -21,6 +22,19 @@ public final class Backoff {
   /** Why a call has failed unsent. */
   public static String noWorkerFor(Tool tool) {
     return "pool " + tool.pool() + " has no worker, and its retry_for is over";
+  }
+
+  /**
+   * What so many failures count for, if the last had this outcome. A tool that says only "too many"
+   * gets one quick retry, and then pauses that grow twice as fast: see
+   * journal/no-invented-queue.md.
+   */
+  public static int weigh(int failures, Outcome last) {
+    boolean full =
+        last instanceof Outcome.NotApplied(_, long pauseMillis, boolean throttled)
+            && throttled
+            && pauseMillis == 0;
+    return full ? Math.max(failures, 2 * failures - 1) : failures;
   }
 
   /**

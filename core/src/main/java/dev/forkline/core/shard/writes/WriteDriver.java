@@ -247,7 +247,7 @@ public final class WriteDriver {
               && (throttled || asked > 0)) {
             sparedMillis +=
                 machine.excuseRefusal(
-                    call, tookMillis, asked, spareMillis() - sparedMillis, context.now());
+                    call, tookMillis, outcome, spareMillis() - sparedMillis, context.now());
           }
           if (outcome instanceof Outcome.Succeeded success) {
             boolean bounded = order().sharedKey() != null && context.hasFormat(Formats.SIXTH);
@@ -898,9 +898,7 @@ public final class WriteDriver {
         tool(),
         ArgsPortions.bucketOf(tool(), this::args),
         Priority.of(order().priority()),
-        patientUntil(),
-        0,
-        Math.min(workflowDeadline, claimantsDeadline()));
+        patientUntil());
   }
 
   /** What a workflow that came to wait for its shared key now could have as its deadline. */

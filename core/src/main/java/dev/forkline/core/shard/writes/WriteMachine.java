@@ -362,8 +362,10 @@ final class WriteMachine {
    * Charges neither the open attempt nor the pause after it, if that much time is spare. Returns
    * what it has taken of that.
    */
-  long excuseRefusal(CallId call, long toolMillis, long pauseMillis, long spareMillis, long now) {
-    long retryAt = Backoff.retryAt(call, attempts, pauseMillis, now, Alarms.NEVER);
+  long excuseRefusal(CallId call, long toolMillis, Outcome refusal, long spareMillis, long now) {
+    long retryAt =
+        Backoff.retryAt(
+            call, Backoff.weigh(attempts, refusal), refusal.retryAfterMillis(), now, Alarms.NEVER);
     boolean open = stage instanceof Write.Stage.Released r && r.attempt().call().equals(call);
     if (!open || retryAt - now > spareMillis - toolMillis) {
       return 0;
@@ -433,7 +435,7 @@ final class WriteMachine {
           when hasOneUnknownAttempt() && stage instanceof Write.Stage.InDoubt ->
           stage = new Write.Stage.InDoubt(reason);
       case Outcome.NotApplied(var reason, long pause, _) when decides ->
-          retry(call, refusal(reason, current), pause, now);
+          retry(call, Backoff.weigh(attempts, outcome), refusal(reason, current), pause, now);
       // Our own delay never uses up the tool's retry time.
       case Outcome.NotSent() when decides ->
           sendAt(now, isUnsure() ? NOT_RESENT : OlderTexts.NOT_SENT, !isUnsure());
@@ -526,7 +528,11 @@ final class WriteMachine {
   }
 
   private void retry(CallId failed, String reason, long retryAfterMillis, long now) {
-    long at = Backoff.retryAt(failed, attempts, retryAfterMillis, now, retryUntil);
+    retry(failed, attempts, reason, retryAfterMillis, now);
+  }
+
+  private void retry(CallId failed, int failures, String reason, long retryAfterMillis, long now) {
+    long at = Backoff.retryAt(failed, failures, retryAfterMillis, now, retryUntil);
     if (at == Alarms.NEVER && !halted) {
       giveUp(reason);
     } else {

@@ -53,16 +53,20 @@ final class Coordinator extends Host {
     long keptBytes =
         world.dice().oneOf(2_000L, SharedReads.MAX_KEPT_BYTES, SharedReads.MAX_KEPT_BYTES);
     courier = new VirtualCourier(name, ++cluster.lives, keptBytes, new SharingLinks(cluster, this));
-    Consumer<CallGate.Target> onHedge = target -> cluster.oracle.hedged(target);
-    gate =
-        cluster.setting.guarded()
-            ? new CountedGate(
-                world, limiter.guard, () -> cluster.oracle.guardAdmittedSpeculation(), onHedge)
-            : new CountedGate(world, new OpenGate(), () -> {}, onHedge);
     speculator = new Speculator(catalog);
     Planner chosen =
         cluster.setting.hostilePlanner() ? new HostilePlanner(world.dice()) : speculator;
     planner = new CountedPlanner(chosen, this::gossipSoon);
+    Consumer<CallGate.Target> onHedge = target -> cluster.oracle.hedged(target);
+    gate =
+        cluster.setting.guarded()
+            ? new CountedGate(
+                world,
+                limiter.guard,
+                new GateRules(world, limiter.guard, catalog, planner),
+                () -> cluster.oracle.guardAdmittedSpeculation(),
+                onHedge)
+            : new CountedGate(world, new OpenGate(), null, () -> {}, onHedge);
   }
 
   long clock() {

@@ -21,17 +21,24 @@ import org.jspecify.annotations.Nullable;
 final class CountedGate implements CallGate {
   private final World world;
   private final CallGate gate;
+  private final @Nullable GateRules rules;
   private final Runnable onSpeculation;
   private final Consumer<Target> onHedge;
   private final Set<Target> shed = new HashSet<>();
   private int outstanding;
 
   /** {@code onHedge} runs as a hedge's order leaves its leader. */
-  CountedGate(World world, CallGate gate, Runnable onSpeculation, Consumer<Target> onHedge) {
+  CountedGate(
+      World world,
+      CallGate gate,
+      @Nullable GateRules rules,
+      Runnable onSpeculation,
+      Consumer<Target> onHedge) {
     this.onHedge = onHedge;
     this.onSpeculation = onSpeculation;
     this.world = world;
     this.gate = gate;
+    this.rules = rules;
   }
 
   int outstanding() {
@@ -46,8 +53,13 @@ final class CountedGate implements CallGate {
   @Override
   public Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now) {
     world.reachedIf(shed.contains(target), Race.SHED_THEN_CONFIRMED);
-    return new Counted(
-        target.tool().name(), gate.confirmed(target, workflowStartedAt, onGrant, now), false);
+    var counted =
+        new Counted(
+            target.tool().name(), gate.confirmed(target, workflowStartedAt, onGrant, now), false);
+    if (rules != null) {
+      rules.checkConfirmed(target, counted, now);
+    }
+    return counted;
   }
 
   @Override
@@ -56,6 +68,9 @@ final class CountedGate implements CallGate {
     if (permit == null) {
       shed.add(target);
       return null;
+    }
+    if (rules != null) {
+      rules.checkExtra(target, now);
     }
     onSpeculation.run();
     var counted = new Counted(target.tool().name(), permit, !bid.early());

@@ -2,18 +2,20 @@ package dev.forkline.sim.cluster;
 
 import static dev.forkline.sim.world.Violation.require;
 
+import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Step;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Checks that leaders close each lookahead once, and use none afterwards. */
 final class CountedPlanner implements Planner {
   private final Planner planner;
   private final Runnable onLesson;
-  private int open;
+  private final List<Outlook> outlooks = new ArrayList<>();
 
   CountedPlanner(Planner planner, Runnable onLesson) {
     this.planner = planner;
@@ -21,7 +23,17 @@ final class CountedPlanner implements Planner {
   }
 
   int open() {
-    return open;
+    return outlooks.size();
+  }
+
+  /** Whether a leader here plans for this read's workflow, and has yet to come to its step. */
+  boolean isAheadOfItsTurn(Version read) {
+    List<Outlook> own =
+        outlooks.stream()
+            .filter(it -> it.submission().key().equals(read.workflow()))
+            .filter(it -> it.submission().nonce().equals(read.nonce()))
+            .toList();
+    return !own.isEmpty() && own.getLast().turn() < read.step();
   }
 
   @Override
@@ -32,7 +44,7 @@ final class CountedPlanner implements Planner {
   @Override
   public Lookahead open(Outlook outlook) {
     Lookahead lookahead = planner.open(outlook);
-    open++;
+    outlooks.add(outlook);
     return new Lookahead() {
       private boolean closed;
 
@@ -53,7 +65,7 @@ final class CountedPlanner implements Planner {
       public void close(long now) {
         requireOpen();
         closed = true;
-        open--;
+        outlooks.remove(outlook);
         lookahead.close(now);
       }
 

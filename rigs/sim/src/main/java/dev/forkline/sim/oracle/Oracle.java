@@ -129,7 +129,8 @@ public final class Oracle {
 
   /** A leader orders a hedge. */
   public void hedged(CallGate.Target read) {
-    history.hedges.add(new History.Hedge(read.namespace(), read.step(), read.args(), world.now()));
+    int step = requireNonNull(read.read()).step();
+    history.hedges.add(new History.Hedge(read.namespace(), step, read.args(), world.now()));
   }
 
   /** A leader orders a read, as one that follows the step {@code after}. */

@@ -86,12 +86,24 @@ record PaceRules(World world, History history) {
     for (Exchange refused : dossier.reads) {
       if (isSameRequest(refused, sent)
           && !(pressed && (refused.call.speculative() || isHedge(refused, dossier)))
+          && !endangersADeadline(refused, sent, course)
           && refused.sentAt >= course.startedAt
           && refused.endedAt < sent.arrivedAt - JITTER_MILLIS
           && isKnown(refused, sent, course)) {
         require(sent.arrivedAt >= ReadRules.refusesUntil(refused), "a Retry-After is kept", sent);
       }
     }
+  }
+
+  /** An early read's pause is passed over if it takes a tenth of the time that is left. */
+  private static boolean endangersADeadline(Exchange refused, Exchange next, Course course) {
+    boolean early =
+        refused.step > course.committedAt.size()
+            || (refused.step > 0 && refused.sentAt < course.committedAt.get(refused.step - 1));
+    long leftMillis = course.startedAt + course.script.deadlineMillis() - next.arrivedAt;
+    return early
+        && course.script.deadlineMillis() > 0
+        && 10 * (ReadRules.refusesUntil(refused) - refused.endedAt) > leftMillis - JITTER_MILLIS;
   }
 
   /** Whether the next call's leader heard of the refusal, or found it in the log or at a worker. */
