@@ -25,10 +25,12 @@ class_path() { echo "$1/target/test-classes:$1/target/classes:$(<"$1/target/clas
 
 # junit MODULE_PATH OPTION...: the options are those of JUnit's console launcher. Classes in $AHEAD come first.
 junit() {
-  local module=$1 java=() stories=$((cores * 4 < 24 ? cores * 4 : 24))
+  local module=$1 java=() stories=$((cores * 4 < 24 ? cores * 4 : 24)) limit=1800
   shift
+  # The simulator's seeds take about an hour of one core.
+  if [[ ${module##*/} == sim ]] && ((cores < 8)); then limit=$((limit * 8 / cores)); fi
   # `timeout` stays in the terminal's session, and passes on an interrupt. At SIGQUIT, a JVM prints its threads.
-  [[ $OSTYPE != linux* ]] || java+=(timeout --foreground --signal=QUIT --kill-after=10 "${LIMIT_SECONDS:-1800}")
+  [[ $OSTYPE != linux* ]] || java+=(timeout --foreground --signal=QUIT --kill-after=10 "${LIMIT_SECONDS:-$limit}")
   [[ ${module##*/} == sim ]] || java+=("${own_share[@]}")
   case ${module##*/} in
     # It keeps every core busy, so it gives way to clusters, which fail when starved.

@@ -1,6 +1,6 @@
 # A coordinator stays alive and answers nobody
 
-**Found by** reading, after CI had refused 92c5f46e: `ClockJumpTest`'s first `up` waited 120 s for "an answer from c1". The nodes' logs were not kept. **That failure has not been reproduced, and this bug is only one way to it.**
+**Found by** reading, after CI had refused 92c5f46e: `ClockJumpTest`'s first `up` waited 120 s for "an answer from c1". The nodes' logs were not kept. This bug is only one way to that. The likely one was found later: [a deadlock of virtual threads and class loading](../deaf-nodes.md), which is mended too.
 
 **Showed.** Under a limit of 45 or 70 threads, a coordinator ran on with its replication port open, and greeted nobody there. Nothing would have started it again.
 
