@@ -8,7 +8,9 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,9 @@ public final class WorkerState {
 
   /** Null unless it is linked to a gateway that answers for it. */
   private @Nullable SentReports sent;
+
+  /** The jobs whose leases that gateway keeps. Their orders may still be on the line. */
+  private final Set<CallId> leased = new LinkedHashSet<>();
 
   private boolean draining;
   private long stopJobsAt = Long.MAX_VALUE;
@@ -66,6 +71,7 @@ public final class WorkerState {
       case WorkerEvent.FoundPlace(var call) -> stagedReads.foundPlace(call, now);
       case WorkerEvent.LineChanged(boolean vouched) -> {
         sent = vouched ? new SentReports() : null;
+        leased.clear();
         stagedReads.withdrawAll(now);
         stagedWrites.dropAll();
       }
@@ -88,6 +94,10 @@ public final class WorkerState {
         reads.ended(call, outcome, now);
         attempts.ended(call, outcome, now);
         stagedReads.ended(call);
+        leased.remove(call);
+        if (sent != null) {
+          sent.ended(call);
+        }
         stagedWrites.ended(call, !(outcome instanceof Outcome.NotSent));
       }
       case WorkerEvent.WriteLeft(var call) -> attempts.left(call, now);
@@ -179,7 +189,12 @@ public final class WorkerState {
         stagedWrites.drop(staged);
       }
       case ToWorker.Forget(var calls) -> calls.forEach(call -> forget(call, now));
-      case ToWorker.Renew(var jobs) -> reads.renewed(from, jobs, now);
+      case ToWorker.Renew renew -> {
+        reads.renewed(from, renew.jobs(), now);
+        if (sent != null && renew.questions().isEmpty()) {
+          leased.addAll(renew.jobs());
+        }
+      }
       case ToWorker.Adopt order -> adopt(from, order, now);
       case ToWorker.Release release -> {
         leaders.heard(release.call().id().shard(), release.call().id().term());
@@ -217,6 +232,7 @@ public final class WorkerState {
     stagedReads.withdraw(read, now);
     if (sent != null) {
       sent.forget(read);
+      leased.remove(read);
     }
   }
 
@@ -252,6 +268,7 @@ public final class WorkerState {
     }
     if (sent != null) {
       sent.sweep(now);
+      reads.keepRenewed(leased, now);
     }
     reads.sweep(now);
     attempts.sweep(now);

@@ -591,8 +591,7 @@ public final class WorkflowReads {
         version.args(),
         Priority.of(prefix.submission().priority()),
         Long.MAX_VALUE,
-        version.step(),
-        prefix.deadline());
+        version);
   }
 
   Dialect dialect() {
