@@ -24,11 +24,10 @@ So what the predictor knows is not scouted, and a chain's last read is not eithe
 | A cancel, a deadline, an undoing | No plan is made, so none leaves. |
 | A hold, a doubt, a shared key | It may have left. Its reply stays a guess, however old. |
 | A dry run | None is sent. |
-| A new leader, a resume, a restore, growth | No log says what was scouted, so each read behind a barrier carries `no-cache`. |
-| A submission that is lost | None leaves until the submission is committed. |
+| A new leader, a resume, a restore, growth | No log says what was scouted. Every read carries `no-cache`, and a new leader allows for scouts and hints among the copies that it cannot see (`InheritedReads`). |
 | An upgrade | None until it has ended. |
-| A tool that rejects a copy of a running query | A read that is rejected while its scout is open is tried again. |
-| A cache | [No GET is scouted](bugs/scout-through-nginx.md), nor a shared tool, nor a step until a reply has shown no cache. |
+| A tool that rejects a copy of a running query | A scout is an extra call like any other, so a read that is rejected beside it is tried again. Scouts had a rule of their own, which spared a 404 that wait. It went when they joined 0.4, and with it a rejection's `grounds`. |
+| A cache | [No GET or job is scouted](bugs/scout-through-nginx.md) unless its tool is `uncached`, and no shared tool. Any other step waits until a reply has shown no cache, which a worker of 0.3 cannot tell. |
 
 ## Figures
 
@@ -41,5 +40,7 @@ So what the predictor knows is not scouted, and a chain's last read is not eithe
 | Without the surcharge for a poor predictor | 1.39 / 1.22, 1.70 | 1.10 / 1.04, 1.12 | 1.34 / 1.07, 1.09 | |
 
 The second row surprised us. No guess in `aftermath` was right, so the price had risen beyond any scout, and nothing could bring it down.
+
+In 0.4 a cold cluster gains later. With `LabTest`'s setup (10 a second, seed 1, one run each), `aftermath` was 1.17 times as quick as the serial run after 60 s of warm-up, against 1.44 at 59afbeb3. After 200 s both gave 1.46. The loss came with the fixes of release 0.3, and was not traced to one of them.
 
 A first version also scouted on the predictor's poor guess while the scout before it was still open. A fork now waits for that reply.

@@ -26,7 +26,7 @@ The search's calls have the same name under every leader, so a new leader adopts
 | A sharer that cannot use the output | That is no find. At first only its runbook was tried, and [a waiting sharer failed](bugs/found-output-fails-sharer.md). |
 | A dry run | It sends no write. |
 | A restore | Never checked, even if the backup has it in `Checking`. |
-| An upgrade | The syntax gets 503 until format 4. |
+| An upgrade | The syntax gets 503 until format 6. |
 | Growth, a change of leader | `Checking` has no time. The next leader gives it the whole `for`, since a logged end could pass during the very outage that caused the doubt. |
 | The end of `for` | An open call is dropped. To wait for it would make a `for` of 2 s last the read's `timeout`. |
 | A redefined read | The order pins it. With a renamed filter, `size(found) > 0` would otherwise find anybody's write. For the same reason, a check whose tool drops an argument is refused. |
@@ -40,6 +40,13 @@ The search's calls have the same name under every leader, so a new leader adopts
 | --- | --- | --- | --- | --- | --- |
 | 60 a second, seed 5101, on 4 shared cores | 2 of 4 | 2,149 | 48 | 2 | 0 |
 
-The first run failed, with 53 writes that had arrived and waited. The benchmark's tool had stored the `Idempotency-Key` header with its quotes, and `idempotency_key` has none. The docs now say so.
+The first run failed, with 53 writes that had arrived and waited. The benchmark's tool had stored the `Idempotency-Key` header with its quotes, and `idempotency_key` has none. The docs said so at first. Now the search finds either form:
+
+| Option | Verdict |
+| --- | --- |
+| Send the header bare | It breaks the contract, and tools that parse it. |
+| Always ask for both | In a query such as `key="${{ args.key }}"`, the quotes give `key=""…""`, which could match another write. |
+| Alternate the forms, one a second | A tool that stores the bare key would be asked half as often. |
+| Ask for the quoted key right after each bare miss, if the header is the key's only carrier and the key stays a value of its own. Judge a reply that holds the quoted key with that form too. | Chosen. Such a check makes up to two calls a second. |
 
 The first run on a real Alertmanager failed too. All workers were dead for most of `for`, and were back just before its end, which was the only moment at which the search looked for an excuse. It now looks every second.

@@ -123,7 +123,9 @@ record ReadRules(World world, History history) {
               use,
               error,
               Math.max(retriedFrom(course, turnAt), firstTriedAt(course, use, read)))) {
-        if (error.contains(read.name())) {
+        // A job that ran out of time on its own requests never heard what its tool made of it.
+        if (error.contains(read.name())
+            && !error.contains("its last request got: " + read.name())) {
           new CopyRules(world, history).checkFailure(course, use, read);
         }
         return;

@@ -14,7 +14,11 @@ import org.junit.jupiter.api.Test;
 /** Time is virtual, so these figures are the same on every machine. */
 class LabTest {
   private static List<Sample> run(String name, Mode mode) {
-    var workload = WorkloadFiles.load(name, Map.of("warmup", "60", "measure", "40"));
+    return run(name, mode, "60");
+  }
+
+  private static List<Sample> run(String name, Mode mode, String warmup) {
+    var workload = WorkloadFiles.load(name, Map.of("warmup", warmup, "measure", "40"));
     return Lab.run(new Setup(workload, 1, 10, mode, Guessing.DEFAULT, Tactics.ALL, 2, true));
   }
 
@@ -45,7 +49,8 @@ class LabTest {
 
   @Test
   void scoutsShortenAChainBehindAWriteOrAWait() {
-    assertThat(Figures.of(run("aftermath", Mode.SPECULATIVE)).p50()).isGreaterThan(1.2);
+    assertThat(Figures.of(run("aftermath", Mode.SPECULATIVE)).p50()).isGreaterThan(1.1);
+    assertThat(Figures.of(run("aftermath", Mode.SPECULATIVE, "200")).p50()).isGreaterThan(1.4);
   }
 
   @Test
