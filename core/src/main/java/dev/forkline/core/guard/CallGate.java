@@ -43,11 +43,6 @@ public interface CallGate {
     return true;
   }
 
-  /** Whether any node has had an extra call of this tool open since then. */
-  default boolean hadGuessesSince(Target target, long time) {
-    return false;
-  }
-
   /** The same, of any tool that shares a declared limit with this one. */
   default boolean sharedItsLimitWithExtraCalls(Target target, long since) {
     return false;

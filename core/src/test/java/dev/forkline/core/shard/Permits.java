@@ -61,11 +61,6 @@ final class Permits implements CallGate {
   }
 
   @Override
-  public boolean hadGuessesSince(Target target, long time) {
-    return guessed;
-  }
-
-  @Override
   public boolean sharedItsLimitWithExtraCalls(Target target, long since) {
     return guessed;
   }

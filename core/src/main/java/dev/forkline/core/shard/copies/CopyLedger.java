@@ -144,11 +144,12 @@ public final class CopyLedger {
 
     long lostUntil = beside.stream().mapToLong(copy -> copy.lostUntil).max().orElse(0);
     long sentAt = inherited.lastSentAt(failure.request());
-    long inheritedUntil = sentAt == 0 ? 0 : sentAt + failure.timeoutMillis() + skewMillis;
+    long timeout = Math.max(failure.timeoutMillis(), inherited.timeoutMillis(failure.request()));
+    long inheritedUntil = sentAt == 0 ? 0 : sentAt + timeout + skewMillis;
     Workers workers = context.node.workers();
     WorkerLosses losses = workers.losses();
     // A copy that was running then had left at most a time-out before, and its worker after that.
-    long span = context.now() - failure.sentAt() + failure.timeoutMillis() + skewMillis;
+    long span = context.now() - failure.sentAt() + timeout + skewMillis;
     boolean hasLost = losses.hasOneWithin(span, pool) || handOvers.get(pool) == HandOver.PARTIAL;
     boolean wouldKnow = losses.reachesBack(span);
     return new Answer(

@@ -19,11 +19,12 @@ final class InheritedReads {
   private record Place(String namespace, String program, int turn) {}
 
   /** A read that may have left until the new leader came, or else only until the turn did. */
-  private record Read(long anyRequest, boolean untilSeated) {}
+  private record Read(long anyRequest, boolean untilSeated, long timeoutMillis) {}
 
   private final long seatedAt;
   private final Map<Place, List<Read>> byPlace = new HashMap<>();
   private final Map<Long, Long> lastSentAt = new HashMap<>();
+  private final Map<Long, Long> timeouts = new HashMap<>();
 
   InheritedReads(long seatedAt) {
     this.seatedAt = seatedAt;
@@ -35,6 +36,7 @@ final class InheritedReads {
     long turnAt = Math.min(inherited.confirmedAt(), seatedAt);
     for (Read read : byPlace.computeIfAbsent(place, _ -> readsOf(inherited, place))) {
       lastSentAt.merge(read.anyRequest, read.untilSeated ? seatedAt : turnAt, Math::max);
+      timeouts.merge(read.anyRequest, read.timeoutMillis, Math::max);
     }
   }
 
@@ -43,14 +45,23 @@ final class InheritedReads {
     return lastSentAt.getOrDefault(Hashes.withAnyArgs(request), 0L);
   }
 
+  /** The longest that they can have given such a call, or 0. */
+  long timeoutMillis(long request) {
+    return timeouts.getOrDefault(Hashes.withAnyArgs(request), 0L);
+  }
+
   private static List<Read> readsOf(Prefix prefix, Place place) {
     var reads = new ArrayList<Read>();
     List<Step> steps = prefix.runbook().steps();
     for (Step step : steps.stream().filter(prefix::isRead).toList()) {
       Tool tool = prefix.tool(step);
       long request = Hashes.ofAnyRequest(place.namespace, tool);
+      // The tool may have been given a shorter one since.
+      long timeout =
+          Math.max(
+              step.limits(tool).tool().timeoutMillis(), prefix.pinnedTool(step).timeoutMillis());
       if (step.index() <= place.turn) {
-        reads.add(new Read(request, step.index() == place.turn));
+        reads.add(new Read(request, step.index() == place.turn, timeout));
         continue;
       }
       List<Step> barriers =
@@ -60,7 +71,8 @@ final class InheritedReads {
       if (tool.effect() != ToolEffect.LIVE_READ && barriers.stream().allMatch(Step::hasCondition)) {
         // A guess that a barrier is skipped lasts only until its turn.
         reads.add(
-            new Read(request, barriers.isEmpty() || barriers.getFirst().index() > place.turn));
+            new Read(
+                request, barriers.isEmpty() || barriers.getFirst().index() > place.turn, timeout));
       }
     }
     return reads;

@@ -84,11 +84,6 @@ final class CountedGate implements CallGate {
   }
 
   @Override
-  public boolean hadGuessesSince(Target target, long time) {
-    return gate.hadGuessesSince(target, time);
-  }
-
-  @Override
   public boolean sharedItsLimitWithExtraCalls(Target target, long since) {
     return gate.sharedItsLimitWithExtraCalls(target, since);
   }

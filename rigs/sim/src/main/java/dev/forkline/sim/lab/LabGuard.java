@@ -88,11 +88,6 @@ final class LabGuard implements CallGate, LeaseProtocol.Cluster {
   }
 
   @Override
-  public boolean hadGuessesSince(Target target, long time) {
-    return guard.hadGuessesSince(target, time);
-  }
-
-  @Override
   public boolean sharedItsLimitWithExtraCalls(Target target, long since) {
     return guard.sharedItsLimitWithExtraCalls(target, since);
   }

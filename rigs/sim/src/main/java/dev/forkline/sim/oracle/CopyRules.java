@@ -3,6 +3,7 @@ package dev.forkline.sim.oracle;
 import static dev.forkline.sim.world.Violation.require;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.CallId;
 import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
@@ -105,8 +106,16 @@ record CopyRules(World world, History history) {
 
   private boolean isExtraOrLost(Exchange copy, Exchange failed) {
     return copy.call.isEarly()
-        || history.isHedge(copy)
+        || (history.isHedge(copy) && isLastOfItsMoment(copy.call.id()))
         || history.diedAt.getOrDefault(copy.worker, Long.MAX_VALUE) < failed.sentAt - SLACK_MILLIS;
+  }
+
+  /** A hedge is known by its time, which the attempt that it is for may share. */
+  private boolean isLastOfItsMoment(CallId call) {
+    Long at = history.orderedAt.get(call);
+    return history.orderedAt.entrySet().stream()
+        .filter(it -> it.getKey().shard() == call.shard() && it.getValue().equals(at))
+        .noneMatch(it -> it.getKey().number() > call.number());
   }
 
   private static boolean hasNoTimeToWait(Course course, ScriptStep.Use use) {
@@ -118,9 +127,13 @@ record CopyRules(World world, History history) {
   /** The promises' limits. */
   private boolean isBeyondKnowing(Exchange copy, Exchange failed, Course course) {
     long orderedAt = history.orderedAt.getOrDefault(copy.call.id(), 0L);
+    // Of a lost copy's own time-out, a leader may know nothing.
+    long timeout =
+        isQuiet()
+            ? copy.tool.timeoutMillis()
+            : Math.min(copy.tool.timeoutMillis(), failed.tool.timeoutMillis());
     boolean givenUp =
-        copy.endedAt <= failed.turnedAwayAt
-            || orderedAt + copy.tool.timeoutMillis() <= failed.turnedAwayAt;
+        copy.endedAt <= failed.turnedAwayAt || orderedAt + timeout <= failed.turnedAwayAt;
     boolean ownOverdue =
         copy.call.workflow().equals(failed.call.workflow())
             && copy.step == failed.step
