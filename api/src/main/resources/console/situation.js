@@ -58,7 +58,6 @@ function standing(visit, workflow) {
   const { status, waiting, in_doubt, retrying, cancelled, next_step: next } = workflow;
   if (in_doubt) return doubts(visit, workflow, workflow.doubts ?? [in_doubt]);
   if (waiting) return wait(visit, workflow, waiting);
-  if (workflow.successor) return resumed(workflow, workflow.successor);
   if (status === "failed") return failure(visit, workflow);
   if (workflow.skipped_for)
     return callout(
@@ -325,38 +324,35 @@ function failure(visit, workflow) {
   const comment = failed?.output && !failed.args && JSON.parse(failed.output)?.comment;
   const names = all.map(({ id }) => `“${id}”`).join(", ");
   return callout(
-    "bad",
+    workflow.successor ? "plain" : "bad",
     failed ? `${all.length > 1 ? "Steps" : "Step"} ${names} failed` : `The workflow failed${whereItStopped(workflow)}`,
     h("blockquote", { tabIndex: 0 }, workflow.error),
     comment && h("blockquote", { tabIndex: 0 }, comment),
-    workflow.undone?.length
-      ? p("It had writes to undo, so it cannot be resumed. Start a new workflow.")
-      : [
-          p(
-            failed?.args
-              ? `${workflow.successor === null ? "Once the cause is fixed, resume it." : "It can be resumed once."} The steps before the failure are not run again, and it keeps this version of the runbook.`
-              : "A resume keeps this version of the runbook and the committed outputs. It helps if time ran out or an approval was refused. If the runbook ended it, or an expression failed, it would fail again: start a new workflow.",
-          ),
-          actions(visit, "run", [resumeButton(visit, workflow)]),
-        ],
+    workflow.successor
+      ? resumed(workflow.successor)
+      : workflow.undone?.length
+        ? p("It had writes to undo, so it cannot be resumed. Start a new workflow.")
+        : [
+            p(
+              failed?.args
+                ? `${workflow.successor === null ? "Once the cause is fixed, resume it." : "It can be resumed once."} The steps before the failure are not run again, and it keeps this version of the runbook.`
+                : "A resume keeps this version of the runbook and the committed outputs. It helps if time ran out or an approval was refused. If the runbook ended it, or an expression failed, it would fail again: start a new workflow.",
+            ),
+            actions(visit, "run", [resumeButton(visit, workflow)]),
+          ],
   );
 }
 
-/** @param {Workflow} workflow @param {Workflow} successor */
-function resumed({ error }, successor) {
+/** @param {Workflow} successor */
+function resumed(successor) {
   const { namespace, id, started_by, started_at } = successor;
-  return callout(
-    "plain",
-    "It failed, and was resumed",
-    h("blockquote", { tabIndex: 0 }, error),
-    p(
-      `${started_by} resumed it `,
-      when(started_at),
-      " as ",
-      link(workflowLink(namespace, id), id),
-      " ",
-      statusBadge(successor),
-    ),
+  return p(
+    "It has been resumed as ",
+    link(workflowLink(namespace, id), id),
+    ` by ${started_by}, `,
+    when(started_at),
+    ". ",
+    statusBadge(successor),
   );
 }
 

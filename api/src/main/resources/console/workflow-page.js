@@ -135,7 +135,7 @@ export function workflowPage(visit, id) {
   keepCurrent(visit.signal, async (signal) => {
     if (state?.next_step?.blocked_by !== "no_worker") return state?.ended_at ? "ended" : undefined;
     const { tool } = state.next_step;
-    pools.set(tool, (await get(path(visit.namespace, "tools", tool), signal)).document.pool);
+    pools.set(tool, JSON.parse((await get(path(visit.namespace, "tools", tool), signal)).document).pool);
     advise();
     return undefined;
   });

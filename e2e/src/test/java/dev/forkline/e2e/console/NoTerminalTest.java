@@ -209,7 +209,7 @@ class NoTerminalTest extends Stage {
     visit("workflows/w");
     sees("Resume…");
     workflows.resume("w");
-    sees("It failed, and was resumed");
+    sees("It has been resumed as");
     seesExactly(".callout .badge", "Completed");
     browser.shootWhole("resumed");
     browser.click("w:r1");
