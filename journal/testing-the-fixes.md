@@ -82,7 +82,7 @@ The first two runs of CI shared the cores with other work. In the first, tasks w
 | CI, bba3f4b1, beside seven cases and a tester, at a load of 250 | `ShortRunTest`: one submission of 894 took 5.5 s, in an upgrade from 76b0e516 | **Open**, as [KN12](bugs/KN12.md#a-pause-beside-a-starved-node). |
 | Loops on starved cores | `GroupDoubtsTest` hung in 3 of 8. `GrowthTest` met its limit of 180 s twice beside 30 spinning processes on one core, with both growths done. | The first is [mended](bugs/test-calls-its-own-event-loop.md). |
 | The checker with `--deadly` at 92c5f46e, seed 7101, on six shared cores: 27 episodes and all epilogues | V132 (36), V58 (1), V89 (3). 153 rules held. | 30 of V132's are a node that took over 15 s to open its port, and six are 503s after 8 s. The rest are **not traced**. The same tester's fuzzer ran about 23,000 workflows under faults, and found nothing. |
-| The case of XR1, beside nine others | Its resume lost its page once in two runs. | **Not traced.** Alone it passed. |
+| The case of XR1, beside nine others | Its resume lost its page once in two runs. | Alone it passed. [Traced and mended](bugs/resume-after-an-election.md) in 0.4. |
 | The checker, by a tester on three cores, seed 77101 | V54, V55, V58, V75, V89, V132 | V75 and V89 were [the checker's faults](bugs/KN45.md). The rest are **not traced**. |
 | Testers' own loads | Writes past a deadline, retries before a `Retry-After`, and one write applied twice | That write was resolved as not applied while the tester's stalled tool had yet to read it. The rest are put down to the same lag, and are **not traced**. |
 | | Five coordinators behind a tester's proxy did not balance in 120 s; a doubt still showed 200 ms after its resolve. | **Not traced** |
@@ -108,7 +108,7 @@ Those about writes are [followed up](leads-of-writes.md).
 
 - Read: a resolved key's receipt stays for a day, so it can outlast the manual's wait before a lead is ended. `DeadlineCare` sees only current versions of runbooks.
 - Seen on starved cores: with 600 workers, coordinators' handshakes with each other timed out after a restart.
-- Seen in 2 of 4 runs (XP5): after an edit replaced a shared job, one of its sharers ran a job of its own, and missed its deadline. **Not traced.** The replacement may count as a failed call, after two of which each calls for itself.
+- Seen in 2 of 4 runs (XP5): after an edit replaced a shared job, one of its sharers ran a job of its own, and missed its deadline. [Traced and mended](bugs/XP5.md) in 0.4.
 - Seen on starved cores: five of 1,501 keys were shared up to 0.8 s late during an upgrade from 76b0e516. A restarted pool's worker logged nothing for 60 s. `ConnectionWatch.limitSendBuffer` logs an exception if its socket has just closed.
 - Seen on starved cores: submissions waited up to 28 s with a majority up, while a restarted coordinator turned sick and well by turns. A pool's worker did not exit within 25 s, probably for a write in another user's process.
 - Read: `EarlyReads` may not count the tokens of early 404s. In a mixed cluster, a new replica may drop a deleted namespace's program that an old leader relies on.

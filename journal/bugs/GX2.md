@@ -7,3 +7,7 @@ Found by the tester of [XR5](XR5.md)'s fix, which caused it. It was never releas
 - **Fix.** The last chance is given only while more attempts are refused than answered. At a tool that is merely full, the learned limit settles where one in three is.
 - **Test.** `RefusedWorkflowTest.butNotFromAQueueThatTheToolIsServing`, seen failing. The tester's case now loses 49 to 58, on cores that were less busy, and the pager is full to the end.
 - **Cost.** A page amid refused workflows gets no last chance if most of the tool's calls succeed.
+
+## In 0.4
+
+[The queue is gone](../no-invented-queue.md), and `RefusedWorkflowTest` with it.

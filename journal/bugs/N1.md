@@ -1,9 +1,9 @@
-# N1. Renaming a tool's argument sent a running workflow's DELETE with no filter
+# N1, N2. One workflow's early reads lost another's page
 
-Found by the tester of clients.
+Found by reading the code, and shown on real processes. `serial` paged each time.
 
-- **Showed.** After one `apply` of the renamed tool and runbook, an approved workflow sent `DELETE /pods`, and showed its selector as sent.
-- **Cause.** A workflow keeps its runbook but takes each tool's latest definition, and unused arguments were looked for only when a definition was applied.
-- **Fix.** `Delivery` checks the evaluated arguments against the definition that an attempt would use, and fails the write unsent. That holds for notices too, which are then reported as lost. Reads have their own check.
-- **Test.** `RedefinedWriteTest`, which failed before. The original case holds.
-- **Cost.** A stored runbook that passes an argument in vain now fails at that write.
+- **N1.** A workflow with no deadline queued 20 early reads at four places. A newer one, with a deadline of 10 s, waited behind them.
+- **N2.** Early reads spent a rate that nobody had declared. The newer workflow's `Retry-After` outlasted its `retry_for`.
+- **Cause.** An early read passed for a confirmed call.
+- **Fix.** It is [an extra call](../extra-calls.md).
+- **Tests.** `EarlyReadsTest`. Both scenes now page.

@@ -1,4 +1,4 @@
-# XR6: a retry waits for a later step's early read that hangs (open)
+# XR6: a retry waits for a later step's early read that hangs
 
 Found by the tester of the last fixes. It came from our fix of [XR2](XR2.md).
 
@@ -10,3 +10,8 @@ Found by the tester of the last fixes. It came from our fix of [XR2](XR2.md).
 - **Left.** The wait for each early read's first attempt.
 - **Not chosen.** To hold back first attempts too, or to apply [UL1](UL1.md)'s tenth with no deadline. The first attempt leaves before any sign of trouble, so every healthy run at a small limit would turn serial. And a step that hangs often enough fills nine tenths of any limit.
 - **Tests.** `RetryBehindAnEarlyReadTest.thatReadsOwnRetryWaitsForTheStepIfTheyShareALimit` failed before. `andAnEarlyReadThatHangsDoesNotDelayThat` is marked.
+
+## In 0.4
+
+An early read is [an extra call](../extra-calls.md). It leaves the reserve free and is not retried, so this retry finds its place: `EarlyReadsTest.aLaterStepTakesNoPlaceThatAHungStepsRetryNeeds`.
+One that left before the tool filled cannot be taken back, and a retry can still wait for it, once, for its `timeout`.
