@@ -193,6 +193,29 @@ class ConflictTest {
     assertTheNextReplyCounts();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{id: act, tool: page}, {id: look, tool: logs}, {id: next, tool: owners, if: steps.look == 2}",
+        "{id: maybe, repeat: 1, if: 'true', steps: [{id: first, tool: owners}, {id: act, tool: page}]}, {id: look, tool: logs}"
+      })
+  void norOneForSuchACopyThatPassedAWriteAsAScoutOrOnAGuessAtItsBlock(String steps) {
+    var behind = new Story("steps: [" + steps + "]");
+    behind.submit("a");
+    behind.pass(1_000);
+    failOverAndLoseAWorker(behind);
+    if (behind.writes.isEmpty()) {
+      behind.end(behind.reads.getLast(), Story.success("1"));
+    }
+    behind.endWrite(Story.success("1"));
+
+    behind.end(behind.reads.getLast(), CONFLICT);
+    behind.pass(4_000);
+    behind.reply("look", "1");
+
+    assertThat(behind.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
   private static Story besideARefutedGuess(boolean workerIsLost) {
     var refuted =
         new Story(
