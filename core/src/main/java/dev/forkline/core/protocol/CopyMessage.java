@@ -66,11 +66,13 @@ public sealed interface CopyMessage {
   /**
    * Can a copy have caused this failure?
    *
+   * @param barredAt an earlier leader's read that matters to it had left by then
    * @param before the shard's last mark from before the attempt was sent, if one is known
    * @param after its first mark from after the failure, if one is known
    */
   @Since(Formats.SIXTH)
-  record Question(long number, Failure failure, @Nullable Mark before, @Nullable Mark after) {}
+  record Question(
+      long number, Failure failure, long barredAt, @Nullable Mark before, @Nullable Mark after) {}
 
   /** What one shard knows of the attempts that overlapped a failed one. */
   @Since(Formats.SIXTH)

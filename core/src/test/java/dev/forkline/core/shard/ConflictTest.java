@@ -418,18 +418,19 @@ class ConflictTest {
     assertThat(urgent.status("a")).isEqualTo(Status.RUNNING);
   }
 
-  @Test
-  void norDoesItsLastPauseTakeThatTime() {
+  @ParameterizedTest
+  @ValueSource(ints = {13, 15, 17, 19})
+  void norDoesItsLastPauseTakeThatTime(int copySeconds) {
     var urgent = new Story("deadline: 20s\nsteps: [{id: look, tool: logs}]");
     urgent.submit("a");
     urgent.on(new Event.WorkerLost(Story.WORKER));
-    for (int tick = 0; tick < 150; tick++) {
+    for (int tick = 0; tick < 10 * copySeconds; tick++) {
       urgent.end(urgent.reads.getLast(), CONFLICT);
       urgent.pass(100);
     }
     urgent.end(urgent.reads.getLast(), CONFLICT);
 
-    urgent.pass(600);
+    urgent.pass(800);
     urgent.reply("look", "1");
 
     assertThat(urgent.status("a")).isEqualTo(Status.COMPLETED);

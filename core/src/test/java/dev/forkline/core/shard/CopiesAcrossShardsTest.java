@@ -285,6 +285,22 @@ class CopiesAcrossShardsTest {
   }
 
   @Test
+  void itCountsForItsOwnTimeOutThoughTheToolNowHasAShorterOne() {
+    guess("b");
+    List.of(asker, other).forEach(story -> story.stage.redefine("logs", "timeout", "2s"));
+    other.stage.losses().lost(new WorkerId("w1", "first"));
+    other.failOver();
+    look();
+
+    for (int tick = 0; tick < 200; tick++) {
+      asker.end(asker.reads.getLast(), BUSY);
+      pass(100);
+    }
+
+    assertThat(asker.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
   void aReadWhoseFailureIsJudgedKeepsNoPlaceAtItsTool() {
     look();
     asker.permits.full = true;

@@ -40,7 +40,16 @@ public final class Copy {
   }
 
   /** A serial run never has two of its own attempts open, so those always count. */
-  static boolean counts(int workflow, int reason, Failure failure) {
-    return workflow == failure.workflow() || reason >= failure.least().ordinal();
+  static boolean counts(int workflow, int distance, Failure failure) {
+    return workflow == failure.workflow() || distance >= distanceOf(failure.least());
+  }
+
+  /** From the serial run. */
+  static int distanceOf(Reason reason) {
+    return switch (reason) {
+      case IN_TURN -> 0;
+      case RESEND -> 1;
+      case EXTRA -> 2;
+    };
   }
 }

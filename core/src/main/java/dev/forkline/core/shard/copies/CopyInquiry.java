@@ -149,7 +149,7 @@ public final class CopyInquiry {
     if (!isSettled()) {
       return new Verdict.Wait();
     }
-    long lostUntil = lostUntil(failed);
+    long lostUntil = lostUntil();
     boolean met = hasGivenOneUp || answers().stream().anyMatch(it -> it.finding() == Finding.MET);
     if (!met && lostUntil <= failed.sentAt()) {
       return new Verdict.Stands();
@@ -185,33 +185,26 @@ public final class CopyInquiry {
 
   /**
    * A node that has just started may miss a worker without knowing it, unless an older one hears
-   * the same workers and misses none. Other shards' extra calls have stopped since the first
-   * failure, so what they lose later is no copy to wait for.
+   * the same workers and misses none.
    */
-  private long lostUntil(Failure failed) {
+  private long lostUntil() {
     List<Answer> answers = answers();
     Set<Integer> whole =
         answers.stream()
             .filter(Answer::hasAllWorkers)
             .map(Answer::workers)
             .collect(Collectors.toSet());
-    long until = 0;
-    for (Witness witness : all) {
-      Answer answer = witness.answer;
-      if (answer != null) {
-        long unsure = whole.contains(answer.workers()) ? 0 : answer.unsureUntil();
-        long latest =
-            witness.equals(own)
-                ? Long.MAX_VALUE
-                : beganAt + failed.timeoutMillis() + context.seat.skewMillis();
-        until = Math.max(until, Math.min(latest, Math.max(answer.lostUntil(), unsure)));
-      }
-    }
-    return until;
+    return answers.stream()
+        .mapToLong(
+            it -> Math.max(it.lostUntil(), whole.contains(it.workers()) ? 0 : it.unsureUntil()))
+        .max()
+        .orElse(0);
   }
 
+  /** Other shards' extra calls stop at the first failure, so no later change of leader adds one. */
   private Question questionFor(Witness witness) {
-    return new Question(number, requireNonNull(failure), witness.before, witness.after);
+    long barredFrom = witness.equals(own) ? Long.MAX_VALUE : beganAt + context.seat.skewMillis();
+    return new Question(number, requireNonNull(failure), barredFrom, witness.before, witness.after);
   }
 
   /** Null if that shard has had its say, or is not asked. */

@@ -120,7 +120,7 @@ public final class CopyLedger {
 
   /** Whether the failed attempt's own workflow has the request at its tool, and will hear. */
   boolean hasOwnOpen(Failure failure) {
-    return open.beside(failure)
+    return open.beside(failure).stream()
         .anyMatch(copy -> copy.workflow == failure.workflow() && copy.lostUntil == 0);
   }
 
@@ -130,7 +130,7 @@ public final class CopyLedger {
     bar(failure.request());
     Mark after = ofThisTerm(question.after());
     List<Copy> beside =
-        open.beside(failure)
+        open.beside(failure).stream()
             .filter(it -> after == null || it.openedBefore < after.opened())
             .toList();
     PoolId pool = failure.pool();
@@ -143,7 +143,7 @@ public final class CopyLedger {
     }
 
     long lostUntil = beside.stream().mapToLong(copy -> copy.lostUntil).max().orElse(0);
-    long sentAt = inherited.lastSentAt(failure.request());
+    long sentAt = Math.min(inherited.lastSentAt(failure.request()), question.barredAt());
     long timeout = Math.max(failure.timeoutMillis(), inherited.timeoutMillis(failure.request()));
     long inheritedUntil = sentAt == 0 ? 0 : sentAt + timeout + skewMillis;
     Workers workers = context.node.workers();

@@ -42,7 +42,7 @@ final class EndedCopies {
     ring[at + REQUEST] = copy.request;
     ring[at + SENT_AT] = copy.sentAt;
     ring[at + ENDED_AT] = now;
-    ring[at + WORKFLOW_AND_REASON] = pair(copy.workflow, copy.reason.ordinal());
+    ring[at + WORKFLOW_AND_REASON] = pair(copy.workflow, Copy.distanceOf(copy.reason));
     ring[at + STATUS_AND_WORDS] = pair(Hashes.ofStatus(outcome), Hashes.ofWords(outcome));
   }
 
@@ -77,7 +77,7 @@ final class EndedCopies {
   private boolean mayHaveCaused(int at, Failure failure, long skewMillis) {
     long whose = ring[at + WORKFLOW_AND_REASON];
     long ending = ring[at + STATUS_AND_WORDS];
-    if ((int) whose == Reason.EXTRA.ordinal()) {
+    if ((int) whose == Copy.distanceOf(Reason.EXTRA)) {
       return ending != pair(failure.status(), failure.words())
           || ring[at + SENT_AT] - skewMillis < failure.freshFrom();
     }

@@ -1,10 +1,10 @@
 package dev.forkline.core.shard.copies;
 
 import dev.forkline.core.protocol.CopyMessage.Failure;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /** A leader's open attempts, by their requests. */
 final class OpenCopies {
@@ -40,9 +40,15 @@ final class OpenCopies {
   }
 
   /** Those that could excuse this failure. */
-  Stream<Copy> beside(Failure failure) {
-    return Stream.of(failure.request(), Hashes.withAnyArgs(failure.request()))
-        .flatMap(request -> Stream.iterate(newest.get(request), Objects::nonNull, it -> it.older))
-        .filter(copy -> Copy.counts(copy.workflow, copy.reason.ordinal(), failure));
+  List<Copy> beside(Failure failure) {
+    var found = new ArrayList<Copy>();
+    for (long request : new long[] {failure.request(), Hashes.withAnyArgs(failure.request())}) {
+      for (Copy copy = newest.get(request); copy != null; copy = copy.older) {
+        if (Copy.counts(copy.workflow, Copy.distanceOf(copy.reason), failure)) {
+          found.add(copy);
+        }
+      }
+    }
+    return found;
   }
 }

@@ -234,7 +234,6 @@ public final class OpenReadAttempts {
   }
 
   public void onDelayed(CallId id) {
-    Open delayed = open.get(id);
     AttemptPermit lease = leaseOf(id);
     if (lease != null) {
       lease.renew();
