@@ -14,3 +14,4 @@
 - **Test.** `WaitingReportsTest.aSmallResultIsAnnouncedUntilItHasLeft`, which fails without the fix.
 - **Cost.** Those 20 bytes for each result that waits, in each `timeout`.
 - **Left.** The lists name at most 1,000 reads a second. With more results waiting than that for each second of `timeout`, reads may still be made again.
+- **Replaced in 0.4** by [staging](../staging.md). The gateway makes the lists, off the line, so that bound is gone. The 4,000 replies of 600 bytes take 42 s. Its test is now in `PoolLinkTest`.
