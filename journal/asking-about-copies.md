@@ -33,7 +33,7 @@ A worker hands over a dropped read as one that was rejected, with its sealed ver
 ## What failed
 
 - We expected to delete `EarlierLeaders`. Workers cannot name what died with them, so its reasoning lives on in `InheritedReads`, and applies only after a worker's loss.
-- The simulator's seed 1424 showed a new leader failing a step, unsent, on an inherited `Retry-After` that a copy had caused. Now only the pause of an attempt that is asked about can fail a step without its minute of grace.
+- The simulator's seed 1424 showed a new leader failing a step, unsent, on an inherited `Retry-After` that a copy had caused. Doubting inherited pauses mended only that case: in seed 18575 one item failed on an equal item's pause. Now every pause has a minute of grace until its own failure stands.
 - To ask again after any two rejections of a hedged pair would cost each slow, true rejection a third call. So only a 409 does that, which is the one place where a status still matters.
 
 ## What it costs

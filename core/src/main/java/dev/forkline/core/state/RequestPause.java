@@ -34,13 +34,6 @@ public record RequestPause(
         step, request, after, origin, endsFrom - skewMillis, endsBy + skewMillis, reason);
   }
 
-  /** The same, if the serial run may not have met it after all. */
-  public RequestPause doubted() {
-    return origin == Origin.SERIAL
-        ? new RequestPause(step, request, after, Origin.UNSURE, endsFrom, endsBy, reason)
-        : this;
-  }
-
   /** About its size in the log. */
   public long bytes() {
     return (long) BYTES + reason.length();

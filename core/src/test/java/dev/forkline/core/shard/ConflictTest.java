@@ -294,6 +294,21 @@ class ConflictTest {
   }
 
   @Test
+  void oneItemDoesNotFailOnThePauseThatAnEqualOneGotForACopy() {
+    var equal = new Story("steps: [{id: look, tool: logs, for_each: [1, 2, 3]}]");
+    equal.submit("a");
+    equal.end(equal.reads.get(0), new Outcome.NotApplied("HTTP 429", 0, true));
+    equal.end(equal.reads.get(1), new Outcome.NotApplied("HTTP 429", 10_000, true));
+    equal.pass(1_000);
+    equal.end(equal.reads.get(2), Story.success("1"));
+
+    equal.pass(10_000);
+    equal.reads.stream().skip(3).toList().forEach(read -> equal.end(read, Story.success("1")));
+
+    assertThat(equal.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
   void retriesThatMeetTheirOwnOverdueAttemptBackOffAndEndWithTheirTime() {
     var hasty = new Story("steps: [{id: look, tool: logs, timeout: 1s}]");
     hasty.submit("a");

@@ -616,14 +616,17 @@ public final class ReadCall implements Outlook.Call {
   void notePause(ReadAttempt attempt, Outcome outcome) {
     Pause pause = Pause.in(outcome);
     if (pause != null && reads.isToCome(version)) {
-      long repliedFrom = attempt.sentAt + attempt.tookMillis;
-      reads.pauses.note(
-          version, tool, pause, originOf(attempt, pause), repliedFrom, attempt.pausedAt);
+      notePause(attempt, pause, originOf(attempt, pause));
       if (attempt.wasCrowdedOut() && isTooLongOnlyForItsDeadline(pause)) {
         requireNonNull(attempt.permit).blameGuesses(context.now());
       }
       reads.wake();
     }
+  }
+
+  void notePause(ReadAttempt refused, Pause pause, Origin origin) {
+    long repliedFrom = refused.sentAt + refused.tookMillis;
+    reads.pauses.note(version, tool, pause, origin, repliedFrom, refused.pausedAt);
   }
 
   private boolean isTooLongOnlyForItsDeadline(Pause pause) {
@@ -642,11 +645,7 @@ public final class ReadCall implements Outlook.Call {
         || (refused.kind == ReadAttempt.Kind.HEDGE && isPressed())) {
       return Origin.EXTRA;
     }
-    // Only such an attempt's failure is asked about before it stands.
-    boolean alone = refused.kind == ReadAttempt.Kind.CONFIRMED && !refused.doubled && !refused.lost;
-    return !alone || refused.wasCrowdedOut() || refused.overdue || retired
-        ? Origin.UNSURE
-        : Origin.SERIAL;
+    return Origin.UNSURE; // Until its failure stands, a copy may have caused it.
   }
 
   private void end(ReadResult real) {

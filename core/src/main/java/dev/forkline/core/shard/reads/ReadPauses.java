@@ -47,12 +47,9 @@ public final class ReadPauses {
 
   private boolean changed;
 
-  /**
-   * Takes over what an earlier leader logged, by a clock that may be this far off. That leader may
-   * have been asking whether a copy had caused a pause.
-   */
+  /** Takes over what an earlier leader logged, by a clock that may be this far off. */
   public void inherit(List<RequestPause> logged, long skewMillis) {
-    logged.forEach(pause -> add(pause.widenedBy(skewMillis).doubted()));
+    logged.forEach(pause -> add(pause.widenedBy(skewMillis)));
     changed = false;
   }
 
@@ -75,15 +72,6 @@ public final class ReadPauses {
             pause.endsAt(from),
             pause.endsAt(by),
             origin == Origin.EXTRA ? "" : pause.reason()));
-  }
-
-  /** The request has met a copy, so the serial run may have met none of its pauses. */
-  void doubt(Version version, Tool tool) {
-    List<RequestPause> known =
-        byRequest.isEmpty() ? null : byRequest.remove(request(version, tool));
-    for (RequestPause pause : known == null ? List.<RequestPause>of() : known) {
-      add(pause.doubted());
-    }
   }
 
   private void add(RequestPause pause) {

@@ -5,6 +5,8 @@ import dev.forkline.core.shard.copies.CopyInquiry;
 import dev.forkline.core.shard.copies.CopyInquiry.Verdict;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Backoff;
+import dev.forkline.core.shard.term.Pause;
+import dev.forkline.core.state.RequestPause.Origin;
 import dev.forkline.runbook.CallLimits;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ final class SuspectFailures {
   private final long patientUntil;
 
   private @Nullable ReadAttempt failed;
+  private @Nullable Pause pause;
   private String error = "";
   private long heldSince;
 
@@ -36,6 +39,7 @@ final class SuspectFailures {
     heldSince = isHolding() ? heldSince : now;
     failed = attempt;
     error = asError;
+    pause = Pause.in(outcome);
     var version = attempt.call.version();
     // When its barrier was committed is not kept, and its turn came no sooner.
     long freshFrom = version.after() < 0 ? attempt.call.freshFrom() : reads.turnAt();
@@ -62,8 +66,10 @@ final class SuspectFailures {
       // A lost copy may end at any moment, so no pause takes much of the time to a deadline.
       long latest = Math.min(Math.min(by, patientUntil), reads.patientUntil(now));
       retries.metACopy(attempt.id, heldSince, latest, now);
-      reads.pauses.doubt(attempt.call.version(), attempt.call.tool());
       return null;
+    }
+    if (pause != null && !attempt.wasCrowdedOut()) {
+      attempt.call.notePause(attempt, pause, Origin.SERIAL); // For equal items, and a new leader.
     }
     return ReadResult.of(attempt, null, error);
   }
