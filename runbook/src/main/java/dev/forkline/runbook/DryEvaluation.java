@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -417,7 +418,7 @@ final class DryEvaluation {
     }
 
     private boolean isSwayed(AccessPath access) {
-      return isReached && swayed.isReadBy(access);
+      return isReached && writtenOut(access).anyMatch(swayed::isReadBy);
     }
 
     @Override
@@ -465,10 +466,7 @@ final class DryEvaluation {
         return (knowsInput || formula.given.isEmpty())
             && (formula.reads.stream().allMatch(step -> scope.view(step) != null)
                 || hasValue(formula))
-            && !(tried.isForEach()
-                && formula
-                    .madeOf(Formula.StepOutput.class)
-                    .anyMatch(it -> it.step == tried.index() && picksALaterRow(it.read.hops())));
+            && writtenOut(access).noneMatch(this::reachesAReplyToCome);
       }
       return switch (access.variable()) {
         case INPUT -> knowsInput;
@@ -478,6 +476,26 @@ final class DryEvaluation {
         case STEPS -> !swayed.reachesGap(access) && hasStep(access);
         default -> false;
       };
+    }
+
+    /** The paths into steps' outputs that it stands for, by those steps' full ids. */
+    private Stream<AccessPath> writtenOut(AccessPath access) {
+      Formula formula = values.place().formulaOf(access);
+      return formula == null
+          ? Stream.of(access)
+          : formula.closure(Formula::sources).stream()
+              .filter(Formula.StepOutput.class::isInstance)
+              .map(output -> pathOf((Formula.StepOutput) output));
+    }
+
+    private AccessPath pathOf(Formula.StepOutput output) {
+      return new AccessPath(Variable.STEPS, List.of(), AccessPath.Purpose.VALUE)
+          .then(runbook.outline().ids().get(output.step))
+          .then(output.read.hops(), output.read.purpose());
+    }
+
+    private boolean reachesAReplyToCome(AccessPath path) {
+      return swayed.reachesGap(path) || isOfOpenRow(path) || !unfinishedRows(path).isEmpty();
     }
 
     /** It may have one without the outputs that say which rounds run, if the scope says that. */
@@ -504,6 +522,20 @@ final class DryEvaluation {
 
     @Override
     public List<JsonNode> unfinishedList(AccessPath access) {
+      if (values.place().formulaOf(access) == null) {
+        return unfinishedRows(access);
+      }
+      StepList.Named named =
+          access.variable() == Variable.STEPS && access.member() != null
+              ? values.place().list.find(access.member())
+              : null;
+      // What a block makes of such a list need not have its rows.
+      return named == null || named.block() != null
+          ? List.of()
+          : writtenOut(access).findFirst().map(this::unfinishedRows).orElse(List.of());
+    }
+
+    private List<JsonNode> unfinishedRows(AccessPath access) {
       if (swayed.isReadBy(access)) {
         return wantsCertainty ? swayed.rows(access) : List.of();
       }
@@ -514,7 +546,7 @@ final class DryEvaluation {
           || access.purpose() != AccessPath.Purpose.VALUE) {
         return List.of();
       }
-      JsonNode filled = values.follow(access);
+      JsonNode filled = values.view(tried.index());
       // With no workflow, nobody knows how many there are, so one more stands for the rest.
       List<JsonNode> rows =
           IntStream.range(0, filled.size() + (knowsInput ? 0 : 1))
@@ -553,7 +585,7 @@ final class DryEvaluation {
     public boolean isTried(AccessPath access) {
       Formula formula = values.place().formulaOf(access);
       if (formula != null) {
-        return formula.reads.get(tried.index());
+        return formula.reads.get(tried.index()) || (wantsCertainty && isSwayed(access));
       }
       return access.variable() == Variable.ITEM
           ? itemIsOfOutput

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OutputCheckTest {
+  private static final String BLOCK = "{id: more, repeat: 1, steps: [{id: nap, wait: 1s}]}";
   private static final String WRITE = "{id: w, tool: t}";
   private static final String LATER = "{id: l, tool: t}";
 
@@ -388,6 +389,40 @@ class OutputCheckTest {
 
     assertThat(check.flawOf(Json.parse("{\"n\": \"x\"}"))).startsWith("would fail");
     assertThat(check.flawOf(Json.parse("{\"n\": 2}"))).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{id: z, tool: t, if: \"steps.l[0] != null && steps.l[0].value == 1\"}",
+        "{id: b, repeat: 2, steps: [{id: z, tool: t, if: \"steps.l.all(r, r.value == 1)\"}]}"
+      })
+  void besideABlockTheRepliesOfAListThatItGivesAreStillUnknown(String reader) {
+    String runbook =
+        "steps: [{id: w, tool: t}, {id: l, tool: t, for_each: steps.w}, %s, %s]"
+            .formatted(reader, BLOCK);
+
+    assertThat(flaw(runbook, "[1]")).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'[1]', true", "'[1, 2]', false"})
+  void butItsLengthIsKnown(String output, boolean fails) {
+    String runbook =
+        "steps: [{id: w, tool: t}, {id: l, tool: t, for_each: steps.w}, %s, %s]"
+            .formatted("{id: z, tool: t, if: \"1 / (size(steps.l) - 1) > 0\"}", BLOCK);
+
+    assertThat(flaw(runbook, output) != null).isEqualTo(fails);
+  }
+
+  @Test
+  void norDoesItStandForItsOwnLaterItemsThere() {
+    String runbook =
+        "steps: [{id: w, tool: t, for_each: [1, 2]}, %s, %s]"
+            .formatted("{id: z, tool: t, if: \"steps.w.filter(r, r > 10)[0] == 20\"}", BLOCK);
+
+    assertThat(flaw(runbook, "2")).isNull();
+    assertThat(flaw(runbook, "\"x\"")).startsWith("would fail");
   }
 
   private static @Nullable String flaw(String text, String output) {
