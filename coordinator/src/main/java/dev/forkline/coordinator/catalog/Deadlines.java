@@ -7,14 +7,15 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The runbooks' deadlines that depend on each tool and server. Read-only once it is built. */
 final class Deadlines {
   /** For each, the deadlines in order, and until when a workflow may run under them. */
-  private final Map<String, TreeMap<Long, Long>> byTool = new HashMap<>();
+  private final Map<String, SortedMap<Long, Long>> byTool = new HashMap<>();
 
-  private final Map<String, TreeMap<Long, Long>> byServer = new HashMap<>();
+  private final Map<String, SortedMap<Long, Long>> byServer = new HashMap<>();
 
   /** A workflow stays with its version, so one that is replaced counts for another deadline. */
   static Deadlines in(Namespace namespace) {
@@ -49,7 +50,7 @@ final class Deadlines {
   }
 
   private static void add(
-      Map<String, TreeMap<Long, Long>> index, String key, long millis, long until) {
+      Map<String, SortedMap<Long, Long>> index, String key, long millis, long until) {
     index.computeIfAbsent(key, _ -> new TreeMap<>()).merge(millis, until, Math::max);
   }
 
@@ -66,8 +67,8 @@ final class Deadlines {
     return shortest(byServer, server, now);
   }
 
-  private static long shortest(Map<String, TreeMap<Long, Long>> index, String key, long now) {
-    TreeMap<Long, Long> all = index.get(key);
+  private static long shortest(Map<String, SortedMap<Long, Long>> index, String key, long now) {
+    SortedMap<Long, Long> all = index.get(key);
     if (all != null) {
       for (var deadline : all.entrySet()) {
         if (now < deadline.getValue()) {
