@@ -4,6 +4,7 @@ import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -32,8 +33,22 @@ public final class KeyDialect {
 
   /** A reply may repeat any part of its request. */
   private static Stream<Expression> expressionsOf(Step step, Action.Call call, Tool tool) {
-    return Stream.of(
-            Stream.ofNullable(step.condition()), call.expressions(), tool.endpoint().expressions())
+    List<Expression> own =
+        Stream.concat(Stream.ofNullable(step.condition()), call.expressions()).toList();
+    return Stream.of(own.stream(), ofBlocks(step, own), tool.endpoint().expressions())
         .flatMap(Function.identity());
+  }
+
+  /** Those by which blocks say whether the step runs, and work out what its own read. */
+  private static Stream<Expression> ofBlocks(Step step, List<Expression> own) {
+    Standpoint place = step.standpoint();
+    return Stream.concat(
+            Stream.ofNullable(place.setting.guard()),
+            own.stream()
+                .flatMap(each -> each.accesses().stream())
+                .flatMap(access -> Stream.ofNullable(place.formulaOf(access))))
+        .flatMap(formula -> formula.closure(Formula::sources).stream())
+        .filter(Rendered.class::isInstance)
+        .flatMap(formula -> ((Rendered) formula).template.expressions().stream());
   }
 }

@@ -7,6 +7,7 @@ import static dev.forkline.runbook.Fixtures.scope;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.SourceFile;
 import java.util.List;
@@ -318,5 +319,22 @@ class BlockSyntaxTest {
                 runbook("steps: [{id: b, include: p}]" + part("p", "steps: [{id: a, wait: 1s}]"))
                     .source()))
         .isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {"{'b': 1, 'a': 2}.map(k, k)[0] | REVISED", "['b', 'a'][0] | SORTING"})
+  void aSharedKeyThatAnIncludeIsGivenIsSpeltAsIfItWereWrittenOut(String value, Dialect dialect) {
+    Runbook runbook =
+        runbook(
+            "steps: [{id: b, include: p, args: {k: \"${{ %s }}\"}}]".formatted(value)
+                + part(
+                    "p",
+                    "steps: [{id: w, tool: page, idempotency_key: '${{ input.k }}', idempotency_window: 1h}]"));
+    Tool tool = Fixtures.tool("effect: write\nurl: http://h");
+
+    assertThat(KeyDialect.newestFor(runbook, _ -> tool)).isEqualTo(dialect);
   }
 }
