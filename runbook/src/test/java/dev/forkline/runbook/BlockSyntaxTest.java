@@ -326,13 +326,13 @@ class BlockSyntaxTest {
       delimiter = '|',
       quoteCharacter = '`',
       value = {"{'b': 1, 'a': 2}.map(k, k)[0] | REVISED", "['b', 'a'][0] | SORTING"})
-  void aSharedKeyThatAnIncludeIsGivenIsSpeltAsIfItWereWrittenOut(String value, Dialect dialect) {
+  void whatAnIncludeGivesAKeyedWriteIsReadAsIfItWereWrittenOut(String value, Dialect dialect) {
     Runbook runbook =
         runbook(
             "steps: [{id: b, include: p, args: {k: \"${{ %s }}\"}}]".formatted(value)
                 + part(
                     "p",
-                    "steps: [{id: w, tool: page, idempotency_key: '${{ input.k }}', idempotency_window: 1h}]"));
+                    "steps: [{id: w, tool: page, args: {k: '${{ input.k }}'}, idempotency_key: k, idempotency_window: 1h}]"));
     Tool tool = Fixtures.tool("effect: write\nurl: http://h");
 
     assertThat(KeyDialect.newestFor(runbook, _ -> tool)).isEqualTo(dialect);
