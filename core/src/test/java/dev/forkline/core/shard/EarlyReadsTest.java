@@ -216,8 +216,9 @@ class EarlyReadsTest {
     assertThat(story.now() - refusedAt).isBetween(wait, wait + 100);
   }
 
-  @Test
-  void unlessAnOptionalStepHasNoTimeForAnother() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOptionalStepDoesNotWaitOutTwoTimeOutsUnderADeadline(boolean sure) {
     tell(
         """
         deadline: 8s
@@ -226,6 +227,7 @@ class EarlyReadsTest {
           - {id: look, tool: logs, timeout: 5s, retry_for: 0s, on_error: continue}
           - {id: act, tool: page}
         """);
+    story.stage.sure = sure;
     story.submit("w");
     readEarly("w", 1);
     story.reply("judge", "1");

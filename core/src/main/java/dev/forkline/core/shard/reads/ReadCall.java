@@ -568,12 +568,14 @@ public final class ReadCall implements Outlook.Call {
   }
 
   /**
-   * Only the serial run's attempts can be the last. An early one stands in for its first only if
-   * the step has no time for another.
+   * Only the serial run's attempts can be the last. An early read or a right guess stands in for
+   * its first only if the step has no time for another.
    */
   private void onFailed(ReadAttempt failed, Outcome outcome, String reason, @Nullable Pause pause) {
     long now = context.now();
-    boolean early = failed.kind == ReadAttempt.Kind.EARLY;
+    boolean early =
+        failed.kind == ReadAttempt.Kind.EARLY
+            || (failed.kind == ReadAttempt.Kind.GUESS && !hasTimeToAskAgain());
     if (!inTurn) {
       retries.noteFailure(reason);
       awaitsTurn = true;
