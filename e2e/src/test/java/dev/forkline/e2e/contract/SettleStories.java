@@ -43,12 +43,13 @@ abstract class SettleStories extends Story {
     assertAt(state, "/steps/0/settled_by", "'%s'", find);
     assertThat(write.calls()).hasSize(1);
     assertThat(find.mostOpen()).isEqualTo(1);
+    String quoted = write.calls().getFirst().key();
+    String bare = quoted.replace("\"", "");
     assertThat(find.calls())
-        .hasSize(3)
         .noneMatch(Call::isSpeculative)
         .allMatch(call -> call.workflow().equals(workflow.id()))
-        .allMatch(
-            call -> call.args().path("key").toString().equals(write.calls().getFirst().key()));
+        .extracting(call -> call.args().path("key").asText())
+        .containsExactly(bare, quoted, bare);
   }
 
   @Test
