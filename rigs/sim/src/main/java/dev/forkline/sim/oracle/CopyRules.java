@@ -77,15 +77,24 @@ record CopyRules(World world, History history) {
         && course != null
         && course.script.steps().get(sent.step).action() instanceof ScriptStep.Use use
         && use.eachOf() == null) {
-      require(copiesBeside(last).findAny().isPresent(), "only a copy excuses a rejection", sent);
+      require(
+          copiesBeside(last).anyMatch(it -> !it.equals(sent)),
+          "only a copy excuses a rejection",
+          sent);
     }
   }
 
   /** Whether its leader may rightly have sent it again at no charge. */
-  boolean mayHaveMetACopy(Exchange failed) {
-    long unsureSince = failed.sentAt - failed.tool.timeoutMillis() - world.maxSkewMillis();
-    return copiesBeside(failed).findAny().isPresent()
-        || history.lastUnsettledAt >= unsureSince - SLACK_MILLIS;
+  boolean mayHaveMetACopy(Exchange failed, Exchange retry) {
+    long longest =
+        history.exchanges.stream().mapToLong(it -> it.tool.timeoutMillis()).max().orElse(0);
+    long unsureSince = failed.sentAt - longest - world.maxSkewMillis() - SLACK_MILLIS;
+    boolean shardWasSilent =
+        world.mix().has(Fault.LOG_STALL)
+            && retry.sentAt - failed.endedAt >= failed.tool.timeoutMillis();
+    return copiesBeside(failed).anyMatch(it -> !it.equals(retry))
+        || history.lastUnsettledAt >= unsureSince
+        || shardWasSilent;
   }
 
   /** Those that its leader, by the clocks and reports that it has, may take to overlap it. */
@@ -105,9 +114,11 @@ record CopyRules(World world, History history) {
   }
 
   private boolean isExtraOrLost(Exchange copy, Exchange failed) {
+    // Until its loss is noticed, another workflow's call in its turn is the serial run's.
+    long noticeMillis = copy.call.workflow().equals(failed.call.workflow()) ? 0 : SLACK_MILLIS;
     return copy.call.isEarly()
         || (history.isHedge(copy) && isLastOfItsMoment(copy.call.id()))
-        || history.diedAt.getOrDefault(copy.worker, Long.MAX_VALUE) < failed.sentAt - SLACK_MILLIS;
+        || history.diedAt.getOrDefault(copy.worker, Long.MAX_VALUE) < failed.sentAt - noticeMillis;
   }
 
   /** A hedge is known by its time, which the attempt that it is for may share. */

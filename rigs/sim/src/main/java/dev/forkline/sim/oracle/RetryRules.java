@@ -69,7 +69,7 @@ record RetryRules(World world, History history) {
                     < failed.tool.retryForMillis() + world.maxSkewMillis() + SHORTEST_PAUSE_MILLIS
                 || (failed.call.idempotencyKey() == null
                     && (i + 2 < attempts.size()
-                        || new CopyRules(world, history).mayHaveMetACopy(failed))),
+                        || new CopyRules(world, history).mayHaveMetACopy(failed, next))),
             "retries end with retry_for",
             next);
         spent += Math.min(pause, next.sentAt - failed.endedAt);
