@@ -1,7 +1,7 @@
 # Divides classes of tests into the entries of bin/test's queue. Each entry gets a JVM.
 # Reads slow-tests.txt, and then lines of "FILE LONG [METHOD]". Prints the queue's lines, "SECONDS CORES COMMAND...".
 # With -v thrifty=1, which is for few cores, a module's default tests all share one.
-BEGIN { BATCH = thrifty ? 1000 : 25; UNLISTED_LONG_SECONDS = 60 }
+BEGIN { BATCH = thrifty ? 1000 : 25; UNLISTED_LONG_SECONDS = 60; UNLISTED_QUICK_SECONDS = 3 }
 
 # The cores that a class needs to itself, unless slow-tests.txt says otherwise.
 function usualCores(module, class, isLong) {
@@ -42,7 +42,8 @@ NR == FNR {
   width = cores[simple] ? cores[simple] : usualCores(module, class, someLong && $2)
   if ($3) {
     entry(0, width, name "#" $3, where select " --include-methodname=.*#" $3)
-  } else if ((simple in seconds || simple in methods) && ($2 || !thrifty) || (someLong && $2)) {
+  } else if ((simple in seconds || simple in methods) && ($2 || !thrifty) || (someLong || module ~ /^e2e$|sim$/) && $2) {
+    # The two modules' classes are seldom quick, and the console's get their tag from an annotation.
     others = ""
     for (i = split(methods[simple], method, " "); i > 0; i--) {
       listed = simple "#" method[i]
@@ -55,7 +56,7 @@ NR == FNR {
     batch = where SUBSEP int((quick[where]++) / BATCH)
     if (!size[batch]++) { first[batch] = name; options[batch] = where }
     options[batch] = options[batch] select
-    cost[batch] += simple in seconds ? seconds[simple] : 2
+    cost[batch] += simple in seconds ? seconds[simple] : UNLISTED_QUICK_SECONDS
     if (width > widest[batch]) widest[batch] = width
   }
 }

@@ -85,3 +85,30 @@ The largest parts were lint, the nodes of the stories at about 300 CPU-seconds, 
 A whole run with only the first two took 13 min 39 s, under a higher load than the first. `bin/lint` reads its flags from the pom, so they are still in one place, but it can no longer skip unchanged modules. `bin/test -pl MODULE -am` can. It failed as it should on a planted fault of format, one of nullness, and a warning in a test.
 
 **The goal of ten minutes is missed.** With all three changes, `d9eefeba` took 12 min 29 s for 4,416 tests, on two cores set aside on a machine whose other cores were busy. A run beside the whole of CI took 13 min 27 s. The tests' CPU, without their detached nodes, fell only from 20.9 to 19.2 minutes. We have no run on an idle machine. The stories' nodes, which start about 30 JVMs, are the next gain.
+
+## Cores of its own for each entry
+
+CI refused two of five submissions, each for a test that failed only now and then. Twelve entries shared the machine with lint, Spin and the simulator,
+and each JVM sized itself for 32 cores. Now one queue takes tests, lint, models and planted bugs. The free cores wait in a pipe, and an entry starts once it has drawn as many as it needs.
+Its module and its tag decide how many. Spare cores also hide the bugs of starved nodes, so `bin/stress` keeps a run on full ones.
+
+The first whole run, on eefa9a5e and 32 cores, took 32 minutes for 467 entries, and **the goal was 25**. Other work used some cores in its first minutes and its second half.
+Its failures were in assertions, seeds, lint and one planted patch. None was traced to a stall.
+
+| Part | Core-seconds held |
+| --- | --- |
+| Tests | 33,000 |
+| Planted bugs and their controls | 13,400 |
+| Models | 900 |
+
+The held cores were 71% busy. Those sums alone take 25 minutes, so the goal needs fewer cores for each cluster, or cheaper planted bugs.
+
+| Option | Result | Kept |
+| --- | --- | --- |
+| The earlier releases built one at a time, since two Mavens that download at once damaged a jar | `.ci/install` took 148 s. | no |
+| Side by side and offline, and then one at a time for those that lack a library | With an empty repository, three of five were built offline. Not timed on 32 cores. | yes |
+| Unlisted classes of `e2e` and `sim` in shared JVMs | One such entry started last, took 335 s, and ran alone for three minutes. Each now has its own entry. | no |
+| Fewer cores for the clusters that were under half busy | Reckoned at one minute, and not tried. | no |
+| The fault runs' data in memory | Not tried: syncs would cost nothing, which changes the test. | no |
+
+The changes after that run have not been timed in a whole one.
