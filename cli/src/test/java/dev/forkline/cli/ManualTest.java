@@ -39,7 +39,7 @@ class ManualTest {
   void theIndexLeadsToEveryPage() throws IOException {
     Path index = ROOT.resolve("README.md");
 
-    assertThat(pages().filter(page -> page.getParent().equals(ROOT.resolve("docs"))))
+    assertThat(pages().filter(page -> ROOT.resolve("docs").equals(page.getParent())))
         .isNotEmpty()
         .isSubsetOf(linksOf(index).map(Link::target).toList());
   }
