@@ -91,6 +91,7 @@ public interface CallGate {
    *
    * @param patientUntil for a write, until when it may wait for guesses to leave its server
    * @param read which read it is, if it is one. The simulator judges the gate by it.
+   * @param timeoutMillis how long it may stay at its tool, which its step can have raised
    */
   record Target(
       String namespace,
@@ -99,7 +100,8 @@ public interface CallGate {
       Json args,
       Priority priority,
       long patientUntil,
-      @Nullable Version read) {
+      @Nullable Version read,
+      long timeoutMillis) {
     public Target(
         String namespace,
         String runbook,
@@ -107,7 +109,7 @@ public interface CallGate {
         Json args,
         Priority priority,
         long patientUntil) {
-      this(namespace, runbook, tool, args, priority, patientUntil, null);
+      this(namespace, runbook, tool, args, priority, patientUntil, null, tool.timeoutMillis());
     }
 
     public Target(String namespace, String runbook, Tool tool, Json args, Priority priority) {

@@ -2,7 +2,6 @@ package dev.forkline.core.guard;
 
 import dev.forkline.core.guard.servers.ServerGate;
 import dev.forkline.core.port.Catalog;
-import dev.forkline.runbook.Tool;
 
 /**
  * Keeps extra calls from a declared limit that a deadline depends on. A call cannot be taken back,
@@ -17,17 +16,18 @@ record DeadlineCare(Catalog catalog) {
   /**
    * Whether extra calls at this tool could take more than a small part of the time to a deadline.
    */
-  boolean forbidsExtraCall(String namespace, Tool tool, ServerPath route) {
-    Quota quota = Quota.of(tool);
+  boolean forbidsExtraCall(CallGate.Target call, ServerPath route) {
+    Quota quota = Quota.of(call.tool());
     long heldMillis =
         Math.max(
-            quota.concurrency() > 0 ? tool.timeoutMillis() : 0,
+            quota.concurrency() > 0 ? call.timeoutMillis() : 0,
             quota.rate() > 0 ? quota.millisToEarn(Math.ceil(EXTRA_TOKENS * quota.burst())) : 0);
     return (heldMillis > 0
             && heldMillis
-                > catalog.shortestDeadlineMillis(namespace, tool.name()) / PARTS_OF_A_DEADLINE)
+                > catalog.shortestDeadlineMillis(call.namespace(), call.tool().name())
+                    / PARTS_OF_A_DEADLINE)
         || (route.serverLimit() > 0
-            && tool.timeoutMillis()
+            && call.timeoutMillis()
                 > catalog.shortestDeadlineAt(route.server().name()) / PARTS_OF_A_DEADLINE);
   }
 
@@ -35,9 +35,10 @@ record DeadlineCare(Catalog catalog) {
    * Whether a call that this one keeps out of a full server can wait for it to end: within the time
    * for which its failures are excused, and a small part of its deadline.
    */
-  boolean canBeWaitedOut(String namespace, Tool tool, ServerPath route) {
-    return tool.timeoutMillis() <= ServerGate.AFTERMATH_MILLIS
-        && tool.timeoutMillis()
-            <= catalog.shortestDeadlineAt(namespace, route.server().name()) / PARTS_OF_A_DEADLINE;
+  boolean canBeWaitedOut(CallGate.Target call, ServerPath route) {
+    return call.timeoutMillis() <= ServerGate.AFTERMATH_MILLIS
+        && call.timeoutMillis()
+            <= catalog.shortestDeadlineAt(call.namespace(), route.server().name())
+                / PARTS_OF_A_DEADLINE;
   }
 }

@@ -34,6 +34,11 @@ public record RequestPause(
         step, request, after, origin, endsFrom - skewMillis, endsBy + skewMillis, reason);
   }
 
+  /** The same, as if its attempt had followed another barrier. */
+  public RequestPause following(int barrier) {
+    return new RequestPause(step, request, barrier, origin, endsFrom, endsBy, reason);
+  }
+
   /** About its size in the log. */
   public long bytes() {
     return (long) BYTES + reason.length();

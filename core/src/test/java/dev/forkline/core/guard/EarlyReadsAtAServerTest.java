@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -91,6 +92,35 @@ class EarlyReadsAtAServerTest {
     site.run(100);
 
     assertThat(retry.permit).matches(CallGate.Permit::wasCrowdedOut);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 8, true", "1, 8, true", "2, 8, true", "1, 0, false"})
+  void evenIfItIsTheFirstToFail(int shard, int early, boolean excused) {
+    failPast(early);
+    site.refusalMillis = 50;
+    readEarly(early);
+    site.run(1_000);
+
+    Site.Call first = site.confirmed(shard, "cart");
+    site.run(100);
+
+    assertThat(first.permit).matches(permit -> permit.wasCrowdedOut() == excused);
+  }
+
+  @Test
+  @KnownBug("KB6")
+  void theyKeepNoWriteInAQueueForLongerThanItsTimeOut() {
+    int threads = 4;
+    long workMillis = 4_000;
+    site.queueBeyond(threads, () -> workMillis);
+    readEarly(100);
+    CallGate.Permit write = write(0);
+    for (int tick = 0; tick < 2_000 && !write.isGranted(); tick++) {
+      site.run(100);
+    }
+
+    assertThat(site.open.size() / threads * workMillis).isLessThan(PAGER.timeoutMillis());
   }
 
   private CallGate.Permit write(int shard) {

@@ -10,9 +10,12 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkerId;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,7 +27,7 @@ class CopiesAcrossShardsTest {
   private static final Outcome BUSY = new Outcome.Rejected("HTTP 400: it is running", false);
   private static final Outcome NOT_FOUND = new Outcome.Rejected("HTTP 404", false);
 
-  private final Story asker = new Story(RUNBOOK, 0, 2);
+  private Story asker = new Story(RUNBOOK, 0, 2);
   private final Story other = new Story(RUNBOOK, 1, 2);
   private boolean carriesMail = true;
 
@@ -348,5 +351,88 @@ class CopiesAcrossShardsTest {
 
     assertThat(asker.copyMail).isEmpty();
     assertThat(asker.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  private Story askWith(String steps) {
+    var story = new Story("steps: [" + steps + "]", 0, 2);
+    story.deliveringKeyMail = false;
+    return story;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{'a':1,'b':{'c':'x','d':[1,2]}} | RUNNING",
+        "{'a':1,'b':{'c':'y','d':[1,2]}} | FAILED"
+      })
+  void theOrderOfItsArgumentsHidesNoCopy(String args, Status status) {
+    asker =
+        askWith(
+            "{id: judge, tool: owners}, {id: look, tool: logs, args: {b: {d: [1, 2], c: x}, a: 1}}");
+    other.submit("b");
+    other.guess("b", "look", args);
+
+    lookAndGet(BUSY);
+    pass(1_000);
+
+    assertThat(asker.status("a")).isEqualTo(status);
+  }
+
+  static Stream<Arguments> wrappings() {
+    return Stream.of(
+        Arguments.of("effect", "live-read"), Arguments.of("headers", Map.of("X-Team", "b")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("wrappings")
+  void norDoesWhatIsNoPartOfItsQuery(String field, Object value) {
+    asker.stage.redefine("logs", field, value);
+    ToWorker.Read guess = guess("b");
+
+    lookAndGet(BUSY);
+    pass(1_000);
+    other.end(guess, Story.success("1"));
+    pass(300);
+
+    assertItIsSentAgainAndCompletes(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void aLongPauseThatItCausedFailsNoStep(boolean early, boolean crowded) {
+    ToWorker.Read guess = guess("b");
+    asker.permits.crowded = crowded;
+    getALongPause(early);
+
+    other.end(guess, Story.success("1"));
+    pass(1_000);
+
+    assertItIsSentAgainAndCompletes(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatNoCopyCausedDoes(boolean early) {
+    getALongPause(early);
+
+    assertThat(asker.status("a")).isEqualTo(Status.FAILED);
+    assertThat(asker.readsOf("look")).hasSize(1);
+  }
+
+  private void getALongPause(boolean early) {
+    var refusal = new Outcome.NotApplied("HTTP 429", 3_600_000, true);
+    if (early) {
+      asker.stage.sure = true;
+      asker.submit("a");
+      asker.guess("a", "look", "{}");
+      asker.end(asker.readsOf("look").getLast(), refusal);
+      pass(100);
+      asker.reply("judge", "1");
+    } else {
+      lookAndGet(refusal);
+    }
+    pass(1_000);
   }
 }

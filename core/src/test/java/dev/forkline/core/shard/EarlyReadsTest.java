@@ -238,4 +238,52 @@ class EarlyReadsTest {
 
     assertThat(story.writes).hasSize(1);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1s, 1", "1m, 0"})
+  void aStepsLongerTimeOutIsWhatItCouldCostADeadline(String timeout, int early) {
+    tell("steps: [{id: judge, tool: owners}, {id: look, tool: logs, timeout: " + timeout + "}]");
+    limit("max_concurrency", 20);
+    story.stage.redefine("logs", "timeout", "2s");
+    story.stage.othersDeadlineMillis = 20_000;
+    story.submit("x");
+
+    readEarly("x", 1);
+
+    assertThat(looksOf("x")).hasSize(early);
+  }
+
+  @Test
+  void oneThatIsOverdueIsStillACopyThatTheSerialRunWouldNotMeet() {
+    tell("steps: [{id: judge, tool: owners}, {id: look, tool: logs, timeout: 1s, retry_for: 0s}]");
+    story.submit("w");
+    readEarly("w", 1);
+    ToWorker.Read early = looksOf("w").getFirst();
+    story.report(new FromWorker.ReadOverdue(early.call().id()));
+    pass(100);
+    story.reply("judge", "1");
+
+    story.end(looksOf("w").getLast(), new Outcome.Rejected("HTTP 409", true));
+    pass(5_000);
+    story.end(early, Story.success("1"));
+    pass(500);
+
+    assertThat(looksOf("w")).hasSize(3);
+    story.reply("look", "1");
+    assertThat(story.status("w")).isEqualTo(Status.COMPLETED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, FAILED", "20, RUNNING"})
+  void aStepsOwnTimeOutBehindThemIsNotCharged(int early, Status status) {
+    tell("steps: [{id: judge, tool: owners}, {id: look, tool: logs, timeout: 1s, retry_for: 0s}]");
+    story.submit("x");
+    readEarly("x", early);
+    comeToLook("w");
+
+    story.report(new FromWorker.ReadOverdue(looksOf("w").getLast().call().id()));
+    pass(1_000);
+
+    assertThat(story.status("w")).isEqualTo(status);
+  }
 }

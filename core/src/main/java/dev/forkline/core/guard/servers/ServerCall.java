@@ -1,5 +1,7 @@
 package dev.forkline.core.guard.servers;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.core.guard.servers.ServerMail.Load;
 import dev.forkline.core.guard.servers.ServerMail.PathView;
 import dev.forkline.core.protocol.Outcome;
@@ -38,9 +40,13 @@ public final class ServerCall {
    * Whether it is a needed call that found the server near full, and would not have but for
    * guesses.
    */
-  boolean filledByGuesses;
+  volatile boolean filledByGuesses;
 
-  volatile boolean crowdedOut;
+  /** Whether it is a needed call that left with no recent news of the other nodes' calls. */
+  boolean sentBlind;
+
+  /** Null until it has ended. */
+  volatile @Nullable Boolean crowdedOut;
 
   LossAtStake care = LossAtStake.NONE;
   long patientUntil;
@@ -81,8 +87,9 @@ public final class ServerCall {
     return sentAt;
   }
 
+  /** Of an open call, whose step may have given it up, this says what a failure would. */
   public boolean wasCrowdedOut() {
-    return crowdedOut;
+    return requireNonNullElse(crowdedOut, filledByGuesses);
   }
 
   public void blameGuesses(long now) {

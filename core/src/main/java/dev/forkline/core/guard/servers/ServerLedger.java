@@ -207,7 +207,14 @@ final class ServerLedger {
         views,
         census == null ? null : proved.most(),
         census == null ? null : census.at(),
-        census == null ? null : guessed.agoMillis(now));
+        census == null ? null : guessed.agoMillis(now),
+        report.early() == null ? null : earlyElsewhere());
+  }
+
+  private int earlyElsewhere() {
+    return nodes.values().stream()
+        .mapToInt(heard -> requireNonNullElse(heard.report.early(), 0))
+        .sum();
   }
 
   /** At one steady load, a queue looks like a server's usual time. So the window is varied. */

@@ -15,6 +15,7 @@ public record ServerMail(List<Report> reports, List<View> views) {
    * @param guesses how many of the gate's open calls are speculative, or overdue beside one that is
    * @param answered the highest load at which one of its calls has been answered
    * @param memory the gate's last view, if the ledger may be a new one
+   * @param early its open early reads that are not among those, since no write waits for them
    */
   @Since(Formats.SECOND)
   public record Report(
@@ -24,7 +25,8 @@ public record ServerMail(List<Report> reports, List<View> views) {
       int answered,
       Map<String, Calls> paths,
       @Nullable View memory,
-      @Since(Formats.FIFTH) @Nullable Census census) {}
+      @Since(Formats.FIFTH) @Nullable Census census,
+      @Since(Formats.SIXTH) @Nullable Integer early) {}
 
   /**
    * The calls that have been answered since a gate's last report.
@@ -66,6 +68,7 @@ public record ServerMail(List<Report> reports, List<View> views) {
    * @param proved the {@link ProvedLoad}
    * @param askedAt the time of the report's {@link Census}
    * @param guessedAgoMillis the age of the {@link LatestGuess} of any node
+   * @param earlyElsewhere the sum of the others' {@link Report#early}
    */
   @Since(Formats.SECOND)
   public record View(
@@ -81,7 +84,13 @@ public record ServerMail(List<Report> reports, List<View> views) {
       Map<String, PathView> paths,
       @Since(Formats.FIFTH) @Nullable Integer proved,
       @Since(Formats.FIFTH) @Nullable Long askedAt,
-      @Since(Formats.FIFTH) @Nullable Long guessedAgoMillis) {
+      @Since(Formats.FIFTH) @Nullable Long guessedAgoMillis,
+      @Since(Formats.SIXTH) @Nullable Integer earlyElsewhere) {
+    /** The early reads that the others have open, beside their guesses. */
+    int earlyOfOthers() {
+      return earlyElsewhere == null ? 0 : earlyElsewhere;
+    }
+
     /** The highest load at which the server seems to have answered. */
     int shown() {
       return proved == null ? answered : Math.max(answered, proved);
@@ -101,7 +110,8 @@ public record ServerMail(List<Report> reports, List<View> views) {
           paths,
           proved,
           askedAt,
-          guessedAgoMillis);
+          guessedAgoMillis,
+          earlyElsewhere);
     }
   }
 

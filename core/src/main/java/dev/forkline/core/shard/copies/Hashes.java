@@ -10,13 +10,37 @@ import java.util.regex.Pattern;
 /** The short names by which attempts are compared. They are the same on every node. */
 final class Hashes {
   private static final Pattern STATUS = Pattern.compile("HTTP \\d{3}");
+  private static final long MIXER = 0x9E3779B97F4A7C15L;
 
   private Hashes() {}
 
   /** To its tool a request is the same under any workflow, step, round or name. */
   static long ofRequest(Tool tool, Version version) {
     return ofAnyRequest(version.workflow().namespace(), tool)
-        | Integer.toUnsignedLong(version.args().hashCode());
+        | Integer.toUnsignedLong(inAnyOrder(version.args().bytes()));
+  }
+
+  /**
+   * Sums the pieces between braces and commas, which are the same whatever the order of an object's
+   * keys. Other values that so look alike cost a failed read one more try.
+   */
+  private static int inAnyOrder(byte[] json) {
+    long sum = 0;
+    long piece = 0;
+    for (byte each : json) {
+      if (each == '{' || each == '}' || each == ',') {
+        sum += mixed(piece);
+        piece = 0;
+      } else {
+        piece = (piece + each) * MIXER;
+      }
+    }
+    return Long.hashCode(sum + mixed(piece));
+  }
+
+  /** Without this, two values that changed places would give the same sum. */
+  private static long mixed(long piece) {
+    return (piece ^ piece >>> 32) * MIXER;
   }
 
   /** For a request whose arguments are not known, which so matches all of its tool's. */

@@ -41,6 +41,8 @@ public final class ReadCall implements Outlook.Call {
 
   private static final WorkerId NO_WORKER = new WorkerId("", "");
 
+  private record Refusal(ReadAttempt attempt, Outcome outcome) {}
+
   private final WorkflowReads reads;
   private final Context context;
   private final Step step;
@@ -64,6 +66,10 @@ public final class ReadCall implements Outlook.Call {
   private GateQueue.@Nullable Ticket ticket;
   private @Nullable ReadResult result;
   private @Nullable SuspectFailures suspects;
+
+  /** The latest that came with a pause, until the shards are asked whether a copy caused it. */
+  private @Nullable Refusal unasked;
+
   private @Nullable JsonNode view;
   private int unsent;
   private boolean tried;
@@ -118,7 +124,7 @@ public final class ReadCall implements Outlook.Call {
       dropStaleJobs();
       retries.takeTurn(endsBy, context.now());
       if (attempts.awaited() == 0) {
-        retries.pauseUntil(hold(true).until(), context.now());
+        retries.pauseUntil(hold(true).awaitedUntil(), context.now());
       }
       if ((sharer != null && sharer.dropIfSentBefore(freshFrom)) || hasStaleResult()) {
         dropResult();
@@ -233,7 +239,7 @@ public final class ReadCall implements Outlook.Call {
     }
     long now = context.now();
     ReadPauses.Hold hold = hold(true);
-    retries.waitUntil(hold.until());
+    retries.waitUntil(hold.awaitedUntil());
     if (!reads.maySend(version)) {
       retries.stopAwaitingPool(now);
       leaveQueue();
@@ -263,10 +269,18 @@ public final class ReadCall implements Outlook.Call {
     }
   }
 
-  /** Fails it if it must not be sent, or not before its time is over. Returns whether it did. */
+  /**
+   * Fails it if it must not be sent, or not before its time is over. Returns whether it did, or
+   * may.
+   */
   private boolean failsUnsent(ReadPauses.Hold hold) {
     if (unsendable != null) {
       failUnsent(unsendable);
+    } else if (hold.failure() != null && unasked != null) {
+      leaveQueue();
+      suspect(unasked.attempt(), unasked.outcome(), gaveUp(hold.failure()));
+      reads.wakeAt(context.now() + 1);
+      return true;
     } else if (hold.failure() != null) {
       attempts.countAtLeast(1); // The refused attempt may have been under another name.
       failUnsent(gaveUp(hold.failure()));
@@ -529,7 +543,7 @@ public final class ReadCall implements Outlook.Call {
     } else if (!inTurn || (attempt.leftEarly() && hasTimeToAskAgain())) {
       awaitsTurn = true; // It may have met another workflow's call, which is over by its turn.
       displaced |= inTurn;
-    } else if (retries.hasAbandonedOneAtTool()) {
+    } else if (retries.hasAbandonedASerialOne()) {
       onFailed(attempt, rejection, rejection.reason(), null); // The serial run would meet that.
     } else if (alone || attempt.kind == ReadAttempt.Kind.CONFIRMED) {
       suspect(attempt, rejection, rejection.reason());
@@ -543,6 +557,7 @@ public final class ReadCall implements Outlook.Call {
     if (suspects == null) {
       suspects = new SuspectFailures(reads, retries, reads.inquiry(), isOptional(), context.now());
     }
+    unasked = unasked != null && unasked.attempt().equals(failed) ? null : unasked;
     suspects.hold(failed, outcome, error, limits, context.now());
     displaced = true;
     judgeSuspect();
@@ -585,10 +600,10 @@ public final class ReadCall implements Outlook.Call {
       retries.noteFailure(reason);
       retries.waitedInVain(Math.max(reads.turnAt(), now - failed.tookMillis), now);
     } else if (!retries.failedInTurn(
-        failed, outcome, reason, pause, () -> hold(true).until(), spareMillis(), now)) {
+        failed, outcome, reason, pause, () -> hold(true).awaitedUntil(), spareMillis(), now)) {
       String error = gaveUp(pause == null ? reason : pause.reason());
       // No reply is no refusal, and a step's own overdue attempt excuses nothing.
-      if (failed.tookMillis >= limits.timeoutMillis() || retries.hasAbandonedOneAtTool()) {
+      if (failed.tookMillis >= limits.timeoutMillis() || retries.hasAbandonedASerialOne()) {
         end(ReadResult.of(failed, null, error));
       } else {
         suspect(failed, outcome, error);
@@ -618,7 +633,11 @@ public final class ReadCall implements Outlook.Call {
   void notePause(ReadAttempt attempt, Outcome outcome) {
     Pause pause = Pause.in(outcome);
     if (pause != null && reads.isToCome(version)) {
-      notePause(attempt, pause, originOf(attempt, pause));
+      Origin origin = originOf(attempt, pause);
+      notePause(attempt, pause, origin);
+      if (origin != Origin.EXTRA && !reads.isAtTool(attempt.id)) {
+        unasked = new Refusal(attempt, outcome);
+      }
       if (attempt.wasCrowdedOut() && isTooLongOnlyForItsDeadline(pause)) {
         requireNonNull(attempt.permit).blameGuesses(context.now());
       }
@@ -729,7 +748,7 @@ public final class ReadCall implements Outlook.Call {
   }
 
   CallGate.Target target() {
-    return reads.target(tool, version);
+    return reads.target(tool, version, limits.tool().timeoutMillis());
   }
 
   @Nullable Sharer sharer() {

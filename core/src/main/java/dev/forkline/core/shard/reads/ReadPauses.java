@@ -35,6 +35,11 @@ public final class ReadPauses {
    */
   record Hold(long until, @Nullable String failure) {
     static final Hold NONE = new Hold(0, null);
+
+    /** One that is too long is not waited out: it fails the step, or a copy excuses it. */
+    long awaitedUntil() {
+      return failure == null ? until : 0;
+    }
   }
 
   private record Request(int step, String digest) {}
@@ -72,6 +77,15 @@ public final class ReadPauses {
             pause.endsAt(from),
             pause.endsAt(by),
             origin == Origin.EXTRA ? "" : pause.reason()));
+  }
+
+  /** The request has met a copy, so the pauses that it has had can no longer fail its step. */
+  void excuse(Version version, Tool tool) {
+    List<RequestPause> known =
+        byRequest.isEmpty() ? null : byRequest.remove(request(version, tool));
+    for (RequestPause pause : known == null ? List.<RequestPause>of() : known) {
+      add(pause.origin() == Origin.UNSURE ? pause.following(UNKNOWN_BARRIER) : pause);
+    }
   }
 
   private void add(RequestPause pause) {

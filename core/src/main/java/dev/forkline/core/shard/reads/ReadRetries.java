@@ -247,6 +247,11 @@ final class ReadRetries {
     return abandoned != null && reads.isAtTool(abandoned.id);
   }
 
+  /** Whether the serial run would have such an attempt there too. */
+  boolean hasAbandonedASerialOne() {
+    return abandoned != null && !abandoned.leftEarly() && hasAbandonedOneAtTool();
+  }
+
   void abandon(ReadAttempt overdue) {
     abandoned = overdue;
   }

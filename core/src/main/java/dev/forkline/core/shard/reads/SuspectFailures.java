@@ -43,6 +43,7 @@ final class SuspectFailures {
     var version = attempt.call.version();
     // When its barrier was committed is not kept, and its turn came no sooner.
     long freshFrom = version.after() < 0 ? attempt.call.freshFrom() : reads.turnAt();
+    freshFrom = Math.min(freshFrom, attempt.sentAt); // An early attempt is no copy of itself.
     inquiry.ask(attempt.copy, attempt.sentAt, outcome, version, limits, freshFrom);
   }
 
@@ -66,6 +67,7 @@ final class SuspectFailures {
       // A lost copy may end at any moment, so no pause takes much of the time to a deadline.
       long latest = Math.min(Math.min(by, patientUntil), reads.patientUntil(now));
       retries.metACopy(attempt.id, heldSince, latest, now);
+      reads.pauses.excuse(attempt.call.version(), attempt.call.tool());
       return null;
     }
     if (pause != null && !attempt.wasCrowdedOut()) {

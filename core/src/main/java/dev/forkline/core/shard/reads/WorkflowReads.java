@@ -583,7 +583,11 @@ public final class WorkflowReads {
         prefix.submission().key().namespace(), () -> spent.forEach(this::forget));
   }
 
-  CallGate.Target target(Tool tool, Version version) {
+  private CallGate.Target target(Tool tool, Version version) {
+    return target(tool, version, tool.timeoutMillis());
+  }
+
+  CallGate.Target target(Tool tool, Version version, long timeoutMillis) {
     return new CallGate.Target(
         version.workflow().namespace(),
         prefix.submission().runbook(),
@@ -591,7 +595,8 @@ public final class WorkflowReads {
         version.args(),
         Priority.of(prefix.submission().priority()),
         Long.MAX_VALUE,
-        version);
+        version,
+        timeoutMillis);
   }
 
   Dialect dialect() {

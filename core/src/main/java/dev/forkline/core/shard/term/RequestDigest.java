@@ -43,6 +43,10 @@ public final class RequestDigest {
           "max_rate_per",
           "never_guess");
 
+  /** Those that can differ between two tools whose server takes their calls for one query. */
+  private static final List<String> NOT_OF_A_QUERY =
+      List.of("aws", "effect", "headers", "name", "oauth", "pages", "tls");
+
   private static final Cache<String, String> NAMELESS =
       CacheBuilder.newBuilder().maximumSize(4_096).build();
 
@@ -52,12 +56,13 @@ public final class RequestDigest {
     return Json.inOrder(((ObjectNode) tool.source().tree()).remove(NOT_SENT)).digest();
   }
 
-  /** The same for tools that make one request under several names. */
+  /** The same for tools that ask one query, under any name and for any caller. */
   public static String underAnyName(Tool tool) {
     String known = NAMELESS.getIfPresent(tool.digest());
     if (known == null) {
       known =
-          Json.of(((ObjectNode) tool.source().tree()).remove(NOT_SENT).without("name")).digest();
+          Json.of(((ObjectNode) tool.source().tree()).remove(NOT_SENT).remove(NOT_OF_A_QUERY))
+              .digest();
       NAMELESS.put(tool.digest(), known);
     }
     return known;

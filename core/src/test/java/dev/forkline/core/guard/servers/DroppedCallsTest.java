@@ -22,7 +22,20 @@ class DroppedCallsTest {
     gate.take(
         "keeper",
         new View(
-            "logs:80", now, 1, 0, 0, false, false, 130, bent, Map.of(PATH, path), 130, null, null),
+            "logs:80",
+            now,
+            1,
+            0,
+            0,
+            false,
+            false,
+            130,
+            bent,
+            Map.of(PATH, path),
+            130,
+            null,
+            null,
+            null),
         now);
     return gate.room(PATH, 0, false, now).window();
   }

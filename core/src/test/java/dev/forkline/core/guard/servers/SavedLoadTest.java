@@ -24,7 +24,21 @@ class SavedLoadTest {
   @Test
   void onlyAProvedLoadIsBelievedAfterARestart() {
     var ofTheLastRelease =
-        new View(SERVER, 1, 1, 0, 0, false, false, 8, Capacity.UNKNOWN, Map.of(), null, null, null);
+        new View(
+            SERVER,
+            1,
+            1,
+            0,
+            0,
+            false,
+            false,
+            8,
+            Capacity.UNKNOWN,
+            Map.of(),
+            null,
+            null,
+            null,
+            null);
     assertThat(viewAfterARestart(ofTheLastRelease).shown()).isZero();
 
     var gate = new ServerGate(SERVER, () -> {});
