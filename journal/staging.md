@@ -43,7 +43,7 @@ Three coordinators and one pool's worker, as processes on four cores, through a 
 | The same with 6,000 | | 66 s | 50 s |
 | 100 jobs with results of 30 kB | 103 s, 6.4 MB | 49 s, 3.0 MB | 47 s |
 | 8,000 jobs with results of 600 bytes | | 97 s, each made once | 75 s |
-| 250 pages of 3 kB, all cancelled after 2 s | no cancel final at once; one page came 0.56 s after its cancel's answer | 180 final at once; no page came after its cancel's answer | |
+| 250 pages of 3 kB, all cancelled after 2 s | no cancel final at once; one page came 0.56 s after its cancel's answer | 180 and 179 final at once, in two runs. None and 4 pages that were already released came after their cancel's answer, by 0.39 s at most. | |
 | One write of 300 kB at 32 kbit/s | | 76 s | 75 s |
 | 1,000 writes, with the link cut after 12 s | | 38 s, no doubt or repeat | 31 s |
 | 4,000 reads of 10 s, `max_rate: 200`, a worker of 64 MiB, a fast line | 1,107 and 1,583 failed, in [GZ2](bugs/GZ2.md) | 133 s, none failed | |
