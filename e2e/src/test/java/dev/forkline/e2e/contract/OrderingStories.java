@@ -11,11 +11,14 @@ import dev.forkline.e2e.rig.Call;
 import dev.forkline.e2e.rig.Reply;
 import dev.forkline.e2e.rig.Story;
 import dev.forkline.e2e.rig.Tool;
+import dev.forkline.e2e.rig.ToolServer;
 import dev.forkline.e2e.rig.Workflow;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +28,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 abstract class OrderingStories extends Story {
   /** Long enough for a call that would be sent too early to arrive. */
   private static final long WINDOW_MILLIS = 1500;
+
+  /** Other stories fail at the shared server, and one that has seemed full gets few early reads. */
+  @BeforeEach
+  final void useAServerOfItsOwn() {
+    tools = new ToolServer(0);
+  }
+
+  @AfterEach
+  final void closeThatServer() {
+    tools.close();
+  }
 
   private Workflow both(Tool first, Tool second, String mode) {
     return start(
