@@ -43,3 +43,6 @@ It watches a coordinator's pulse, which waits for the network's threads, each wo
 On real nodes, none exited after a clock's jump by a day each way, 75 s of a frozen file system under data and logs, 45 s of `SIGSTOP`,
 or four minutes beside eight spinning processes for each core. `DeafNodeTest` suspends one thread of each role with a debugger, beside paused and cut-off nodes.
 A hang before the node has started its pulse is not watched.
+
+Of the 2,000 starts on busy cores that were the goal, only 24 were run: those 12 restores, and 12 new clusters, three at a time on four cores. None hung.
+Beside two spinning processes for each of two cores, a start took 140 and 141 s, against 120 and 143 s before. Beside eight, neither build was ready in four minutes.

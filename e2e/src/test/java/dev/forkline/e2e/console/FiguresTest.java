@@ -146,7 +146,7 @@ class FiguresTest extends Stage {
     browser.click("It took effect…");
     browser.fill("textarea", "{id: 7");
     browser.click("Record as applied");
-    assertThat(browser.find("dialog .failure").getText()).startsWith("That is not JSON.");
+    assertThat(browser.find("dialog .failure").getText()).startsWith("The output is not JSON.");
     browser.fill("textarea", "{}");
     browser.confirm("Record as applied");
 
