@@ -73,6 +73,7 @@ record CopyRules(World world, History history) {
     if (last != null
         && last.outcome instanceof Outcome.Rejected
         && !last.call.isEarly()
+        && last.call.overdueMillis() == null // Its step may have given it up.
         && isQuiet()
         && course != null
         && course.script.steps().get(sent.step).action() instanceof ScriptStep.Use use
