@@ -320,6 +320,19 @@ class McpCallsTest extends Rig {
     assertThat(leader.write(tool("write", MCP), "{}")).isEqualTo(success(output));
   }
 
+  @ParameterizedTest
+  @CsvSource({"null, null", "none, '\"none\"'"})
+  void aStructuredNullIsNoText(String text, String output) throws Exception {
+    String result =
+        """
+        "result":{"resultType":"complete","structuredContent":null,"content":[{"type":"text","text":"%s"}]}
+        """
+            .formatted(text);
+    onCall(call -> answer(call, result.strip()));
+
+    assertThat(leader.write(tool("write", MCP), "{}")).isEqualTo(success(output));
+  }
+
   @Test
   void anAnswerMayComeInABatch() throws Exception {
     onCall(

@@ -9,6 +9,7 @@ import dev.forkline.runbook.tool.ToolReply;
 import dev.forkline.worker.call.Verdicts;
 import io.modelcontextprotocol.modern.McpSchema;
 import io.modelcontextprotocol.spec.McpSchema.ErrorCodes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +47,7 @@ public record McpResults(Verdicts verdicts) {
       body = McpJson.encode(content);
     } else {
       body = structured == null ? unwrapped(content) : McpJson.encode(structured);
+      body = isANull(result, body) ? Json.NULL.bytes() : body;
     }
     if (!Boolean.TRUE.equals(result.get("isError"))) {
       return verdicts.of(new ToolReply(200, _ -> null, payload(body), body));
@@ -53,6 +55,17 @@ public record McpResults(Verdicts verdicts) {
     // Servers give an empty structure beside the words that say what went wrong.
     byte[] said = content.isEmpty() ? body : unwrapped(content);
     return verdicts.ofMcpError(new ToolReply(500, _ -> null, payload(body), said));
+  }
+
+  /**
+   * From 2026-07-28 on, null is a result like any other. But some servers write it for a member
+   * that is absent, so the text beside it must agree.
+   */
+  private static boolean isANull(Map<?, ?> result, byte[] fromContent) {
+    return result.containsKey("resultType")
+        && result.containsKey("structuredContent")
+        && result.get("structuredContent") == null
+        && Arrays.equals(fromContent, McpJson.encode("null"));
   }
 
   /** A lone text (as JSON, if it is an object or list), or else all the blocks. */

@@ -86,7 +86,11 @@ public final class StatelessMcp {
         && name.matches("[\\w!#$%&'*+.^`|~-]+")) {
       JsonNode given = value.get();
       if (given.isValueNode() && !given.isNull()) {
-        headers.put("Mcp-Param-" + name, encoded(given.asText()));
+        String text =
+            given.isNumber()
+                ? given.decimalValue().stripTrailingZeros().toPlainString()
+                : given.asText();
+        headers.put("Mcp-Param-" + name, encoded(text));
       }
     }
     if (parts.get("properties") instanceof Map<?, ?> properties) {
