@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The worker adopts each process of its commands that loses its parent, so none can get out of its
@@ -15,16 +16,24 @@ import java.util.concurrent.Executors;
  */
 final class Orphans {
   private static final long REAP_MILLIS = 100;
+
+  /** Java reaps a child of its own at once. These are counted, so that a pause is none of them. */
+  private static final int UNCLAIMED_SWEEPS = 50;
+
   private static final int WORKER = Math.toIntExact(ProcessHandle.current().pid());
 
   /** Java would take one of these that another has reaped for a success. */
   private static final Set<Process> STARTED = new HashSet<>();
 
+  private static long reaped;
+  private static int passedOver;
+  private static long sweepsPassed;
+
   static {
     Linux.adoptOrphans();
     var _ =
         Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("reaper", true))
-            .scheduleWithFixedDelay(Orphans::reap, REAP_MILLIS, REAP_MILLIS, MILLISECONDS);
+            .scheduleWithFixedDelay(Orphans::sweep, REAP_MILLIS, REAP_MILLIS, MILLISECONDS);
   }
 
   private Orphans() {}
@@ -48,18 +57,50 @@ final class Orphans {
                         && isAdopted(it.id().pid()))));
   }
 
-  /** Every command has a session of its own, and nothing can leave that for the worker's. */
-  private static synchronized boolean isAdopted(int child) {
-    return STARTED.stream().noneMatch(it -> it.pid() == child && it.isAlive())
-        && ProcessEntry.sessionOf(child) != ProcessEntry.sessionOf(WORKER);
+  /**
+   * The same, or null if a child has ended meanwhile. That one may have left another, which was
+   * made too late to be listed.
+   */
+  static @Nullable List<ProcessEntry> surelyAllSince(long time) {
+    long before = reap();
+    List<ProcessEntry> found = since(time);
+    // In this order, since the reaper may take it in between.
+    return Linux.endedChild() <= 0 && reap() == before ? found : null;
   }
 
-  private static synchronized void reap() {
+  /** Every command has a session of its own, and nothing can leave that for the worker's. */
+  private static synchronized boolean isAdopted(int child) {
+    return !isStarted(child) && ProcessEntry.sessionOf(child) != ProcessEntry.sessionOf(WORKER);
+  }
+
+  private static boolean isStarted(int child) {
+    return STARTED.stream().anyMatch(it -> it.pid() == child && it.isAlive());
+  }
+
+  /** Returns how many it has ever reaped. */
+  private static synchronized long reap() {
     STARTED.removeIf(child -> !child.isAlive());
     for (int ended = Linux.endedChild();
         ended > 0 && isAdopted(ended);
         ended = Linux.endedChild()) {
       Linux.reapIfEnded(ended);
+      reaped++;
+    }
+    return reaped;
+  }
+
+  /**
+   * Linux shows one ended child at a time, so one that nobody reaps would hide all others. Such is
+   * the child of a script that has become this worker by {@code exec}.
+   */
+  private static synchronized void sweep() {
+    reap();
+    int ended = Linux.endedChild();
+    sweepsPassed = ended == passedOver ? sweepsPassed + 1 : 0;
+    passedOver = ended;
+    if (ended > 0 && sweepsPassed >= UNCLAIMED_SWEEPS && !isStarted(ended)) {
+      Linux.reapIfEnded(ended);
+      reaped++;
     }
   }
 }

@@ -84,13 +84,13 @@ record ProcessTree(
    * sessions.
    */
   CompletableFuture<Boolean> whenDaemonsAreGone(long since, Set<Integer> otherSessions) {
-    // One look can miss a child that is just being made, or adopted.
+    List<ProcessEntry> orphans = Orphans.surelyAllSince(since);
+    if (orphans == null) {
+      return CompletableFuture.completedFuture(true)
+          .thenComposeAsync(_ -> whenDaemonsAreGone(since, otherSessions), later());
+    }
     List<ProcessEntry> daemons =
-        Stream.generate(() -> Orphans.since(since))
-            .limit(2)
-            .flatMap(List::stream)
-            .filter(it -> !otherSessions.contains(it.session()))
-            .toList();
+        orphans.stream().filter(it -> !otherSessions.contains(it.session())).toList();
     return daemons.isEmpty()
         ? CompletableFuture.completedFuture(true)
         : with(daemons)
@@ -115,10 +115,13 @@ record ProcessTree(
         leader, Set.copyOf(Sets.union(own, idsOf(others))), spared, takesOrphans);
   }
 
+  private static Executor later() {
+    return CompletableFuture.delayedExecutor(
+        WATCH_MILLIS, TimeUnit.MILLISECONDS, ProcessSession.PIPES);
+  }
+
   private void watch(Set<Identity> running, CompletableFuture<Boolean> gone) {
-    Executor later =
-        CompletableFuture.delayedExecutor(
-            WATCH_MILLIS, TimeUnit.MILLISECONDS, ProcessSession.PIPES);
+    Executor later = later();
     if (running.stream().allMatch(Identity::runs)) {
       later.execute(() -> watch(running, gone));
       return;

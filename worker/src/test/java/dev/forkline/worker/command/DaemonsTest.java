@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,5 +44,36 @@ class DaemonsTest {
     } finally {
       tree.kill();
     }
+  }
+
+  @Test
+  @Timeout(value = 5, unit = MINUTES)
+  void oneThatKeepsHandingOverIsAwaitedToItsLast(@TempDir Path directory) throws Exception {
+    long began = ProcessEntry.now();
+    Files.writeString(
+        directory.resolve("relay"),
+        "if [ $1 -lt 1000 ]; then setsid -f sh relay $(($1 + 1)); else : >acted; fi");
+    Process script =
+        Orphans.start(
+            new ProcessBuilder("setsid", "sh", "relay", "0").directory(directory.toFile()));
+    ProcessTree tree = ProcessTree.of(ProcessEntry.Identity.of(script));
+    script.waitFor();
+
+    assertThat(tree.whenDaemonsAreGone(began, Set.of()).get()).isTrue();
+
+    assertThat(directory.resolve("acted")).exists();
+  }
+
+  @Test
+  @Timeout(value = 5, unit = MINUTES)
+  void aStrayChildOfTheWorkersOwnSessionIsReapedToo() throws Exception {
+    Process script = Orphans.start(new ProcessBuilder("sh", "-c", "sleep 0.2 & echo $!"));
+    Path stray = Path.of("/proc", script.inputReader().readLine());
+
+    while (Files.exists(stray)) {
+      Thread.sleep(10);
+    }
+
+    assertThat(script.waitFor()).isZero();
   }
 }
