@@ -49,6 +49,14 @@ public interface Witnesses {
     return OptionalLong.of(0);
   }
 
+  /**
+   * Those of these replicas, and of the other running nodes, that might lead in a new {@link Era}
+   * as if nothing were lost.
+   */
+  default List<String> unawareOfEras(List<String> replicas) {
+    return List.of();
+  }
+
   /** What is known of a group, apart from this node's files. */
   sealed interface Answer {}
 

@@ -65,6 +65,7 @@ final class Cluster implements AutoCloseable {
   private final Map<String, Ledger> ledgers = new ConcurrentSkipListMap<>();
 
   volatile OptionalLong lastEra = OptionalLong.of(0);
+  volatile List<String> unawareOfEras = List.of();
 
   Cluster(Path root) {
     this.root = root;
@@ -133,6 +134,11 @@ final class Cluster implements AutoCloseable {
       @Override
       public OptionalLong lastEra(int group) {
         return lastEra;
+      }
+
+      @Override
+      public List<String> unawareOfEras(List<String> replicas) {
+        return unawareOfEras;
       }
 
       @Override

@@ -3,6 +3,7 @@ package dev.forkline.replication;
 import static dev.forkline.replication.Cluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +93,22 @@ class EmptyMajorityTest extends ClusterStory {
 
     cluster.assertNothingLost("a", "b", "c");
     assertThat(era("c")).isEqualTo(5);
+  }
+
+  @Test
+  void consentIsRefusedWhileANodeOfAnOlderReleaseCouldLead() throws Exception {
+    found("a", "b", "c");
+    cluster.kill("c");
+    lose("a", "b");
+    cluster.start("a", "b", "c");
+    cluster.unawareOfEras = List.of("c");
+    assertAwaitsConsent("a", "b");
+    assertThat(succeeds(cluster.ledger("a").log.forceResume())).isFalse();
+
+    cluster.unawareOfEras = List.of();
+    cluster.consent("a", "b");
+
+    cluster.assertNothingLost("a", "b", "c");
   }
 
   @Test

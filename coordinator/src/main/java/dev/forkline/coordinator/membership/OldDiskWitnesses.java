@@ -11,10 +11,12 @@ import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.Witnesses;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * Names the nodes that would know if a replica which seems to be alone has an old disk.
@@ -128,6 +130,15 @@ public final class OldDiskWitnesses implements Witnesses {
     }
     Metadata copy = metadata.isCurrent() ? metadata.get() : null;
     return copy == null ? OptionalLong.empty() : OptionalLong.of(copy.eras().shards());
+  }
+
+  /** Replicas talk on a port of their own, so one can answer before its node has a link. */
+  @Override
+  public List<String> unawareOfEras(List<String> replicas) {
+    return Stream.concat(replicas.stream(), mesh.live().stream())
+        .distinct()
+        .filter(node -> !mesh.isKnownToRead(node, Formats.SIXTH))
+        .toList();
   }
 
   private Answer ofShard(int shard) {

@@ -224,6 +224,13 @@ public final class Mesh implements Peers, Link.Handler {
     return neighbour != null && neighbour.hasBeenFit(millis);
   }
 
+  /** False for a coordinator to which this one has no link. */
+  public boolean isKnownToRead(String id, int format) {
+    Conversation conversation = conversation(id);
+    return id.equals(self())
+        || (conversation != null && conversation.link().peer().format() >= format);
+  }
+
   @Override
   public String self() {
     return self.id();

@@ -201,7 +201,7 @@ final class ReplicaRecovery {
     if (!lost && poll.answers().stream().anyMatch(Standing::leads) && poll.bound().isPresent()) {
       return; // The group is not waiting, so nothing needs to be written off.
     }
-    Trust.Bound bound = lost ? inANewEra(found) : found;
+    Trust.Bound bound = lost ? inANewEra(found, poll) : found;
     checkMayForce(bound);
     for (Standing answer : poll.answers().subList(1, poll.answers().size())) {
       Member member = heardOf.get(answer.id());
@@ -212,7 +212,14 @@ final class ReplicaRecovery {
     resume(new Message.Resume(incarnation, bound));
   }
 
-  private Trust.Bound inANewEra(Trust.Bound bound) throws IOException {
+  private Trust.Bound inANewEra(Trust.Bound bound, RecoveryPoll poll) throws IOException {
+    List<String> older =
+        witnesses.unawareOfEras(poll.answers().stream().map(Standing::id).toList());
+    if (!older.isEmpty()) {
+      throw new IOException(
+          "%s may run an older release, which would go on as if nothing were lost. Upgrade first"
+              .formatted(String.join(", ", older)));
+    }
     long last =
         witnesses
             .lastEra(peers.group())
