@@ -1662,7 +1662,7 @@ components:
         args: {description: The arguments that this workflow sent. Lists leave them out. With shared_from they are in that workflow.}
         reason: {type: string}
         restored: {const: true, description: "The cluster of a backup may have made this write. An ended workflow shows such a doubt about a notice."}
-        may_repeat: {const: true, description: "It is unsent, but may repeat a write whose shared key is from before an upgrade, or before the time was set back."}
+        may_repeat: {const: true, description: "It is unsent, but may repeat a write whose shared key is from before an upgrade, a lost majority or a time that was set back."}
         halted: {const: true, description: "This workflow sends it no more, so `not_applied` only records that, and frees its shared key. Lists leave it out."}
         tool: {$ref: "#/components/schemas/Name", description: "As in next_step, for a member of a group or an ended workflow."}
         shared_key: {type: string, description: The same.}

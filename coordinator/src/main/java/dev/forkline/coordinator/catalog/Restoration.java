@@ -22,12 +22,12 @@ public final class Restoration {
     String reason =
         "Restored from a backup of %s. Release it only if the old cluster had stopped before this one started. Any write that the old cluster may have made then waits, in doubt."
             .formatted(Instant.ofEpochMilli(takenAt));
-    return restored(catalog, reason, cluster, takenAt, takenAt);
+    return restored(
+        catalog, reason, cluster, takenAt, Restore.undated(shortened(cluster), takenAt));
   }
 
-  /** The clock that gives {@code at} may not be agreed yet, so it does not date the restore. */
   public static CatalogState afterALoss(CatalogState catalog, String id, long at) {
-    return restored(catalog, AFTER_A_LOSS, id, at, 0);
+    return restored(catalog, AFTER_A_LOSS, id, at, Restore.afterALoss(shortened(id)));
   }
 
   /** What an operator has yet to do after a restore; null if nothing. */
@@ -43,7 +43,7 @@ public final class Restoration {
   }
 
   private static CatalogState restored(
-      CatalogState catalog, String reason, String id, long heldAt, long notBefore) {
+      CatalogState catalog, String reason, String id, long heldAt, Restore restore) {
     // A level has one hold, so whoever lifts the restore's must learn that this goes with it.
     String both =
         clusterHold(catalog)
@@ -55,10 +55,13 @@ public final class Restoration {
                             .formatted(reason, earlier.by(), earlier.reason()))
             .orElse(reason);
     var hold = new Command(id, Hold.BY_RESTORE, heldAt, new Change.HoldWrites(Level.CLUSTER, both));
-    var restore = Restore.undated(Token.hash(id).substring(0, ID_CHARS), notBefore);
     CatalogState after = catalog.apply(hold).state().restoredBy(restore).withTokensSuspended();
     invariant(clusterHold(after).isPresent(), "a restored cluster holds every write", id);
     return after;
+  }
+
+  private static String shortened(String id) {
+    return Token.hash(id).substring(0, ID_CHARS);
   }
 
   private static Optional<Hold> clusterHold(CatalogState catalog) {

@@ -125,8 +125,17 @@ public sealed interface KeyMessage {
   record Granted(KeyId key, WriteId holder, @Since(Formats.FOURTH) @Nullable Boolean mayRepeat)
       implements KeyMessage {}
 
-  /** To the key's shard: the holder's write is not settled. */
-  record Unsettled(KeyId key, WriteId holder, int revision, @Nullable Doubt doubt)
+  /**
+   * To the key's shard: the holder's write is not settled.
+   *
+   * @param windowMillis set if that shard may have lost its grant, and is then to make it again
+   */
+  record Unsettled(
+      KeyId key,
+      WriteId holder,
+      int revision,
+      @Nullable Doubt doubt,
+      @Since(Formats.SIXTH) @Nullable Long windowMillis)
       implements KeyMessage {}
 
   /** To the key's shard: the holder's write was applied or, without a receipt, never will be. */

@@ -24,7 +24,7 @@ public record Doubt(
     @Since(Formats.FOURTH) @Nullable Boolean mayRepeat) {
   /** Begins the reason of a doubt that an upgrade has caused. */
   public static final String MAY_REPEAT =
-      "an upgrade, or a time that was set back, has left it unknown whether this write repeats one whose shared key still holds";
+      "an upgrade, a lost majority or a time that was set back has left it unknown whether this write repeats one whose shared key still holds";
 
   private static final int NUMBERS_PER_ITEM = 1000;
 

@@ -14,30 +14,38 @@ import org.jspecify.annotations.Nullable;
  * @param notBefore the time of the backup, for as long as {@code at} is open
  * @param setBackTo when the cluster found its time to be before {@code at}, as after a lead has
  *     been ended. The backup's own times are still to be compared with {@code at}.
+ * @param inPlace set if it follows a lost majority. Unlike after a backup, the workers have then
+ *     run on, and each shard is from another moment.
  */
 @Since(Formats.SECOND)
 public record Restore(
     String id,
     long at,
     @Since(Formats.THIRD) @Nullable Long notBefore,
-    @Since(Formats.FIFTH) @Nullable Long setBackTo) {
+    @Since(Formats.FIFTH) @Nullable Long setBackTo,
+    @Since(Formats.SIXTH) @Nullable Boolean inPlace) {
   /** More than any two clocks that are taken for right differ. */
   private static final long SKEW_MILLIS = 60_000;
 
   public Restore(String id, long at) {
-    this(id, at, null, null);
+    this(id, at, null, null, null);
   }
 
   /** Until it is {@link #dated}, anything may have begun before it. */
   public static Restore undated(String id, long backupTakenAt) {
-    return new Restore(id, Long.MAX_VALUE, backupTakenAt, null);
+    return new Restore(id, Long.MAX_VALUE, backupTakenAt, null, null);
+  }
+
+  /** The same for a lost majority. The clock may not be agreed yet, so nothing bounds its date. */
+  public static Restore afterALoss(String id) {
+    return new Restore(id, Long.MAX_VALUE, 0L, null, true);
   }
 
   public Restore dated(long now) {
     if (notBefore != null) {
-      return new Restore(id, Math.max(now, notBefore));
+      return new Restore(id, Math.max(now, notBefore), null, null, inPlace);
     }
-    return isAheadOf(now) ? new Restore(id, at, null, now) : this;
+    return isAheadOf(now) ? new Restore(id, at, null, now, inPlace) : this;
   }
 
   public boolean isAheadOf(long now) {

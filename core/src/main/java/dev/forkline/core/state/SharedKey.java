@@ -3,6 +3,7 @@ package dev.forkline.core.state;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,13 @@ public record SharedKey(
     public Receipt(
         Json args, Json output, @Nullable String error, @Nullable Resolution resolved, long at) {
       this(args, output, error, resolved, at, null, null, null, null);
+    }
+
+    /** Stands for a write that may have been made by then, or never. Nobody can share it. */
+    public static Receipt ofALostWrite(long latest) {
+      long beforeAnyWindow = -Limits.MAX_DURATION_MILLIS;
+      return new Receipt(
+          Json.NULL, Json.NULL, null, null, latest, true, beforeAnyWindow, null, null);
     }
 
     public Receipt between(long earliest, long latest) {

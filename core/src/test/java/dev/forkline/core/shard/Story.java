@@ -221,12 +221,23 @@ final class Story {
 
   /** A new cluster starts from a backup that holds the first so many batches. */
   void restore(int backedUp) {
-    batches.subList(backedUp, batches.size()).clear();
+    goBackTo(backedUp, new Restore("restore-" + term, now));
+    failOver();
+  }
+
+  /** A majority is lost. The facts stand for a key's shard that is left at another moment. */
+  void loseAllBut(int kept, Fact... ofKeys) {
+    goBackTo(kept, Restore.afterALoss("loss-" + term).dated(now));
+    log(ofKeys);
+    failOver();
+  }
+
+  private void goBackTo(int kept, Restore restore) {
+    batches.subList(kept, batches.size()).clear();
     store = watched();
     batches.forEach(this::apply);
     keyMail.clear();
-    stage.restore = new Restore("restore-" + term, now);
-    failOver();
+    stage.restore = restore;
   }
 
   /** The worker tells the newest leader that it has these reads at their tools. */

@@ -226,6 +226,9 @@ public final class KeyLocks {
   }
 
   public void onUnsettled(KeyMessage.Unsettled news) {
+    if (news.windowMillis() != null) {
+      slot(news.key()).grantAgain(news.holder(), news.windowMillis());
+    }
     Slot slot = slots.get(news.key());
     if (slot != null && slot.isOpenFor(news.holder())) {
       slot.hear(news);
@@ -403,8 +406,23 @@ public final class KeyLocks {
               .reduce(SharedKey.Ends::and)
               .map(ends -> new SharedKey.Precursors(ends, rival == null ? null : rival.holder()))
               .orElse(null);
-      if (key != null
-          && (rival != null || context.now() < requireNonNullElse(key.keptUntil(), 0L))) {
+      Boolean revised = (claim.spelling() != null && claim.spelling().older()) ? null : true;
+      open(
+          new SharedKey(
+              id, claim.claimant(), claim.windowMillis(), null, revised, null, precursors, null),
+          rival != null);
+    }
+
+    /** If its grant has been lost, the key is absent here, or has an earlier holder's receipt. */
+    void grantAgain(WriteId holder, long windowMillis) {
+      if (key == null || (!key.holder().equals(holder) && context.now() >= key.expiresAt())) {
+        open(new SharedKey(id, holder, windowMillis, null, true, null, null, null), false);
+      }
+      dropIfSettled();
+    }
+
+    private void open(SharedKey granted, boolean supplants) {
+      if (key != null && (supplants || context.now() < requireNonNullElse(key.keptUntil(), 0L))) {
         invariant(key.mayBeDisplaced(), "growth can tell what may be displaced", id);
         slot(displacedId(id, key.holder())).keep(ownedHere(key));
         Restore restore = context.node.catalog().restore();
@@ -412,10 +430,7 @@ public final class KeyLocks {
           slot(restoredId(id)).keep(ownedHere(key));
         }
       }
-      Boolean revised = (claim.spelling() != null && claim.spelling().older()) ? null : true;
-      change(
-          new SharedKey(
-              id, claim.claimant(), claim.windowMillis(), null, revised, null, precursors, null));
+      change(granted);
       askHolder();
     }
 

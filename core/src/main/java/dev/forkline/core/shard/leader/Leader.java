@@ -40,9 +40,12 @@ import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Store;
+import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -308,9 +311,24 @@ public final class Leader {
     } else if (!writes.isParked(granted.holder()) && (parked == null || !parked.keeps(granted))) {
       // A step never claims again once it has moved on, so a grant that finds neither a write nor a
       // claim will never be used. If that write was applied, its receipt is already recorded.
+      SharedKey.Receipt receipt =
+          mayBeLost(granted.holder()) ? SharedKey.Receipt.ofALostWrite(context.now()) : null;
       mail.tellKeyShard(
-          granted.key(), new KeyMessage.Settled(granted.key(), granted.holder(), null));
+          granted.key(), new KeyMessage.Settled(granted.key(), granted.holder(), receipt));
     }
+  }
+
+  /** Whether a lost majority may have taken this write with it, or its key's receipt. */
+  private boolean mayBeLost(WriteId write) {
+    if (!context.hasLostAMajority()) {
+      return false;
+    }
+    Submission submission = context.store.submission(write.workflow());
+    Progress progress = runs.progress(write.workflow());
+    return submission == null
+        || !submission.nonce().equals(write.nonce())
+        || progress == null
+        || !context.isCleared(progress.clearedFor());
   }
 
   /** Runs the action once what a namespace's events so far lead to is committed, if ever. */

@@ -210,6 +210,12 @@ public final class Context {
     return restore == null ? null : restore.id();
   }
 
+  /** Whether any shard may have forgotten what it has told the others. */
+  public boolean hasLostAMajority() {
+    Restore restore = node.catalog().restore();
+    return restore != null && restore.inPlace() != null;
+  }
+
   /** Whether a workflow or a write with this mark is beyond the reach of a backup's cluster. */
   public boolean isCleared(@Nullable String clearedFor) {
     return Objects.equals(clearedFor, restoreId());

@@ -5,6 +5,7 @@ import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.KeyOrder;
 import dev.forkline.runbook.RequestShape;
 import dev.forkline.runbook.Tool;
@@ -48,12 +49,18 @@ public final class ToolChoice {
 
   /** The digest of the runbook that a notice is from, while the store has that. */
   public static @Nullable String runbookOf(Context context, WriteId notice) {
-    Submission submission = context.store.submission(notice.workflow());
+    Json runbook = runbookBehind(context, notice);
+    return runbook == null ? null : runbook.digest();
+  }
+
+  /** Null if the write's workflow is gone. */
+  public static @Nullable Json runbookBehind(Context context, WriteId write) {
+    Submission submission = context.store.submission(write.workflow());
     Program program =
-        submission == null || !submission.nonce().equals(notice.nonce())
+        submission == null || !submission.nonce().equals(write.nonce())
             ? null
             : context.programOf(submission);
-    return program == null ? null : program.runbook().digest();
+    return program == null ? null : program.runbook();
   }
 
   private static Tool withEffectOf(Tool older, @Nullable Tool newer) {

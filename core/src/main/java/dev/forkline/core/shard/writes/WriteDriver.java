@@ -34,6 +34,7 @@ import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.RequestShape;
+import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.UnusedArgs;
@@ -817,6 +818,21 @@ public final class WriteDriver {
         : null;
   }
 
+  /** Null unless a lost majority may have taken its key's grant with it. */
+  private @Nullable Long windowToGrantAgain() {
+    if (isCleared() || !context.hasLostAMajority()) {
+      return null;
+    }
+    // Its step may have carried on, and then never attaches it.
+    Json source = ToolChoice.runbookBehind(context, order().id());
+    if (source == null) {
+      return null;
+    }
+    Runbook runbook = Runbook.of(source);
+    int index = runbook.indexOf(order().id().step());
+    return index < 0 ? null : Long.valueOf(runbook.steps().get(index).idempotencyWindowMillis());
+  }
+
   public void reportToKeyShard() {
     KeyId key = requireNonNull(order().sharedKey());
     Doubt doubt = doubt();
@@ -827,7 +843,8 @@ public final class WriteDriver {
               Write.Stage.Released _,
               Write.Stage.Checking _,
               Write.Stage.InDoubt _ ->
-              new KeyMessage.Unsettled(key, order().id(), state.revision(), doubt);
+              new KeyMessage.Unsettled(
+                  key, order().id(), state.revision(), doubt, windowToGrantAgain());
           case Write.Stage.Failed _, Write.Stage.Withdrawn _ ->
               new KeyMessage.Settled(key, order().id(), null);
           case Write.Stage.Applied(

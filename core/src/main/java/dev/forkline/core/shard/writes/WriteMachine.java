@@ -199,11 +199,15 @@ final class WriteMachine {
     return restore == null ? null : restore.id();
   }
 
-  /** The senders were the old cluster's workers, which are gone, with whatever they knew. */
+  /** A backup's senders are gone, with whatever they knew. After a lost majority they run on. */
   void onRestored() {
     lastSentAt = null; // The old cluster may have sent it again at any time.
     if (!senders.isEmpty() && !isSettled(stage)) {
-      senders.clear();
+      if (restore == null || restore.inPlace() == null) {
+        senders.clear();
+      } else if (digest instanceof Write.OriginalDigest.Awaited) {
+        digest = null; // Its go-ahead may be among what was lost.
+      }
       maybeApplied = true;
       doubted = true;
       stage = new Write.Stage.InDoubt(Write.RESTORED);
@@ -397,9 +401,10 @@ final class WriteMachine {
     }
   }
 
-  /** Until a person has spoken, any attempt was the old cluster's, maybe with other arguments. */
-  private boolean heedsReports() {
-    return !isSettled(stage) && isCleared();
+  /** Until a person has spoken, an attempt that the log lacks may have had other arguments. */
+  private boolean heeds(CallId call) {
+    return !isSettled(stage)
+        && (isCleared() || senders.stream().anyMatch(sender -> sender.call().equals(call)));
   }
 
   /**
@@ -410,7 +415,7 @@ final class WriteMachine {
    */
   void onSuccess(
       CallId call, Outcome.Succeeded success, @Nullable Long toolMillis, long repliedBy) {
-    if (!heedsReports()) {
+    if (!heeds(call)) {
       return;
     }
     senders.removeIf(sender -> sender.call().equals(call));
@@ -427,13 +432,16 @@ final class WriteMachine {
 
   /** Any but a success. */
   void onOutcome(CallId call, Outcome outcome, long now) {
-    if (!heedsReports()) {
+    if (!heeds(call)) {
       return;
     }
     boolean current = stage instanceof Write.Stage.Released r && r.attempt().call().equals(call);
     // Only an attempt's first report counts, except that a success may follow a time-out. Once it
     // is acknowledged its worker forgets it, and would answer a late inquiry with "not sent".
     boolean first = senders.removeIf(sender -> sender.call().equals(call));
+    if (!isCleared()) {
+      return; // The log may lack other attempts.
+    }
     boolean decides = first && (current || isUnknown());
     switch (outcome) {
       case Outcome.Succeeded _ -> throw new IllegalArgumentException("a success needs its dates");
