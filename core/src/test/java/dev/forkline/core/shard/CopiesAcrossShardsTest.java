@@ -9,6 +9,7 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -434,5 +435,23 @@ class CopiesAcrossShardsTest {
       lookAndGet(refusal);
     }
     pass(1_000);
+  }
+
+  @Test
+  @KnownBug("KB7")
+  void refusalsForACopyLeaveItItsRetries() {
+    ToWorker.Read guess = guess("b");
+    look();
+    for (int tick = 0; tick < 80; tick++) {
+      asker.end(asker.reads.getLast(), new Outcome.Unknown("HTTP 503", 0));
+      pass(100);
+    }
+    other.end(guess, Story.success("1"));
+    pass(300);
+
+    asker.end(asker.reads.getLast(), new Outcome.Unknown("HTTP 502", 0));
+    pass(300);
+
+    assertThat(asker.status("a")).isEqualTo(Status.RUNNING);
   }
 }
