@@ -10,10 +10,11 @@ but its workers run on, its shards are from different moments, and its nodes may
 
 - Two lost majorities in a row, with all coordinators killed during `recover`: no repeat, and no revoked token was let in.
 - `new_key` for single writes, items, groups, sharers, a pool's writes and in bulk, across a restart of all coordinators. During an upgrade it is refused.
+- Shared keys' windows of 3 s, for 2,281 workflows, while nodes were paused for up to 3.8 s: no share past a window, and no two pages within one.
 - 42 shapes of replies: 499, empty pages, challenges, bare values and XML.
 - Daemons with no environment, or whose first thread has exited. Texts in MCP's headers, and results that ask for input.
 
-**Not tried.** Shared keys' windows under pauses, AWS's throttling, early jobs and the shipped examples were only read.
+**Not tried.** AWS's throttling, early jobs and the shipped examples were only read.
 
 **Leads.**
 
