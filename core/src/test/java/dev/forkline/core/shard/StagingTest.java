@@ -9,6 +9,7 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.Write;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +89,33 @@ class StagingTest {
     say(story, new FromWorker.Ready(staged));
 
     assertThat(orders(story, ToWorker.GoWrite.class)).hasSize(1);
+  }
+
+  @Test
+  void anAttemptThatWasTakenBackDuringAStallOfTheLogDoesNotLeaveAtItsEnd() {
+    Story story = story("steps: [{id: nap, wait: 1s}, {id: one, tool: page}]");
+    story.stage.redefine("page", "deduplicates", "1h");
+    story.stage.redefine("page", "body", "${{ secrets.TOKEN }}");
+    story.pass(1_000);
+    CallId first = stagedWrite(story);
+    story.replicating = false;
+    say(story, new FromWorker.Ready(first));
+    story.stage.pool(EAST).linked = false;
+    story.on(new Event.WorkerLost(story.stage.pool(EAST).worker));
+    story.pass(10);
+    story.stage.pool(EAST).linked = true;
+    story.pass(500);
+    say(
+        story,
+        new FromWorker.Ready(orders(story, ToWorker.StageWrite.class).getLast().call().id()));
+
+    story.replicating = true;
+    story.pass(1);
+
+    var logged = (Write.Stage.Released) story.store().writes().getFirst().state().stage();
+    assertThat(orders(story, ToWorker.GoWrite.class))
+        .map(go -> go.release().call().id())
+        .containsExactly(logged.attempt().call());
   }
 
   @Test

@@ -757,8 +757,10 @@ public final class WriteDriver {
    */
   private void dispatch(WorkerId worker, ToWorker.Release release, boolean staged) {
     CallId call = release.call().id();
-    // An earlier attempt's late success may have settled it while this intent was on its way.
-    if (WriteMachine.isSettled(state.stage())) {
+    // While this intent was on its way, an earlier attempt's late success may have settled the
+    // write, or the loss of its worker have had it taken back.
+    if (WriteMachine.isSettled(state.stage())
+        || state.senders().stream().noneMatch(sender -> sender.call().equals(call))) {
       senders.onEnded(call, new Outcome.NotSent(), 0);
     } else if (mustWait() || !workers().takesCalls(worker) || (staged && !staging.isFresh())) {
       // A commit can take seconds, in which a hold may have been answered, or its worker have died.
