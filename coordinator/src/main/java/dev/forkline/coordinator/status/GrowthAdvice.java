@@ -45,7 +45,7 @@ public final class GrowthAdvice {
 
   /** One busy shard among many has a hot key or a heavy workflow, which no split would share. */
   static @Nullable String on(int shards, int replicas, int coordinators, long busyShards) {
-    if (shards == 0 || 2 * shards > NodeConfig.MAX_SHARDS) {
+    if (shards == 0 || coordinators == 0 || 2 * shards > NodeConfig.MAX_SHARDS) {
       return null;
     }
     int most = Math.ceilDiv(shards, coordinators);

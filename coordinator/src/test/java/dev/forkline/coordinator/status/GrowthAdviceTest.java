@@ -19,6 +19,11 @@ class GrowthAdviceTest {
   }
 
   @Test
+  void thereIsNoneWhileNoCoordinatorHasAnswered() {
+    assertThat(GrowthAdvice.on(24, 3, 0, 0)).isNull();
+  }
+
+  @Test
   void itNamesNoCountPastTheLimit() {
     assertThat(GrowthAdvice.on(200, 3, 256, 0)).endsWith("`forkline grow --shards 400`.");
     assertThat(GrowthAdvice.on(384, 3, 32, 384)).isNull();
