@@ -290,12 +290,13 @@ class BulkTest {
         .expect(201);
     team.run("old", "undoes");
     team.run("new", "lone");
+    team.run("untouched", "lone");
 
     team.post("/workflows/new/cancel", "").expect(200);
     team.post("/workflows/old/cancel", "{'undo': true}").expect(200); // It may still write.
 
     assertThat(team.post("/bulk/cancel", "{}").expect(200).findValuesAsText("id"))
-        .containsExactly("old");
+        .containsExactlyInAnyOrder("old", "untouched");
   }
 
   @Test

@@ -194,6 +194,19 @@ class ConflictTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void evenIfTheNextLeadersNodeIsTooNewToKnowOfThatWorker(boolean conflict) {
+    story.submit("a");
+    story.pass(1_000);
+    story.stage.restartNode();
+    story.failOver();
+
+    story.end(story.reads.getLast(), new Outcome.Rejected("a copy", conflict));
+
+    assertTheNextReplyCounts();
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "{id: act, tool: page}, {id: look, tool: logs}, {id: next, tool: owners, if: steps.look == 2}",

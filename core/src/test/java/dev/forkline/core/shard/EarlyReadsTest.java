@@ -183,6 +183,29 @@ class EarlyReadsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"logs, RUNNING", "owners, FAILED"})
+  void onlyOneAtItsOwnToolExcusesARetrysWait(String tool, Status status) {
+    tell(
+        """
+        steps:
+          - {id: a, tool: logs, timeout: 1s, args: {of: a}}
+          - {id: look, tool: %s}
+        """
+            .formatted(tool));
+    limit("max_concurrency", tool.equals("logs") ? 3 : 1);
+    story.submit("w");
+    readEarly("w", 1);
+    assertThat(looksOf("w")).hasSize(1);
+
+    for (int second = 0; second < 20; second++) {
+      story.report(new FromWorker.ReadOverdue(story.readsOf("a").getLast().call().id()));
+      pass(1_000);
+    }
+
+    assertThat(story.status("w")).isEqualTo(status);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void itsFailureIsNeverTheStepsLast(boolean rejected) {
     story.stage.redefine("logs", "retry_for", "0s");

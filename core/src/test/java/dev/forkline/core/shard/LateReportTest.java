@@ -113,6 +113,19 @@ class LateReportTest {
     assertWindowEnds(3000, 5000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatStoodStillForLongerThanTheWindowRepeatsNoneEither(boolean withItsClock) {
+    story.passUnnoticed(10_000);
+    workerSleptMillis = withItsClock ? 10_000 : 0;
+    tell(new WorkerEvent.Stalled(10_000 - workerSleptMillis));
+    toolReplies(Story.success("{}"));
+    converse();
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+    assertSendsItsOwnAt(13_000);
+  }
+
   @Test
   void theAgeOfAnEarlierTimeOutShortensNoWindow() {
     var write = story.writes.getLast();

@@ -104,7 +104,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   private final List<Guess> guesses = new ArrayList<>();
   private final Json runbook;
   private final LongSupplier clock;
-  private final WorkerLosses losses;
+  private WorkerLosses losses;
 
   Stage(List<Document> documents, LongSupplier clock) {
     this.clock = clock;
@@ -118,6 +118,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
     documents.stream()
         .filter(it -> it.kind() == Document.Kind.TOOL)
         .forEach(t -> tools.put(t.name(), t.source()));
+  }
+
+  /** The next leader's node has only just started, and knows of no worker that was lost. */
+  void restartNode() {
+    losses = new WorkerLosses(clock);
   }
 
   /** From now on the tools change for a newer version of the runbook. */

@@ -51,6 +51,19 @@ class CachedGuessesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJobThatNeedsNoGuessStartsEarlyOnlyIfItIsUncached(boolean uncached) {
+    Drill drill =
+        drill(
+            "steps: [{id: a, tool: users}, {id: b, tool: logs, args: {of: db}}]",
+            uncached ? JOB + ",'uncached':true" : JOB);
+
+    assertThat(drill.takes("a", () -> 5_000).run().of("b"))
+        .extracting(Drill.Sent::at)
+        .containsExactly(uncached ? 0L : 5_000L);
+  }
+
+  @ParameterizedTest
   @EnumSource
   void aReadThatIsMadeAgainDoesNotGetItsOwnEarlyReply(Mode mode) {
     Drill drill =
