@@ -25,6 +25,7 @@ import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.OrderUnpacker;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.NodeRole;
@@ -83,6 +84,20 @@ class GatewayRelayTest {
     assertThat(line.orders).containsExactly(unwanted.withdrawn(), wanted);
   }
 
+  @Test
+  @KnownBug("XP7")
+  void evenIfTheNodeThatSentItIsOutOfTouch() {
+    ToWorker.Release write = release(1, 10);
+    trio.cut("a", "b");
+    trio.cut("a", "c");
+
+    cancelled.add(write.call().id());
+    pulse(1);
+    line.carryAll();
+
+    assertThat(line.orders).doesNotContain(write);
+  }
+
   @ParameterizedTest
   @CsvSource({"64000, 64000, true", "32000, 64000, false", "64000, 100, false"})
   void aWriteThatNoDeadlineWouldGetAcrossIsChargedForItsTime(
@@ -99,6 +114,9 @@ class GatewayRelayTest {
     assertThat(heard.outcome())
         .isInstanceOf(charged ? Outcome.NotApplied.class : Outcome.NotSent.class);
     assertThat(heard.tookMillis() >= within).isEqualTo(charged);
+    if (heard.outcome() instanceof Outcome.NotApplied late) {
+      assertThat(late.reason()).contains("pool site", "in time");
+    }
   }
 
   @ParameterizedTest
