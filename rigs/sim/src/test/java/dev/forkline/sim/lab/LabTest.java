@@ -49,7 +49,7 @@ class LabTest {
 
   @Test
   void scoutsShortenAChainBehindAWriteOrAWait() {
-    assertThat(Figures.of(run("aftermath", Mode.SPECULATIVE)).p50()).isGreaterThan(1.1);
+    assertThat(Figures.of(run("aftermath", Mode.SPECULATIVE)).p50()).isGreaterThan(1.16);
     assertThat(Figures.of(run("aftermath", Mode.SPECULATIVE, "200")).p50()).isGreaterThan(1.4);
   }
 
