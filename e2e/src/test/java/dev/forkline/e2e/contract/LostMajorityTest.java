@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two of a group's three coordinators come back with empty disks. Workers run throughout. */
 @Tag("long")
@@ -85,14 +87,17 @@ class LostMajorityTest {
     submitAll(api, "last", 12).forEach(workflow -> workflow.ends("completed"));
   }
 
-  @Test
-  void workersTakeCallsAgainAndNoReplyOfALostTermIsUsed() throws IOException {
+  /** With no restarts, the lost terms are just those that the survivor would come to next. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void workersTakeCallsAgainAndNoReplyOfALostTermIsUsed(boolean restarts) throws IOException {
     LocalCluster cluster = start(3, 6);
     Api api = cluster.api();
     List<Node> lost = cluster.coordinators().subList(0, 2);
     Node survivor = cluster.coordinators().get(2);
     survivor.kill();
-    for (Node node : lost) { // The worker sees terms that the survivor never will.
+    // The worker sees terms that the survivor never will.
+    for (Node node : restarts ? lost : List.<Node>of()) {
       node.signal("TERM");
       Patience.await("its exit").until(() -> !node.isRunning());
       node.start();
