@@ -22,5 +22,5 @@ To see why Forkline has its shape, read [facts-in-the-log](facts-in-the-log.md),
 | Scale | [scale](scale.md), [cold-peak](cold-peak.md), [growth](growth.md), [separate-machines](separate-machines.md) |
 | Interfaces | [api](api.md), [stalled-answers](stalled-answers.md), [console](console.md), [command-start](command-start.md), [manual](set-aside/manual.md) |
 | Measuring | [baseline](baseline.md), [benchmark-rig](benchmark-rig.md), [realistic-workloads](realistic-workloads.md), [shareable-workloads](shareable-workloads.md), [earlier-figures](earlier-figures.md) |
-| Testing | [simulator](simulator.md), [fault-runs](fault-runs.md), [promises-checker](promises-checker.md), [bugs-found](bugs-found.md), [testing-the-third-release](testing-the-third-release.md), [changed-tests](changed-tests.md), [ci](ci.md) |
+| Testing | [simulator](simulator.md), [fault-runs](fault-runs.md), [promises-checker](promises-checker.md), [bugs-found](bugs-found.md), [testing-the-third-release](testing-the-third-release.md), [changed-tests](changed-tests.md), [changed-checks-0.4](changed-checks-0.4.md), [ci](ci.md) |
 | The code | [names](names.md), [shard-layers](shard-layers.md), [libraries](libraries.md), [tuning](tuning.md) |

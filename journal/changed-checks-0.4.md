@@ -48,3 +48,9 @@ A changed test must be replaced by one as strict, and read by someone who did no
 | `DaemonsTest`, `CommandsTest` | They also cover a daemon that clears its environment. |
 | `OnCallTest`, the doubtful message | It counts only that step's posts. The old count raced with the doubt's notice. |
 | `LeaseLapseTest`, `MetadataLeaderTest`, `GuessesAtALimitTest`, `StretchedTimesTest`, `MixedReleasesTest`, `SchemaTest`, `TestCommandTest`, `OpenApi` | They check what they did. A cancel's body had no schema in 0.3. |
+
+## Tightened since
+
+`ConflictTest`, `EarlyReadsTest`, `LateReportTest`, `GatewayRelayTest` and `BulkTest` have their missing cases, and `LostMajorityTest` also runs without the restarts. `CachedGuessesTest` has the job that needs no guess. The new cases of `ConflictTest`, `EarlyReadsTest` and `CachedGuessesTest` were seen to fail with the code broken. `LabTest`'s bound is 1.16.
+
+Still weaker are `RetryRules`, the six seeds, the pooled seeds, jobs with the default on real processes, VW1 during an upgrade, `LabTest` against its first bound, and the second namespace of `LostMajorityTest`.
