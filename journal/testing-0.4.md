@@ -40,3 +40,24 @@ and [KB3](bugs/KB3.md), [KB4](bugs/KB4.md) and [KB6](bugs/KB6.md) at the gate. N
 - Once, with 96 shards on four overloaded cores, submissions got "reaches too few of the others" for a minute after a stop, a pause and a kill of three coordinators in turn. Its logs were not kept, and with 24 shards it did not repeat.
 - A required step waits out a copy, and then its own call, while its `deadline` runs on. No rule keeps extra calls from a tool with no limit for that.
 - A tool that answers 403 for a rate that early reads have spent fails a step at once.
+
+## Undo, locks, signals, blocks and `settle`
+
+A model that had written none of it tried these on three coordinators. It found [KC1](bugs/KC1.md), at a pool's worker of 0.3, and no lost or repeated write.
+
+**Held.**
+
+- 644 workflows with a lock, an `include` in a `repeat`, groups, a signal, undos, `on_end` and labels, at a tool that lost one reply in ten, while nodes were killed and paused. 498 ran through two growths, and 146 on a cluster that had been upgraded from 0.3. Effects, undos, holders, their order, reads after writes, signals, notices and lists by label all matched the tools' record.
+- 16 workflows, at a signal, a lock, a check or an undo, through a restore and through a lost majority: no write left without a person's word.
+- Three backups under a load of 12 locks, taken around a growth: after each restore no lock had two holders, and all came free. After a lost majority all came free too, and two had two holders, which is a stated limit.
+- Undos of lists of all four kinds, with items that were cancelled, in doubt, not evaluated, or had unusable or oversized replies. `new_key` on a checked write and on an undo's items. A check in a shared key's second window.
+- Resumes inside blocks, notices that read a failed block, shared reads behind a signal, a lock and a round's wait, odd labels, resolved alerts out of order, and tools that changed their effect or pool under a running workflow.
+
+**Not tried.** A full memory budget, workflows that are set aside, and new syntax in the midst of an upgrade. Scouts and hints were only met in passing, and with no cache.
+
+**Leads.**
+
+- A restored workflow shows a write as applied that the old cluster has since undone. In one run a node was drained, backed up, and undrained by a cancel; the restored workflow asked only about the restart, and `--send-rest` then restarted it. One with no write left completes without asking.
+- Once, at a load average of 80, `recover` resumed the metadata group and gave up on the shards, with "it waits for the metadata group". A second run resumed them, and held the cluster again. It waits 8 s for progress, whatever the metadata group is doing.
+- A pool's tool that calls `hash.sha256` fails unsent on a worker of 0.3 too, which cannot evaluate it. The `pagerduty` example calls it.
+- A resolved alert that comes between a workflow's failure and its resume is not taken, so the resume waits out its signal's `timeout`.
