@@ -4,3 +4,7 @@
 
 **Cause.** A call carries its tool's whole source, and a worker refuses a field that it does not know. A pool's workers need not be upgraded with the cluster,
 so the tool was accepted, and each of its writes failed unsent after `retry_for`. No worker reads `settle`: the leader makes the check, as an ordinary read.
+
+**Fix.** `OrderPacker` leaves the field out of every definition that it sends.
+
+**Test.** `OrderPackerTest.noWorkerIsSentAToolsSettle`.

@@ -1,5 +1,6 @@
 package dev.forkline.core.worker;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.Json;
@@ -7,8 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * Leaves out of one link's orders what its worker already has. They must arrive in the order in
- * which they were packed, at an {@link OrderUnpacker}.
+ * Leaves out of one link's orders what its worker already has, or has no use for. They must arrive
+ * in the order in which they were packed, at an {@link OrderUnpacker}.
  */
 public final class OrderPacker {
   static final int SLOTS = 256;
@@ -19,7 +20,7 @@ public final class OrderPacker {
 
   /** For an order that others may overtake, so that it neither fills a slot nor uses one. */
   public static Downlink packAlone(ToWorker order) {
-    return new Downlink.Packed(withoutCopyOfArgs(order), NO_SLOT);
+    return new Downlink.Packed(withoutCopyOfArgs(withoutSettle(order)), NO_SLOT);
   }
 
   public Downlink pack(ToWorker order) {
@@ -36,7 +37,15 @@ public final class OrderPacker {
     }
     int slot = slots.size() < SLOTS ? slots.size() : slots.pollFirstEntry().getValue();
     slots.put(tool, slot);
-    return new Downlink.Packed(withoutCopyOfArgs(order), slot);
+    return new Downlink.Packed(withoutCopyOfArgs(withoutSettle(order)), slot);
+  }
+
+  /** Only a leader reads that field, and a pool's worker of 0.3 would refuse the tool for it. */
+  private static ToWorker withoutSettle(ToWorker order) {
+    Json tool = order.definition();
+    return tool != null && tool.view().has("settle")
+        ? order.withDefinition(Json.inOrder(((ObjectNode) tool.tree()).without("settle")))
+        : order;
   }
 
   private static ToWorker withoutCopyOfArgs(ToWorker order) {

@@ -2,6 +2,7 @@ package dev.forkline.core.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
@@ -10,6 +11,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +43,25 @@ class OrderPackerTest {
       Downlink packed = i % 10 == 0 ? OrderPacker.packAlone(order) : packer.pack(order);
       var arrived = (Downlink.Packed) Codec.decode(Codec.encode(packed), Downlink.class);
       assertThat(unpacker.unpack(arrived)).isEqualTo(order);
+    }
+  }
+
+  /** A pool's worker of 0.3 refuses a tool with that field. */
+  @Test
+  void noWorkerIsSentAToolsSettle() {
+    Json plain = Json.parse("{\"name\":\"page\",\"body\":{\"z\":1,\"settle\":2}}");
+    Json checked = Json.inOrder(((ObjectNode) plain.tree()).put("settle", "a check"));
+    var write = new WriteId(WORKFLOW, "n", "page", 0);
+    var unpacker = new OrderUnpacker();
+    for (ToWorker order :
+        List.of(
+            new ToWorker.Release(call(checked), write, 0),
+            new ToWorker.StageWrite(call(checked), write),
+            new ToWorker.Warm(checked))) {
+      for (Downlink packed : List.of(packer.pack(order), OrderPacker.packAlone(order))) {
+        assertThat(unpacker.unpack((Downlink.Packed) packed))
+            .isEqualTo(order.withDefinition(plain));
+      }
     }
   }
 
