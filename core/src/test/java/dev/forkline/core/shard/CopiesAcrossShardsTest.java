@@ -9,7 +9,6 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkerId;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -27,6 +26,8 @@ class CopiesAcrossShardsTest {
   private static final long TIMEOUT_MILLIS = 30_000;
   private static final Outcome BUSY = new Outcome.Rejected("HTTP 400: it is running", false);
   private static final Outcome NOT_FOUND = new Outcome.Rejected("HTTP 404", false);
+  private static final Outcome REFUSED = new Outcome.Unknown("HTTP 503", 0);
+  private static final Outcome DOWN = new Outcome.Unknown("HTTP 502", 0);
 
   private Story asker = new Story(RUNBOOK, 0, 2);
   private final Story other = new Story(RUNBOOK, 1, 2);
@@ -438,7 +439,6 @@ class CopiesAcrossShardsTest {
   }
 
   @Test
-  @KnownBug("KB7")
   void refusalsForACopyLeaveItItsRetries() {
     ToWorker.Read guess = guess("b");
     look();
@@ -453,5 +453,121 @@ class CopiesAcrossShardsTest {
     pass(300);
 
     assertThat(asker.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  private void lookFor(String fields) {
+    asker = askWith("{id: judge, tool: owners}, {id: look, tool: logs, " + fields + "}");
+    look();
+  }
+
+  /** Fails every attempt for so long, or until the workflow fails. Returns the time that passed. */
+  private long failFor(long millis, Outcome outcome) {
+    long passed = 0;
+    for (; passed < millis && asker.status("a") == Status.RUNNING; passed += 50) {
+      asker.end(asker.reads.getLast(), outcome);
+      pass(50);
+    }
+    return passed;
+  }
+
+  /** It may end early in the retries, just before their last, or long after. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3_000, 9_000, 22_000})
+  void aTrueOutageAfterACopyGetsItsWholeRetryForAndNoMore(long copyMillis) {
+    lookFor("retry_for: 10s");
+    ToWorker.Read guess = guess("b");
+    failFor(copyMillis, REFUSED);
+    other.end(guess, Story.success("1"));
+
+    assertThat(failFor(60_000, DOWN)).isBetween(9_900L, 10_600L);
+  }
+
+  @Test
+  void soDoesOneAfterALostCopy() {
+    guess("b");
+    other.on(new Event.WorkerLost(Story.WORKER));
+    lookFor("retry_for: 10s");
+    failFor(TIMEOUT_MILLIS, REFUSED);
+
+    assertThat(failFor(60_000, DOWN)).isBetween(9_900L, 15_000L);
+  }
+
+  @Test
+  void aPollGetsItsTimeBackToo() {
+    ToWorker.Read guess = guess("b");
+    lookFor("until: '${{ output == 1 }}', every: 1s, for: 5s");
+    failFor(8_000, REFUSED);
+    other.end(guess, Story.success("1"));
+    pass(300);
+
+    asker.reply("look", "0");
+    pass(3_000);
+    asker.reply("look", "0");
+    pass(1_100);
+    asker.reply("look", "1");
+
+    assertThat(asker.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void aNewLeaderThatCannotTellGivesNoTimeBack() {
+    lookFor("retry_for: 10s");
+    failFor(9_900, DOWN);
+    other.failOver();
+
+    assertThat(failFor(60_000, DOWN)).isLessThan(1_000);
+  }
+
+  @Test
+  void norDoesACopyThatFailedInTheSameWay() {
+    ToWorker.Read guess = guess("b");
+    lookFor("retry_for: 10s");
+    failFor(9_000, DOWN);
+    other.end(guess, DOWN);
+
+    assertThat(failFor(60_000, DOWN)).isLessThan(1_500);
+  }
+
+  @Test
+  void aTruePauseHoldsInTheTimeThatIsGivenBack() {
+    ToWorker.Read guess = guess("b");
+    lookFor("retry_for: 10s");
+    failFor(4_000, REFUSED);
+    other.end(guess, Story.success("1"));
+    int tries = awaitRetry();
+
+    asker.end(asker.reads.getLast(), new Outcome.NotApplied("HTTP 429", 6_500, true));
+    pass(6_400);
+    assertThat(asker.readsOf("look")).hasSize(tries);
+    pass(300);
+
+    assertItIsSentAgainAndCompletes(tries + 1);
+  }
+
+  private int awaitRetry() {
+    int tries = asker.readsOf("look").size();
+    for (int tick = 0; tick < 1_000 && asker.readsOf("look").size() == tries; tick++) {
+      pass(10);
+    }
+    return tries + 1;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, RUNNING", "false, FAILED"})
+  void aTimeOutEndsItOnlyIfNoCopyTookItsTime(boolean copied, Status status) {
+    ToWorker.Read guess = guess("b");
+    if (!copied) {
+      other.end(guess, Story.success("1"));
+    }
+    lookFor("timeout: 7s, retry_for: 10s");
+    failFor(4_000, REFUSED);
+    other.end(guess, Story.success("1"));
+    awaitRetry();
+
+    pass(7_000);
+    asker.report(new FromWorker.ReadEnded(asker.reads.getLast().call().id(), DOWN, 7_001));
+    pass(50);
+
+    assertThat(asker.status("a")).isEqualTo(status);
   }
 }

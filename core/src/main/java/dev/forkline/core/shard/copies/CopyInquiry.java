@@ -8,6 +8,7 @@ import dev.forkline.core.protocol.CopyMessage.Finding;
 import dev.forkline.core.protocol.CopyMessage.Mark;
 import dev.forkline.core.protocol.CopyMessage.Question;
 import dev.forkline.core.protocol.CopyMessage.Reason;
+import dev.forkline.core.protocol.CopyMessage.Span;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.shard.term.Context;
@@ -92,6 +93,8 @@ public final class CopyInquiry {
    *
    * @param copy null if it had ended before this leader came
    * @param freshFrom an extra call from before this may have been asked of another world
+   * @param charged when the failures up to this one were charged, if they were
+   * @param isOwn whether this one is sure to stand, and only that time is in question
    */
   public void ask(
       @Nullable Copy copy,
@@ -99,7 +102,9 @@ public final class CopyInquiry {
       Outcome outcome,
       Version version,
       CallLimits limits,
-      long freshFrom) {
+      long freshFrom,
+      @Nullable Span charged,
+      boolean isOwn) {
     long now = context.now();
     Tool tool = limits.tool();
     boolean follows = excused && sentAt >= excusedAt;
@@ -122,7 +127,9 @@ public final class CopyInquiry {
             Hashes.ofWords(outcome),
             freshFrom,
             least(copy, sentAt, limits),
-            follows);
+            follows,
+            charged,
+            isOwn);
     long earlier = number;
     number = context.nextTicket();
     mail.asks(this, earlier, number);
@@ -149,6 +156,9 @@ public final class CopyInquiry {
     if (!isSettled()) {
       return new Verdict.Wait();
     }
+    if (failed.isOwn()) {
+      return new Verdict.Stands();
+    }
     long lostUntil = lostUntil();
     boolean met = hasGivenOneUp || answers().stream().anyMatch(it -> it.finding() == Finding.MET);
     if (!met && lostUntil <= failed.sentAt()) {
@@ -158,9 +168,19 @@ public final class CopyInquiry {
       return new Verdict.Wait(); // So equal items go one at a time.
     }
     long by = lostUntil > failed.sentAt() ? lostUntil : excused ? Long.MAX_VALUE : 0;
+    noteResend();
+    return new Verdict.SendAgain(by);
+  }
+
+  /** The read goes on after the latest verdict, so extra calls with its request stay barred. */
+  public void noteResend() {
     excused = true;
     excusedAt = context.now();
-    return new Verdict.SendAgain(by);
+  }
+
+  /** For how much of the charged span the shards know of copies. "Cannot tell" adds nothing. */
+  public long copyMillis() {
+    return answers().stream().mapToLong(Answer::copyMillis).sum();
   }
 
   private boolean isSettled() {

@@ -8,6 +8,7 @@ import dev.forkline.core.protocol.CopyMessage.Finding;
 import dev.forkline.core.protocol.CopyMessage.Mark;
 import dev.forkline.core.protocol.CopyMessage.Question;
 import dev.forkline.core.protocol.CopyMessage.Reason;
+import dev.forkline.core.protocol.CopyMessage.Span;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.shard.progress.Prefix;
@@ -135,7 +136,9 @@ public final class CopyLedger {
             .toList();
     PoolId pool = failure.pool();
     Finding finding;
-    if (beside.stream().anyMatch(copy -> copy.lostUntil == 0)
+    if (failure.isOwn()) {
+      finding = Finding.NONE;
+    } else if (beside.stream().anyMatch(copy -> copy.lostUntil == 0)
         || handOvers.get(pool) == HandOver.AWAITED) {
       finding = Finding.OPEN;
     } else {
@@ -149,9 +152,23 @@ public final class CopyLedger {
     Workers workers = context.node.workers();
     WorkerLosses losses = workers.losses();
     // A copy that was running then had left at most a time-out before, and its worker after that.
-    long span = context.now() - failure.sentAt() + timeout + skewMillis;
-    boolean hasLost = losses.hasOneWithin(span, pool) || handOvers.get(pool) == HandOver.PARTIAL;
-    boolean wouldKnow = losses.reachesBack(span);
+    long reach = context.now() + timeout + skewMillis;
+    boolean hasLost = hasLostAWorker(pool, reach - failure.sentAt());
+    boolean wouldKnow = losses.reachesBack(reach - failure.sentAt());
+
+    long copyMillis = 0;
+    Span charged = failure.charged();
+    if (charged != null && finding != Finding.OPEN) {
+      copyMillis = ended.extraMillis(failure, charged, skewMillis);
+      for (Copy copy : beside) {
+        long until = copy.lostUntil == 0 ? context.now() : copy.lostUntil;
+        copyMillis +=
+            copy.reason == Reason.EXTRA ? charged.overlap(copy.sentAt, until, skewMillis) : 0;
+      }
+      if (hasLostAWorker(pool, reach - charged.from())) {
+        copyMillis += charged.overlap(0, inheritedUntil, 0);
+      }
+    }
     return new Answer(
         question.number(),
         finding,
@@ -159,7 +176,13 @@ public final class CopyLedger {
         Math.max(lostUntil, hasLost ? inheritedUntil : 0),
         wouldKnow ? 0 : inheritedUntil,
         hashOf((pool == null ? workers : workers.pool(pool)).all()),
-        wouldKnow && !hasLost);
+        wouldKnow && !hasLost,
+        copyMillis);
+  }
+
+  private boolean hasLostAWorker(@Nullable PoolId pool, long withinMillis) {
+    return context.node.workers().losses().hasOneWithin(withinMillis, pool)
+        || handOvers.get(pool) == HandOver.PARTIAL;
   }
 
   /** An attempt that follows a mark follows its bar too, so it has nothing forgotten to fear. */

@@ -2,6 +2,7 @@ package dev.forkline.core.shard.copies;
 
 import dev.forkline.core.protocol.CopyMessage.Failure;
 import dev.forkline.core.protocol.CopyMessage.Reason;
+import dev.forkline.core.protocol.CopyMessage.Span;
 import dev.forkline.core.protocol.Outcome;
 import java.util.Arrays;
 
@@ -56,18 +57,40 @@ final class EndedCopies {
 
   /** Whether one may have caused a failure, of those from this number and this time on. */
   boolean hasCause(Failure failure, long firstNumber, long since, long skewMillis) {
-    long anyArgs = Hashes.withAnyArgs(failure.request());
     for (long number = count - 1; number >= Math.max(firstNumber, count - MOST); number--) {
       int at = indexOf(number);
       if (ring[at + ENDED_AT] < since) {
         break;
       }
-      if ((ring[at + REQUEST] == failure.request() || ring[at + REQUEST] == anyArgs)
-          && mayHaveCaused(at, failure, skewMillis)) {
+      if (isCopy(at, failure) && mayHaveCaused(at, failure, skewMillis)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** The time within a span for which extra copies may have been running, added up. */
+  long extraMillis(Failure failure, Span span, long skewMillis) {
+    long millis = 0;
+    for (long number = count - 1; number >= Math.max(0, count - MOST); number--) {
+      int at = indexOf(number);
+      if (ring[at + ENDED_AT] < span.from() - skewMillis) {
+        break;
+      }
+      if (isCopy(at, failure) && isExtra(at) && mayHaveCaused(at, failure, skewMillis)) {
+        millis += span.overlap(ring[at + SENT_AT], ring[at + ENDED_AT], skewMillis);
+      }
+    }
+    return millis;
+  }
+
+  private boolean isCopy(int at, Failure failure) {
+    long request = ring[at + REQUEST];
+    return request == failure.request() || request == Hashes.withAnyArgs(failure.request());
+  }
+
+  private boolean isExtra(int at) {
+    return (int) ring[at + WORKFLOW_AND_REASON] == Copy.distanceOf(Reason.EXTRA);
   }
 
   /**
@@ -77,7 +100,7 @@ final class EndedCopies {
   private boolean mayHaveCaused(int at, Failure failure, long skewMillis) {
     long whose = ring[at + WORKFLOW_AND_REASON];
     long ending = ring[at + STATUS_AND_WORDS];
-    if ((int) whose == Copy.distanceOf(Reason.EXTRA)) {
+    if (isExtra(at)) {
       return ending != pair(failure.status(), failure.words())
           || ring[at + SENT_AT] - skewMillis < failure.freshFrom();
     }

@@ -1,7 +1,9 @@
 package dev.forkline.core.shard.reads;
 
+import dev.forkline.core.protocol.CopyMessage.Span;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.state.Progress;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is left of one read's {@code retry_for}, and of its poll's {@code for}.
@@ -14,6 +16,7 @@ final class ReadBudget {
   /** Leaves room to add a time. */
   private static final long ENDLESS = Long.MAX_VALUE / 4;
 
+  private final long retryForMillis;
   private long retryMillis;
   private long pollMillis = ENDLESS;
 
@@ -26,7 +29,13 @@ final class ReadBudget {
   /** Whether {@code retry_for} runs, as it does once an attempt of the serial run's has failed. */
   private boolean started;
 
+  /** What its retries have been charged that is not {@linkplain #settle settled}, and from when. */
+  private long unsettledMillis;
+
+  private long unsettledFrom = Alarms.NEVER;
+
   ReadBudget(long retryForMillis) {
+    this.retryForMillis = retryForMillis;
     retryMillis = retryForMillis;
   }
 
@@ -68,6 +77,28 @@ final class ReadBudget {
     long millis = Math.max(0, to - Math.max(from, chargedTo));
     pollMillis -= millis;
     chargedTo = millis > 0 ? to : chargedTo;
+    if (started && millis > 0) {
+      unsettledMillis += millis;
+      unsettledFrom = Math.min(unsettledFrom, to - millis);
+    }
+    return millis;
+  }
+
+  /** When the unsettled charges were made, up to this time. Null if none were. */
+  @Nullable Span unsettledBefore(long time) {
+    long to = Math.min(time, chargedTo);
+    return unsettledFrom < to ? new Span(unsettledFrom, to) : null;
+  }
+
+  /**
+   * Gives back up to so much of the unsettled charges, and returns how much. The rest are final.
+   */
+  long settle(long copyMillis) {
+    long millis = Math.clamp(copyMillis, 0, unsettledMillis);
+    retryMillis += millis;
+    pollMillis += millis;
+    unsettledMillis = 0;
+    unsettledFrom = Alarms.NEVER;
     return millis;
   }
 
@@ -85,6 +116,9 @@ final class ReadBudget {
       retryMillis = logged.until() + skew - chargedTo;
       pollMillis = ENDLESS;
       skewMillis = skew;
+      // The log does not say when the rest was spent, so it is taken for the time just before.
+      unsettledMillis = Math.max(0, retryForMillis - (retryMillis - skew));
+      unsettledFrom = chargedTo - unsettledMillis;
       start();
     }
   }

@@ -278,7 +278,7 @@ public final class ReadCall implements Outlook.Call {
       failUnsent(unsendable);
     } else if (hold.failure() != null && unasked != null) {
       leaveQueue();
-      suspect(unasked.attempt(), unasked.outcome(), gaveUp(hold.failure()));
+      suspect(unasked.attempt(), unasked.outcome(), gaveUp(hold.failure()), false);
       reads.wakeAt(context.now() + 1);
       return true;
     } else if (hold.failure() != null) {
@@ -546,19 +546,22 @@ public final class ReadCall implements Outlook.Call {
     } else if (retries.hasAbandonedASerialOne()) {
       onFailed(attempt, rejection, rejection.reason(), null); // The serial run would meet that.
     } else if (alone || attempt.kind == ReadAttempt.Kind.CONFIRMED) {
-      suspect(attempt, rejection, rejection.reason());
+      suspect(attempt, rejection, rejection.reason(), false);
     } else {
       retries.noteFailure(rejection.reason()); // The attempt beside it decides.
     }
   }
 
-  /** Ends it with this error, unless a copy of its request can have caused that. */
-  private void suspect(ReadAttempt failed, Outcome outcome, String error) {
+  /**
+   * Ends it with this error, unless a copy of its request can have caused that, or has taken its
+   * time.
+   */
+  private void suspect(ReadAttempt failed, Outcome outcome, String error, boolean isOwn) {
     if (suspects == null) {
       suspects = new SuspectFailures(reads, retries, reads.inquiry(), isOptional(), context.now());
     }
     unasked = unasked != null && unasked.attempt().equals(failed) ? null : unasked;
-    suspects.hold(failed, outcome, error, limits, context.now());
+    suspects.hold(failed, outcome, error, limits, isOwn, context.now());
     displaced = true;
     judgeSuspect();
   }
@@ -603,10 +606,12 @@ public final class ReadCall implements Outlook.Call {
         failed, outcome, reason, pause, () -> hold(true).awaitedUntil(), spareMillis(), now)) {
       String error = gaveUp(pause == null ? reason : pause.reason());
       // No reply is no refusal, and a step's own overdue attempt excuses nothing.
-      if (failed.tookMillis >= limits.timeoutMillis() || retries.hasAbandonedASerialOne()) {
+      boolean isOwn =
+          failed.tookMillis >= limits.timeoutMillis() || retries.hasAbandonedASerialOne();
+      if (isOwn && retries.unsettled() == null) {
         end(ReadResult.of(failed, null, error));
       } else {
-        suspect(failed, outcome, error);
+        suspect(failed, outcome, error, isOwn);
       }
     }
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.guard.servers.ServerGate;
+import dev.forkline.core.protocol.CopyMessage.Span;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.shard.term.Alarms;
@@ -52,6 +53,13 @@ final class ReadRetries {
   private long sparedMillis;
 
   private int failures;
+
+  /** Those of them that no longer lengthen its backoff, since copies may have caused them. */
+  private int forgiven;
+
+  /** Since then it has only timed out, which is no copy's doing. */
+  private long refusedUntil;
+
   private @Nullable String setback;
 
   /** The latest attempt that failed by the step's own time-out, while the tool still has it. */
@@ -124,6 +132,30 @@ final class ReadRetries {
     excuse(heldSince, Math.max(now, retryAt));
   }
 
+  /** When the charges were made that a copy may yet turn out to have caused. Null if none were. */
+  @Nullable Span unsettled() {
+    return budget.unsettledBefore(refusedUntil);
+  }
+
+  /** Copies ran for so much of that span, which is not charged. Returns whether it gains by it. */
+  boolean settle(long copyMillis) {
+    long millis = budget.settle(copyMillis);
+    excusedMillis += millis;
+    refusedUntil = 0;
+    forgiven = millis > 0 ? failures : forgiven;
+    return millis > 0;
+  }
+
+  /** Backs off after a failure that was held since then, if it now has the time for a retry. */
+  boolean resumes(ReadAttempt failed, @Nullable Pause pause, long heldSince, long now) {
+    long dueAt = backOff(failed, 1, pause, now);
+    if (dueAt != Alarms.NEVER) {
+      excuse(heldSince, now);
+      pauseUntil(dueAt, now);
+    }
+    return dueAt != Alarms.NEVER;
+  }
+
   /** A shared or early call has taken the step's turn since then, and brought nothing. */
   void waitedInVain(long since, long now) {
     budget.chargeCall(since, now);
@@ -149,7 +181,7 @@ final class ReadRetries {
       long spareMillis,
       long now) {
     noteFailure(reason);
-    int weight = Backoff.weigh(failures, outcome);
+    int weight = Backoff.weigh(failures - forgiven, outcome);
     if (failed.wasCrowdedOut()) {
       crowdedSince = Math.min(crowdedSince, now);
       sparedMillis = sparedBy(now);
@@ -160,6 +192,8 @@ final class ReadRetries {
         return true;
       }
     }
+    boolean isRefusal = failed.tookMillis < limits.timeoutMillis();
+    refusedUntil = isRefusal ? Alarms.NEVER : Math.min(refusedUntil, failed.sentAt);
     budget.start();
     budget.chargeCall(
         Math.max(now - failed.tookMillis, Math.max(failed.sentAt, reads.turnAt())), now);

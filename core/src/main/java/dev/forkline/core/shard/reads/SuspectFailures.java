@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The failures that would end one read, which its tool may have given only for a copy of its
- * request. Nothing is sent while one is judged, and none of that time is charged.
+ * request. Nothing is sent while one is judged, and none of that time is charged. The time for
+ * which copies ran beside its earlier failures is given back.
  */
 final class SuspectFailures {
   private final WorkflowReads reads;
@@ -25,6 +26,7 @@ final class SuspectFailures {
   private @Nullable ReadAttempt failed;
   private @Nullable Pause pause;
   private String error = "";
+  private boolean isRejection;
   private long heldSince;
 
   SuspectFailures(
@@ -35,16 +37,32 @@ final class SuspectFailures {
     patientUntil = optional ? reads.patientUntil(now) : Alarms.NEVER;
   }
 
-  void hold(ReadAttempt attempt, Outcome outcome, String asError, CallLimits limits, long now) {
+  /** See {@link CopyInquiry#ask} for {@code isOwn}. */
+  void hold(
+      ReadAttempt attempt,
+      Outcome outcome,
+      String asError,
+      CallLimits limits,
+      boolean isOwn,
+      long now) {
     heldSince = isHolding() ? heldSince : now;
     failed = attempt;
     error = asError;
     pause = Pause.in(outcome);
+    isRejection = !isOwn && outcome instanceof Outcome.Rejected;
     var version = attempt.call.version();
     // When its barrier was committed is not kept, and its turn came no sooner.
     long freshFrom = version.after() < 0 ? attempt.call.freshFrom() : reads.turnAt();
     freshFrom = Math.min(freshFrom, attempt.sentAt); // An early attempt is no copy of itself.
-    inquiry.ask(attempt.copy, attempt.sentAt, outcome, version, limits, freshFrom);
+    inquiry.ask(
+        attempt.copy,
+        attempt.sentAt,
+        outcome,
+        version,
+        limits,
+        freshFrom,
+        retries.unsettled(),
+        isOwn);
   }
 
   boolean isHolding() {
@@ -63,6 +81,7 @@ final class SuspectFailures {
       return null;
     }
     failed = null;
+    boolean hasMoreTime = retries.settle(Math.min(inquiry.copyMillis(), patientUntil - now));
     if (verdict instanceof Verdict.SendAgain(long by)) {
       // A lost copy may end at any moment, so no pause takes much of the time to a deadline.
       long latest = Math.min(Math.min(by, patientUntil), reads.patientUntil(now));
@@ -72,6 +91,10 @@ final class SuspectFailures {
     }
     if (pause != null && !attempt.wasCrowdedOut()) {
       attempt.call.notePause(attempt, pause, Origin.SERIAL); // For equal items, and a new leader.
+    }
+    if (hasMoreTime && !isRejection && retries.resumes(attempt, pause, heldSince, now)) {
+      inquiry.noteResend(); // This failure is true, but no longer its last.
+      return null;
     }
     return ReadResult.of(attempt, null, error);
   }
