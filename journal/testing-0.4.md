@@ -40,3 +40,20 @@ and [KB3](bugs/KB3.md), [KB4](bugs/KB4.md) and [KB6](bugs/KB6.md) at the gate. N
 - Once, with 96 shards on four overloaded cores, submissions got "reaches too few of the others" for a minute after a stop, a pause and a kill of three coordinators in turn. Its logs were not kept, and with 24 shards it did not repeat.
 - A required step waits out a copy, and then its own call, while its `deadline` runs on. No rule keeps extra calls from a tool with no limit for that.
 - A tool that answers 403 for a rate that early reads have spent fails a step at once.
+
+## Staging, and the watchdog
+
+A model that had written none of it put pools' workers behind throttling proxies. It found [KD1 and KD2](bugs/KD1.md) in the drain, [KD3](bugs/KD3.md) in the link, and [KD4](bugs/KD4.md) in the watchdog.
+
+**Held.**
+
+- 203 workflows with limited reads and writes met changing line speeds, cuts, a hold, cancels, a drain, and paused and killed coordinators. No write was repeated, hidden, late or in doubt, and no `max_concurrency` was passed.
+- Reads and writes whose wait for the line outlasted their `retry_for` still outlived two refusals, or a cut. So did 5,000 open writes a cut.
+- A shared key's window held when its reply took 10 s to cross.
+- No node exited after a pause of 40 s, 80 s of pauses with 3 ms between them, or two minutes without its line. A loaded coordinator whose pulse was stopped exited after 46 s.
+
+**Leads.**
+
+- Once, a pool's writes passed `max_rate` by one call, just after a coordinator's pause.
+- By the code, a write whose release comes late on a line with a round trip of over 5 s is staged again, so its arguments cross twice.
+- A log that goes to a full pipe counts as a disk, so a node that hangs on it never exits. Nor may one whose disk is always syncing.
