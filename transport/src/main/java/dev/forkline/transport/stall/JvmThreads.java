@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 final class JvmThreads {
   private static final Pattern CARRIER = Pattern.compile("ForkJoinPool-\\d+-worker-\\d+");
 
-  /** Not those that wait by design: for a file's lock, or to read a program's output. */
-  private static final Pattern DISK_CALL =
+  /** Not the wait for a file's lock, which is by design. */
+  private static final Pattern FILE_CALL =
       Pattern.compile(
           "java\\.io\\.(RandomAccessFile|FileOutputStream|FileDescriptor|UnixFileSystem)\\..*"
               + "|sun\\.nio\\.(ch\\.\\w*File|fs\\.\\w*Native)Dispatcher\\w*\\.(?!lock).*"
@@ -28,7 +28,7 @@ final class JvmThreads {
   boolean someWaitForADisk() {
     return all(1)
         .filter(ThreadInfo::isInNative)
-        .anyMatch(thread -> isCarrier(thread) || isInDiskCall(thread));
+        .anyMatch(thread -> isCarrier(thread) || (isInFileCall(thread) && !awaitsAPipe(thread)));
   }
 
   long carriersCpuNanos() {
@@ -62,9 +62,15 @@ final class JvmThreads {
     return CARRIER.matcher(thread.getThreadName()).matches();
   }
 
-  private static boolean isInDiskCall(ThreadInfo thread) {
+  /** It may do so for as long as a program runs. Classes and logs go through other calls. */
+  private static boolean awaitsAPipe(ThreadInfo thread) {
+    return thread.getThreadName().startsWith(StallWatchdog.PIPE_THREADS)
+        && thread.getStackTrace()[0].getClassName().startsWith("sun.nio.ch.");
+  }
+
+  private static boolean isInFileCall(ThreadInfo thread) {
     return Arrays.stream(thread.getStackTrace())
         .anyMatch(
-            top -> DISK_CALL.matcher(top.getClassName() + "." + top.getMethodName()).matches());
+            top -> FILE_CALL.matcher(top.getClassName() + "." + top.getMethodName()).matches());
   }
 }

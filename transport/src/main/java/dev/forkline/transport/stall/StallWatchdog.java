@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>What has stopped the beat may be the class loader or the logger, so it uses neither.
  */
 public final class StallWatchdog {
+  /** Begins the names of the threads whose files are pipes of other programs, and on no disk. */
+  public static final String PIPE_THREADS = "pipe";
+
   static final int LIMIT_SECONDS = 30;
 
   private static final int EXIT_SOFTWARE = 70;

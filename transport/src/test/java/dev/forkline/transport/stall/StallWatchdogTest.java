@@ -1,15 +1,20 @@
 package dev.forkline.transport.stall;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.testkit.SmallJvm;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +33,11 @@ class StallWatchdogTest {
     assertThat(run("stuck"))
         .contains("Halting, because the beat has not run for 2 s", "\"main\"", "Node.standStill(")
         .doesNotContain(GOES_ON);
+  }
+
+  @Test
+  void soDoesOneBesideAThreadThatAwaitsAProgramsOutput() throws IOException {
+    assertThat(run("stuck beside a pipe")).contains("Halting").doesNotContain(GOES_ON);
   }
 
   @ParameterizedTest
@@ -52,6 +62,7 @@ class StallWatchdogTest {
           StallWatchdog.start(LIMIT_SECONDS);
           standStill();
         }
+        case "stuck beside a pipe" -> standStillBeside(FileChannel.open(pipe, READ, WRITE));
         case "paused" -> beatBeside(beat, "sleep 1; kill -STOP $PPID; sleep 6; kill -CONT $PPID");
         case "starved" -> runBetweenPauses();
         case "disk" -> waitForADisk(Thread.ofPlatform(), pipe);
@@ -68,6 +79,13 @@ class StallWatchdogTest {
 
     private static void standStill() {
       sleepUninterruptibly(Duration.ofMinutes(2));
+    }
+
+    private static void standStillBeside(FileChannel pipe) {
+      var reading = new FutureTask<>(() -> pipe.read(ByteBuffer.allocate(1)));
+      Thread.ofPlatform().name(StallWatchdog.PIPE_THREADS + "-1").start(reading);
+      StallWatchdog.start(LIMIT_SECONDS);
+      standStill();
     }
 
     private static void beatBeside(StallWatchdog.Beat beat, String fault) throws IOException {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Bytes;
 import dev.forkline.transport.config.CommandConfig;
+import dev.forkline.transport.stall.StallWatchdog;
 import dev.forkline.worker.call.Verdicts;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ProcessSession {
   /** Reading a pipe would pin a virtual thread, and a worker has one carrier. */
   static final Executor PIPES =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("pipe", true));
+      Executors.newCachedThreadPool(new DefaultThreadFactory(StallWatchdog.PIPE_THREADS, true));
 
   private static final int KEPT_ERROR_BYTES = 2 << 10;
   private static final long LAST_WORDS_MILLIS = 200;
