@@ -59,7 +59,7 @@ public final class PoolSocket {
     channel.attr(OpenLink.CLUSTER_FORMAT).set(() -> Formats.NEWEST);
     var stream = new WebSocketStream();
     channel.attr(OpenLink.WINDOW).set(stream.window);
-    channel.pipeline().addLast(stream);
+    channel.pipeline().addFirst(stream.progressWatcher()).addLast(stream);
     Handshake.begin(channel, side, terms, handler);
     channel.pipeline().context(stream).fireChannelActive();
   }

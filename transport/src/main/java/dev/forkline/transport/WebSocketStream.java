@@ -2,7 +2,9 @@ package dev.forkline.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.MessageToMessageCodec;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
@@ -22,6 +24,25 @@ final class WebSocketStream extends MessageToMessageCodec<WebSocketFrame, ByteBu
   private static final int RECEIPT_BYTES = 2 * Long.BYTES;
 
   final LineWindow window = new LineWindow();
+  private long frames;
+
+  /**
+   * Belongs before TLS and the WebSocket's decoder, which hold bytes back until a record or a frame
+   * is whole. On a slow line that takes longer than a link may be silent.
+   */
+  ChannelHandler progressWatcher() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object bytes) {
+        long before = frames;
+        context.fireChannelRead(bytes);
+        // A whole frame speaks for itself, and a ping may be only a balancer's.
+        if (frames == before) {
+          context.fireUserEventTriggered(Frames.PROGRESS);
+        }
+      }
+    };
+  }
 
   @Override
   protected void encode(ChannelHandlerContext context, ByteBuf bytes, List<Object> out) {
@@ -40,6 +61,7 @@ final class WebSocketStream extends MessageToMessageCodec<WebSocketFrame, ByteBu
 
   @Override
   protected void decode(ChannelHandlerContext context, WebSocketFrame frame, List<Object> out) {
+    frames++;
     switch (frame) {
       case BinaryWebSocketFrame _, ContinuationWebSocketFrame _ ->
           out.add(frame.content().retain());
