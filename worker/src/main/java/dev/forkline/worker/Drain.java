@@ -29,13 +29,15 @@ final class Drain {
   private final Set<String> answered = new HashSet<>();
   private final BitSet clearShards = new BitSet();
   private int shardCount;
-  private long busyAt;
+  private long lookedAt;
+
+  /** For how long it has waited for nothing but leaders. */
+  private long idleMillis;
 
   Drain(long now, @Nullable GatewayContact gateway) {
     this.gateway = gateway;
     beganAt = now;
-
-    busyAt = now;
+    lookedAt = now;
   }
 
   void heard(String coordinator, Downlink.Clear clear) {
@@ -45,17 +47,23 @@ final class Drain {
   }
 
   boolean isOver(WorkerState state, Coordinators coordinators, long now) {
+    long sinceLastLook = now - lookedAt;
+    lookedAt = now;
     if (state.openCalls() > 0) {
-      busyAt = now;
+      idleMillis = 0;
       return false;
     }
-    return isClean(state, coordinators, now) || now - busyAt >= GIVE_UP_MILLIS;
+    if (!state.awaitsItsLine()) {
+      idleMillis += sinceLastLook;
+    }
+    return isClean(state, coordinators, now) || idleMillis >= GIVE_UP_MILLIS;
   }
 
   /** A shard that is stalled may still commit an intent, however long ago it was logged. */
   boolean isClean(WorkerState state, Coordinators coordinators, long now) {
     if (gateway != null) {
-      return state.isSettled() && gateway.mayLeave(beganAt, now);
+      // The release of a staged write may be on the line, however long that takes.
+      return state.isSettled() && !state.isBusy() && gateway.mayLeave(beganAt, now);
     }
     boolean allClear =
         shardCount > 0

@@ -49,6 +49,10 @@ final class SentReports {
     };
   }
 
+  boolean someWait() {
+    return !waiting.isEmpty();
+  }
+
   private boolean isRecent(CallId call) {
     return waiting.contains(call) || leftAt.containsKey(call);
   }

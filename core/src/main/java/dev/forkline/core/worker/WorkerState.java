@@ -144,6 +144,11 @@ public final class WorkerState {
     return openCalls() + stagedWrites.size() > 0;
   }
 
+  /** Whether some call's report has yet to be put on its pool's line. */
+  public boolean awaitsItsLine() {
+    return sent != null && sent.someWait();
+  }
+
   public boolean isDraining() {
     return draining;
   }
