@@ -61,3 +61,20 @@ A model that had written none of it tried these on three coordinators. It found 
 - Once, at a load average of 80, `recover` resumed the metadata group and gave up on the shards, with "it waits for the metadata group". A second run resumed them, and held the cluster again. It waits 8 s for progress, whatever the metadata group is doing.
 - A pool's tool that calls `hash.sha256` fails unsent on a worker of 0.3 too, which cannot evaluate it. The `pagerduty` example calls it.
 - A resolved alert that comes between a workflow's failure and its resume is not taken, so the resume waits out its signal's `timeout`.
+
+## Staging, and the watchdog
+
+A model that had written none of it put pools' workers behind throttling proxies. It found [KD1 and KD2](bugs/KD1.md) in the drain, [KD3](bugs/KD3.md) in the link, and [KD4](bugs/KD4.md) in the watchdog.
+
+**Held.**
+
+- 203 workflows with limited reads and writes met changing line speeds, cuts, a hold, cancels, a drain, and paused and killed coordinators. No write was repeated, hidden, late or in doubt, and no `max_concurrency` was passed.
+- Reads and writes whose wait for the line outlasted their `retry_for` still outlived two refusals, or a cut. So did 5,000 open writes a cut.
+- A shared key's window held when its reply took 10 s to cross.
+- No node exited after a pause of 40 s, 80 s of pauses with 3 ms between them, or two minutes without its line. A loaded coordinator whose pulse was stopped exited after 46 s.
+
+**Leads.**
+
+- Once, a pool's writes passed `max_rate` by one call, just after a coordinator's pause.
+- By the code, a write whose release comes late on a line with a round trip of over 5 s is staged again, so its arguments cross twice.
+- A log that goes to a full pipe counts as a disk, so a node that hangs on it never exits. Nor may one whose disk is always syncing.
