@@ -38,9 +38,21 @@ A running cluster's restore can now change. Leaders read it as they load their w
 `recovery.pml -DWIPE` came first: 319,166 states, no error. Its three `BUG_` variants fail. One showed that the rule must also stop a replica that is already bound from lowering its bound.
 The model's first run failed for a wipe before any commit, where a term is led twice. It now wipes only after one.
 
+## Other losses that consent accepts
+
+One empty replica beside one that is written off loses just what two empty ones do, but at first began no era. Now the question is what `recover` gives up.
+
+| Option | Verdict |
+| --- | --- |
+| Every forced bound begins an era. | Not built, though it is the only rule with no gap. Release 0.3 promises that `recover` loses nothing after crashes alone. A power cut with one node dead would hold every write, and put every open workflow in doubt. |
+| An era begins on evidence of a loss. | Chosen. Silent replicas count as empty, and a replica also asks whether its mark, its farewell, its set-aside files or its introduction name an entry past the bound. |
+
+Only the replica itself has the second kind of evidence, so it lifts a bound that another sends it. A growth forces its unfounded groups with no person's word, and those begin no era.
+The model was not extended, so only tests cover this rule.
+
 ## Not covered
 
-- One empty replica beside one that is silent is still `recover`'s older case, with no restore. A node that runs and gives no answer counts as empty.
+- An old disk with no mark, beside a silent replica, looks like a power cut. `recover` then goes on with no restore.
 - A majority of *old* disks cannot be told from a crash.
 - Workers run on, so a write of a healthy shard may still be open when the restore puts it in doubt. The manual says to hold first.
 

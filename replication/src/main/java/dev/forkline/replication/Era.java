@@ -1,7 +1,7 @@
 package dev.forkline.replication;
 
 /**
- * A span of terms. A group that has lost a majority of its replicas goes on in a later one. So each
+ * A span of terms. A group that gives up what it may have committed goes on in a later one. So each
  * leader from then on can tell from its term, whatever has crashed since, that entries may be lost.
  */
 public final class Era {

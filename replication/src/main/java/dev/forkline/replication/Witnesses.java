@@ -41,6 +41,11 @@ public interface Witnesses {
     return true;
   }
 
+  /** Whether the group is known never to have served, so that it can lose nothing. */
+  default boolean holdsNothingYet(int group) {
+    return false;
+  }
+
   /**
    * The latest {@link Era} whose loss the group's user has dealt with, which the replicas that are
    * left may never have seen. It is empty while that cannot be known. Must not block.

@@ -66,6 +66,7 @@ final class Cluster implements AutoCloseable {
 
   volatile OptionalLong lastEra = OptionalLong.of(0);
   volatile List<String> unawareOfEras = List.of();
+  volatile boolean holdsNothingYet;
 
   Cluster(Path root) {
     this.root = root;
@@ -129,6 +130,11 @@ final class Cluster implements AutoCloseable {
       @Override
       public boolean belongsHere(int group) {
         return placed.contains(node);
+      }
+
+      @Override
+      public boolean holdsNothingYet(int group) {
+        return holdsNothingYet;
       }
 
       @Override

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups of which most replicas come back with nothing. */
 class EmptyMajorityTest extends ClusterStory {
@@ -126,5 +128,51 @@ class EmptyMajorityTest extends ClusterStory {
         "no other replica",
         () -> cluster.host("b").logs().isEmpty() && cluster.host("c").logs().isEmpty());
     assertThat(succeeds(cluster.ledger("a").log.forceResume())).isFalse();
+  }
+
+  private void goOnWithoutC(String asked) throws Exception {
+    cluster.awaitWaiting("a", "an answer from c");
+    cluster.awaitWaiting("b", "an answer from c");
+    cluster.await("the order", () -> succeeds(cluster.ledger(asked).log.forceResume()));
+    cluster.assertNothingLost("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void oneEmptyAndOneWrittenOffAreAMajorityToo(String asked) throws Exception {
+    found("a", "b", "c");
+    cluster.kill("b", "c");
+    lose("a");
+    cluster.start("a", "b");
+
+    goOnWithoutC(asked);
+
+    assertThat(era("b")).isOne();
+    cluster.start("c");
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  void replicasThatOnlyCrashedStayInTheirEra() throws Exception {
+    found("a", "b", "c");
+    cluster.kill("a", "b", "c");
+    cluster.start("a", "b");
+
+    goOnWithoutC("a");
+
+    assertThat(era("b")).isZero();
+  }
+
+  @Test
+  void soDoesAGroupThatHasNeverServed() throws Exception {
+    found("a", "b", "c");
+    cluster.holdsNothingYet = true;
+    cluster.kill("b", "c");
+    lose("a");
+    cluster.start("a", "b");
+
+    goOnWithoutC("a");
+
+    assertThat(era("b")).isZero();
   }
 }

@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One replica is dead, and another crashes. */
 class MarkTest extends ClusterStory {
@@ -83,7 +85,32 @@ class MarkTest extends ClusterStory {
     loseAStepThatOnlyCShares("b");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void toGiveThatUpBeginsAnEraWhoeverIsAsked(boolean asksTheOther) throws Exception {
+    awaitAStepThatOnlyCShares("c");
+    if (asksTheOther) {
+      cluster.kill("a");
+      cluster.start("a");
+      cluster.awaitWaiting("a", "an answer from c");
+    }
+    cluster.history.forgetFrom("step");
+    cluster.acknowledged.remove("step");
+
+    var asked = cluster.ledger(asksTheOther ? "a" : "b");
+    cluster.await("the order", () -> Cluster.succeeds(asked.log.forceResume()));
+
+    cluster.assertNothingLost("a", "b");
+    assertThat(Era.of(cluster.status("a").term())).isOne();
+  }
+
   private void loseAStepThatOnlyCShares(String leader) throws Exception {
+    awaitAStepThatOnlyCShares(leader);
+    cluster.start("c");
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  private void awaitAStepThatOnlyCShares(String leader) throws Exception {
     cluster.found("a", "b", "c");
     kill("b");
     Path yesterday = cluster.copyDisk("b");
@@ -101,8 +128,6 @@ class MarkTest extends ClusterStory {
         "b to name the node that it needs",
         () -> String.valueOf(cluster.status("b").waitingFor()).matches("entries .*, from c"));
     cluster.assertStays("nobody leads without the step", () -> cluster.leaders().isEmpty());
-    cluster.start("c");
-    cluster.assertNothingLost("a", "b", "c");
   }
 
   /** A cold process is slow to send anything, and a stamp that comes late looks like an image's. */

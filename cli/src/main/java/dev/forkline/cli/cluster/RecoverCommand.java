@@ -14,8 +14,8 @@ import picocli.CommandLine.Option;
     description = {
       "Let shards that wait for a lost replica go on without it.",
       "If the missing node can be started, start it instead.",
-      "Nothing is lost if the running nodes only crashed or lost power. If one has an old, empty or damaged disk, the steps that it shared with the missing node alone are lost, and a write among them can be repeated.",
-      "If most replicas of a group are empty, the cluster goes on as if restored from a backup: writes are held, and tokens wait for `token keep`."
+      "Nothing is lost if the running nodes only crashed or lost power. If one has an old, empty or damaged disk, the steps that it shared with the missing node alone are lost.",
+      "If such a disk is recognized, or most replicas of a group are empty, the cluster goes on as if restored from a backup: writes are held, and tokens wait for `token keep`."
     })
 public final class RecoverCommand extends ClientCommand {
   @Option(names = "--accept-loss", required = true, description = "Say that you accept this.")

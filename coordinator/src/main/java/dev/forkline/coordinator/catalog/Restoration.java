@@ -13,7 +13,7 @@ public final class Restoration {
   private static final int ID_CHARS = 12;
 
   private static final String AFTER_A_LOSS =
-      "Most replicas of a group were lost, so the cluster is treated as restored. Any write that may have been made waits, in doubt, once this is released.";
+      "A group has gone on without replicas that may have held more, so the cluster is treated as restored. Any write that may have been made waits, in doubt, once this is released.";
 
   private Restoration() {}
 

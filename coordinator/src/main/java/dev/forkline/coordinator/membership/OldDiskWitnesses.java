@@ -122,6 +122,12 @@ public final class OldDiskWitnesses implements Witnesses {
     return mesh.live().contains(node);
   }
 
+  @Override
+  public boolean holdsNothingYet(int group) {
+    Topology topology = metadata.isCurrent() ? metadata.topology() : null;
+    return topology != null && !topology.isFounded(group);
+  }
+
   /** The metadata group's own note is in the log that it goes on from. */
   @Override
   public OptionalLong lastEra(int group) {

@@ -86,6 +86,37 @@ class LostMajorityTest {
   }
 
   @Test
+  void oneEmptyBesideOneThatIsGoneIsTreatedAlike() throws IOException {
+    LocalCluster cluster = start(3, 2);
+    Node survivor = cluster.coordinators().get(2);
+    String secret = newToken(cluster.api());
+    survivor.kill();
+    Instant began = Instant.now();
+    new Workflow(cluster.api(), fire(cluster.api(), "down", began)).ends("completed");
+    cluster.api().ask("DELETE", Api.DEFAULT + "/tokens/leaver", "").is(204);
+
+    cluster.coordinators().get(1).kill();
+    Node empty = cluster.coordinators().getFirst();
+    replace(List.of(empty));
+    survivor.start();
+    Api api = cluster.api(survivor);
+    Patience.await("both to run")
+        .until(() -> status(api).at("/metadata/waiting_for").asText().contains("an answer from"));
+    cluster.api(empty).ask("GET", "/healthz", "").is(200);
+    assertThat(cluster.forkline("recover", "--accept-loss").exits(0))
+        .contains("forkline token keep", "forkline release cluster");
+
+    assertThat(whoAmI(cluster, survivor, secret)).isEqualTo(503);
+    api.ask("DELETE", Api.DEFAULT + "/tokens/leaver", "").is(204);
+    token(cluster, "keep");
+    cluster.forkline("release", "cluster").exits(0);
+    var repeat = new Workflow(api, fire(api, "down", began));
+    assertThat(repeat.entersDoubt().state().at("/in_doubt/restored").asBoolean()).isTrue();
+    assertThat(page.calls()).hasSize(1);
+    submit(api, "later").ends("completed");
+  }
+
+  @Test
   void workersTakeCallsAgainAndNoReplyOfALostTermIsUsed() throws IOException {
     LocalCluster cluster = start(3, 6);
     Api api = cluster.api();

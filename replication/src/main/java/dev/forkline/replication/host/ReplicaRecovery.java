@@ -17,6 +17,7 @@ import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -197,22 +198,36 @@ final class ReplicaRecovery {
 
   /** Gives this replica, and each other that is recovering, the same forced bound. */
   void force(RecoveryPoll poll, Trust.Bound found) throws IOException {
-    boolean lost = mayHaveLostAMajority(poll);
+    boolean lost = poll.hasLostAMajority(_ -> true); // To write a replica off is to lose its disk.
     if (!lost && poll.answers().stream().anyMatch(Standing::leads) && poll.bound().isPresent()) {
       return; // The group is not waiting, so nothing needs to be written off.
     }
-    Trust.Bound bound = lost ? inANewEra(found, poll) : found;
-    checkMayForce(bound);
+    checkMayForce(found);
+    Trust.Bound bound = lost || knowsOfMoreThan(found) ? afterALoss(found, poll) : found;
     for (Standing answer : poll.answers().subList(1, poll.answers().size())) {
       Member member = heardOf.get(answer.id());
       if (member != null && !answer.whole()) {
         peers.call(member, new Message.Resume(answer.incarnation(), bound));
       }
     }
-    resume(new Message.Resume(incarnation, bound));
+    polled(bound);
   }
 
-  private Trust.Bound inANewEra(Trust.Bound bound, RecoveryPoll poll) throws IOException {
+  private boolean knowsOfMoreThan(Trust.Bound bound) {
+    return !bound.owed().reaches(lastKnown());
+  }
+
+  /** The latest entry that this replica knows to have existed, apart from those in its log. */
+  private Position lastKnown() {
+    Position owed = trust.get() instanceof Trust.Bound bound ? bound.owed() : Position.EMPTY;
+    return Collections.max(List.of(owed, past.held(), past.joined()));
+  }
+
+  /** The bound in an era that follows every entry that is given up. It may be in one already. */
+  private Trust.Bound afterALoss(Trust.Bound bound, RecoveryPoll poll) throws IOException {
+    if (witnesses.holdsNothingYet(peers.group())) {
+      return bound;
+    }
     List<String> older =
         witnesses.unawareOfEras(poll.answers().stream().map(Standing::id).toList());
     if (!older.isEmpty()) {
@@ -224,14 +239,20 @@ final class ReplicaRecovery {
         witnesses
             .lastEra(peers.group())
             .orElseThrow(() -> new IOException("it waits for the metadata group"));
-    return new Trust.Bound(Era.firstTerm(Math.max(last, Era.of(bound.term())) + 1), bound.owed());
+    long latestTerm = Math.max(poll.term(), lastKnown().term());
+    long first = Era.firstTerm(Math.max(last, Era.of(latestTerm)) + 1);
+    return new Trust.Bound(Math.max(first, bound.term()), bound.owed());
   }
 
-  /** Ignores an order for an earlier incarnation, and one that writes off nothing more. */
+  /**
+   * Ignores an order for an earlier incarnation, and one that writes off nothing more. Its sender
+   * cannot see what this replica's mark or files show to be missing.
+   */
   void resume(Message.Resume order) throws IOException {
     if (order.incarnation() == incarnation) {
-      checkMayForce(order.bound());
-      polled(order.bound());
+      Trust.Bound bound = order.bound();
+      checkMayForce(bound);
+      polled(knowsOfMoreThan(bound) ? afterALoss(bound, lastPoll) : bound);
     }
   }
 

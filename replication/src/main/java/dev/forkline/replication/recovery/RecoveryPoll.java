@@ -119,8 +119,9 @@ public record RecoveryPoll(List<Standing> answers) {
     return wiped && !last.equals(Position.EMPTY) ? last.term() + FORCED_TERM_GAP : 0;
   }
 
-  private long term() {
-    return answers.stream().mapToLong(Standing::term).max().orElseThrow();
+  /** The latest term of any answer. */
+  public long term() {
+    return answers.stream().mapToLong(Standing::term).max().orElse(0);
   }
 
   private Standing best() {
