@@ -8,7 +8,12 @@
 **Fix.** A restore now says that it is in place. A logged sender then stays one until it reports or exits. Its success settles the write, since the log has its bytes.
 Any other report only ends the sender: the log may lack later attempts. The manual's advice to hold the cluster first is gone.
 
-**Still open.** An attempt that only the lost replicas logged has no sender to ask. A wait of the longest time that an attempt can take would be true, but would hold
-back every resolve for minutes, in an emergency. The cure is to ask all workers about the write rather than about an attempt.
+An attempt that only the lost replicas logged has no sender to ask. Its doubt now has a sender until the longest life of an attempt has passed since the restore's date:
+64 s to leave, the tool's time-out, and 60 s for a late reply. That is stored with the write, so lists and a key's sharers agree with the workflow.
+
+**Cost.** For those minutes, `not_applied` needs force for every write from before the restore, in healthy shards too. Asking all workers about the write, rather than about an attempt, would
+end the wait sooner. It was not built: it needs a new message, and a worker that is cut off would still need this bound.
+
+**Beyond the bound.** A frozen worker, a command that cannot be killed, and a time-out that was raised by a change which was lost too.
 
 **Test.** `LostMajorityStoriesTest`.

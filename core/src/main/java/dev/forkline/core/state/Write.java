@@ -26,7 +26,7 @@ public record Write(Order order, State state) {
         ? new Doubt(
             order.id,
             state.attempts,
-            state.senders.isEmpty(),
+            state.senders.isEmpty() && state.unloggedSender == null,
             reason,
             order.args,
             restored ? true : null,
@@ -149,6 +149,7 @@ public record Write(Order order, State state) {
    * @param firstToLeave set if its latest attempt follows others, none of which has left
    * @param digest of that original; null if there is none, or an earlier format has logged it
    * @param answeredLate set if an attempt has outlasted a time-out, until a person has spoken
+   * @param unloggedSender set while a worker may have an attempt that only lost replicas had logged
    */
   public record State(
       Stage stage,
@@ -168,9 +169,10 @@ public record Write(Order order, State state) {
       @Since(Formats.THIRD) @Nullable Boolean firstToLeave,
       @Since(Formats.FOURTH) @Nullable OriginalDigest digest,
       @Since(Formats.FIFTH) @Nullable Boolean answeredLate,
-      @Since(Formats.SIXTH) @Nullable OpenTimes openTimes) {
+      @Since(Formats.SIXTH) @Nullable OpenTimes openTimes,
+      @Since(Formats.SIXTH) @Nullable Boolean unloggedSender) {
 
-    /** As the rules see it, for which the times are nothing. */
+    /** As the fifth format has it. */
     public State(
         Stage stage,
         int attempts,
@@ -207,6 +209,7 @@ public record Write(Order order, State state) {
           firstToLeave,
           digest,
           answeredLate,
+          null,
           null);
     }
 
@@ -229,7 +232,8 @@ public record Write(Order order, State state) {
           firstToLeave,
           digest,
           answeredLate,
-          times);
+          times,
+          unloggedSender);
     }
 
     /** Its times, once it has moved to this stage. */

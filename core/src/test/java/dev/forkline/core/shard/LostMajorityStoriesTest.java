@@ -1,5 +1,6 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
@@ -7,9 +8,9 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Status;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,11 +22,15 @@ class LostMajorityStoriesTest {
       "steps: [{id: act, tool: page, idempotency_key: k, idempotency_window: 1h%s}]";
   private static final long HOUR_MILLIS = 3_600_000;
 
+  /** The time for an attempt to leave, and for a late reply. Its tool's time-out comes on top. */
+  private static final long LIFE_MILLIS = 124_000;
+
   @Test
   void aSenderThatRunsOnHasNotStoppedUntilItSaysSo() {
     var story = new Story("steps: [{id: act, tool: ticket}]");
     story.submit("a");
     story.loseAllBut(story.batches.size());
+    story.pass(2 * LIFE_MILLIS);
     assertThat(story.doubt("a").senderStopped()).isFalse();
     assertThat(story.resolve("a", "act", 1, null, false)).isInstanceOf(Reply.Refused.class);
 
@@ -50,9 +55,7 @@ class LostMajorityStoriesTest {
     assertThat(story.writes).hasSize(1);
   }
 
-  @Test
-  @KnownBug("KA1")
-  void norHasOneThatOnlyTheLostReplicasKnewOf() {
+  private static Story loseAnOpenWrite() {
     var story = new Story("steps: [{id: look, tool: logs}, {id: act, tool: page}]");
     story.submit("a");
     int kept = story.batches.size();
@@ -60,8 +63,55 @@ class LostMajorityStoriesTest {
 
     story.loseAllBut(kept);
     story.reply("look", "{}");
+    return story;
+  }
 
+  @Test
+  void oneThatOnlyTheLostReplicasKnewOfHasStoppedOnceNoAttemptCanBeOpen() {
+    Story story = loseAnOpenWrite();
+    long timeout = requireNonNull(story.stage.tool("default", "page")).timeoutMillis();
     assertThat(story.doubt("a").senderStopped()).isFalse();
+    story.pass(LIFE_MILLIS);
+    story.failOver();
+    story.pass(timeout - 1);
+    assertThat(story.doubt("a").senderStopped()).isFalse();
+    assertThat(story.resolve("a", "act", 1, null, false)).isInstanceOf(Reply.Refused.class);
+
+    story.pass(1);
+
+    assertThat(story.doubt("a").senderStopped()).isTrue();
+    story.resolve("a", "act", 1, null, false);
+    assertThat(story.writes).hasSize(2);
+  }
+
+  @Test
+  void untilThenForceSendsItAgainButUnderNoNewKey() {
+    Story story = loseAnOpenWrite();
+    var withNewKey =
+        new Request.Resolve(Story.key("a"), "act", 1, null, true, "test", null, null, true);
+    assertThat(story.ask(withNewKey)).isInstanceOf(Reply.Refused.class);
+
+    story.resolve("a", "act", 1, null, true);
+    assertThat(story.writes).hasSize(2);
+
+    // The lost attempt may yet be applied, so the write cannot fail.
+    story.endWrite(GroupStory.REFUSED);
+    assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
+  }
+
+  @Test
+  void thatTimeRunsFromTheRestoresDate() {
+    Story story = loseAnOpenWrite();
+    var undated = Restore.afterALoss(requireNonNull(story.stage.restore).id());
+    story.stage.restore = undated;
+    story.pass(HOUR_MILLIS);
+    story.stage.restore = undated.dated(story.now());
+    story.pass(LIFE_MILLIS);
+    assertThat(story.doubt("a").senderStopped()).isFalse();
+
+    story.pass(LIFE_MILLIS);
+
+    assertThat(story.doubt("a").senderStopped()).isTrue();
   }
 
   @Test
@@ -73,6 +123,7 @@ class LostMajorityStoriesTest {
 
     story.submit("b");
     assertThat(story.doubt("b").mayRepeat()).isTrue();
+    assertThat(story.doubt("b").senderStopped()).isFalse();
     story.resolve("b", "act", story.doubt("b").attempt(), "{}", false);
     assertThat(story.writes).hasSize(1);
 
@@ -91,6 +142,9 @@ class LostMajorityStoriesTest {
 
     story.submit("b");
     assertThat(story.doubt("b").write().workflow()).isEqualTo(Story.key("a"));
+    assertThat(story.doubt("b").senderStopped()).isFalse();
+    story.pass(2 * LIFE_MILLIS);
+    assertThat(story.doubt("b").senderStopped()).isTrue();
     story.resolve("b", "act", story.doubt("b").attempt(), "{}", false);
     story.pass(HOUR_MILLIS / 2);
     story.submit("c");

@@ -25,6 +25,7 @@ import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Priority;
+import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
@@ -56,6 +57,9 @@ public final class WriteDriver {
 
   /** A shorter wait in a queue is no trouble. */
   private static final long BRIEF_WAIT_MILLIS = 1000;
+
+  /** Nothing tells it when a restore is dated. This is shorter than any attempt's life. */
+  private static final long UNLOGGED_RECHECK_MILLIS = 30_000;
 
   /** About what it takes with its state and its key's lock, beside its order's values. */
   private static final int OWN_BYTES = 3 << 10;
@@ -365,6 +369,7 @@ public final class WriteDriver {
   private void change(Consumer<WriteMachine> move) {
     var machine = machine();
     blamed(() -> move.accept(machine));
+    machine.allowForAnUnloggedAttempt(() -> context.now() < unloggedAttemptsEndBy());
     if (!machine.state(state.revision()).with(state.openTimes()).equals(state)) {
       boolean wasInDoubt = doubt() != null;
       Write.State next = machine.state(state.revision() + 1);
@@ -380,6 +385,21 @@ public final class WriteDriver {
       onChange.run();
       wake();
     }
+  }
+
+  /** The lost replicas released theirs before the restore, maybe with a later definition. */
+  private long unloggedAttemptsEndBy() {
+    Restore restore = context.node.catalog().restore();
+    if (restore == null || restore.inPlace() == null) {
+      return 0;
+    }
+    if (restore.notBefore() != null) {
+      return Alarms.NEVER; // It has no date yet.
+    }
+    Tool latest = context.node.catalog().tool(namespace(), tool().name());
+    long timeout = Math.max(tool().timeoutMillis(), latest == null ? 0 : latest.timeoutMillis());
+    return context.endOf(
+        restore.doneBy(), restore.doneBy() + WriteMachine.longestLifeMillis(timeout));
   }
 
   void log() {
@@ -417,6 +437,9 @@ public final class WriteDriver {
       kept.putDown();
     }
 
+    if (state.unloggedSender() != null) {
+      alarm.ringBy(Math.min(unloggedAttemptsEndBy(), context.now() + UNLOGGED_RECHECK_MILLIS));
+    }
     if (order().sharedKey() != null && !reported) {
       reportToKeyShard();
     }

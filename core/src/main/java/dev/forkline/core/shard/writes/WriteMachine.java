@@ -18,6 +18,7 @@ import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,7 @@ final class WriteMachine {
   private @Nullable Boolean firstToLeave;
   private Write.@Nullable OriginalDigest digest;
   private @Nullable Boolean answeredLate;
+  private @Nullable Boolean unloggedSender;
 
   /** {@code skewMillis} is how far this clock may be from the one that timed the first attempt. */
   WriteMachine(
@@ -110,6 +112,7 @@ final class WriteMachine {
     firstToLeave = state.firstToLeave();
     digest = state.digest();
     answeredLate = state.answeredLate();
+    unloggedSender = state.unloggedSender();
     checks = hasCheck && isCleared();
   }
 
@@ -153,7 +156,9 @@ final class WriteMachine {
         original,
         firstToLeave,
         digest,
-        answeredLate);
+        answeredLate,
+        null,
+        unloggedSender);
   }
 
   /** As the third format can store it. The next leader then has no proof of a go-ahead. */
@@ -214,6 +219,22 @@ final class WriteMachine {
     } else if (stage instanceof Write.Stage.Checking(String reason)) {
       stage = new Write.Stage.InDoubt(reason);
     }
+  }
+
+  /**
+   * No worker can be asked about an attempt that only lost replicas had logged. So a doubt that may
+   * be about one has a sender for as long as {@code mayBeOpen}.
+   */
+  void allowForAnUnloggedAttempt(BooleanSupplier mayBeOpen) {
+    boolean possible =
+        stage instanceof Write.Stage.InDoubt doubt
+            && (unloggedSender != null || !isCleared() || doubt.mayRepeat() != null);
+    unloggedSender = (possible && mayBeOpen.getAsBoolean()) ? true : null;
+  }
+
+  /** For how long after its release an attempt can be open, whichever one it was. */
+  static long longestLifeMillis(long timeoutMillis) {
+    return patienceMillis(MOST_DOUBLINGS) + timeoutMillis + WorkerState.LATE_REPLY_MILLIS;
   }
 
   /** An attempt that may have been made elsewhere gets a number for the person's word to name. */
@@ -708,9 +729,10 @@ final class WriteMachine {
     boolean force = word.force();
     String by = word.by();
     invariant(stage instanceof Write.Stage.InDoubt, "only a doubt is resolved", by);
-    boolean forced = output == null && !senders.isEmpty();
+    boolean stopped = senders.isEmpty() && unloggedSender == null;
+    boolean forced = output == null && !stopped;
     invariant(force || !forced, "a sender that may still send needs force", by);
-    invariant(word.newKey() == null || senders.isEmpty(), "a new key follows every sender", by);
+    invariant(word.newKey() == null || stopped, "a new key follows every sender", by);
     long at = Math.min(now, appliedBy());
     resolved = new Resolution(by, now, output != null, forced, null, word.newKey());
     clearedFor = restoreId();
