@@ -13,7 +13,7 @@ public final class Restoration {
   private static final int ID_CHARS = 12;
 
   private static final String AFTER_A_LOSS =
-      "Most replicas of a group were lost, so the cluster is treated as restored. Any write that may have been made waits, in doubt, once this is released.";
+      "A group has gone on without replicas that may have held more, so the cluster is treated as restored. Any write that may have been made waits, in doubt, once this is released.";
 
   private Restoration() {}
 
@@ -30,10 +30,14 @@ public final class Restoration {
     return restored(catalog, AFTER_A_LOSS, id, at, Restore.afterALoss(shortened(id)));
   }
 
+  static boolean isHolding(CatalogState catalog) {
+    return catalog.restore() != null
+        && clusterHold(catalog).filter(hold -> hold.by().equals(Hold.BY_RESTORE)).isPresent();
+  }
+
   /** What an operator has yet to do after a restore; null if nothing. */
   public static @Nullable String nextSteps(CatalogState catalog) {
-    if (catalog.restore() == null
-        || clusterHold(catalog).filter(hold -> hold.by().equals(Hold.BY_RESTORE)).isEmpty()) {
+    if (!isHolding(catalog)) {
       return null;
     }
     return (catalog.tokenTable().awaitingKeeping().isEmpty()
