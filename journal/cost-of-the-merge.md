@@ -1,0 +1,23 @@
+# What the merge and the new mechanisms cost
+
+The work that had been set aside took 515 µs a step with six shards, against 710. It came back with 24 shards, and without its changes to replication and to the worker's HTTP.
+The gate, the copies of reads and pools' orders were replaced at the same time. The goal was no longer a wait than 4cd04b30's, and less CPU. **Neither is shown at the peak.**
+
+## At the peak
+
+`4cd04b30` and `49e82299` ran alternately on one 32-core machine: `forkline bench incident --modes speculative --rate 1700 --workers 12 --warmup 70 --measure 40 --seed 104011`.
+Each run checked 186,527 workflows, with no mismatch. The host was busy: the last column is how long the machine's cores waited for it.
+
+| Run | p50, s | p99, s | CPU a step, µs | Of that, workers | Requests retried | Cores waited, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, `4cd04b30` | 13.17 | 31.05 | 796 | 203 | 318,919 | 266 |
+| 1, `49e82299` | 10.73 | 22.38 | 798 | 324 | 18,137 | 32 |
+| 2, `4cd04b30` | 8.40 | 16.99 | 676 | 203 | 23,810 | 1 |
+| 2, `49e82299` | 8.89 | 17.96 | 602 | 181 | 17,108 | 6 |
+| 3, `4cd04b30` | 8.58 | 17.58 | 761 | 211 | 154,521 | 242 |
+| 3, `49e82299` | 9.56 | 19.17 | 802 | 331 | 22,445 | 26 |
+
+Only the second pair had a quiet host, so the others' times are void. In it, a step cost 11% less, and the wait was 6% longer.
+
+Two things are not traced. Workers took 1.6 times the CPU in two of the three later runs, which a busy host did not do to 4cd04b30's workers.
+And the later build's wait was still falling at the end of each run, with fewer calls for each workflow, so it may guess less for longer after a cold start. Scouts [do too](changed-checks-0.4.md).
