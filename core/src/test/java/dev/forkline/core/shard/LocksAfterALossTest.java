@@ -33,25 +33,23 @@ class LocksAfterALossTest {
     story.pass(1000);
   }
 
-  /** The shard of that winner is the last to resume. */
-  private void loseWithALate(String winner, Runnable meanwhile, Fact... ofLine) {
-    LockBid late = bid(winner);
+  /** The line hears from no shard until {@link #release}. */
+  private void lose(Fact... ofLine) {
     story.stage.holding = true;
     story.deliveringKeyMail = false;
     story.loseAllBut(story.batches.size(), ofLine);
-    List<KeyMessage> delayed = story.keyMail.stream().filter(it -> isWishOf(late, it)).toList();
-    story.keyMail.removeAll(delayed);
+  }
+
+  /** As from a shard that resumes before the winner's. */
+  private void wishFirst(String id, boolean skips) {
+    story.on(new Event.Told(new KeyMessage.OfLock(new LockMessage.Wants(bid(id), skips, false))));
+  }
+
+  private void release() {
     story.deliveringKeyMail = true;
-    story.pass(1000);
-    meanwhile.run();
-    story.keyMail.addAll(delayed);
     story.pass(1000);
     story.stage.holding = false;
     story.pass(1000);
-  }
-
-  private static boolean isWishOf(LockBid bid, KeyMessage message) {
-    return message instanceof KeyMessage.OfLock(LockMessage.Wants wish) && wish.bid().equals(bid);
   }
 
   @Test
@@ -59,8 +57,9 @@ class LocksAfterALossTest {
     story.submit("a");
     story.submit("b");
 
-    loseWithALate(
-        "a", () -> story.submit("c"), new Fact.LockLeft(bid("a")), new Fact.LockLeft(bid("b")));
+    lose(new Fact.LockLeft(bid("a")), new Fact.LockLeft(bid("b")));
+    wishFirst("b", false);
+    release();
 
     assertThat(lookers()).containsExactly("a");
     cancel("a");
@@ -72,7 +71,10 @@ class LocksAfterALossTest {
     story = new Story(RUNBOOK.formatted("skip"));
     story.submit("a");
 
-    loseWithALate("a", () -> story.send(Story.submission("b", "{}")), new Fact.LockLeft(bid("a")));
+    lose(new Fact.LockLeft(bid("a")));
+    story.send(Story.submission("b", "{}"));
+    wishFirst("b", true);
+    release();
 
     assertThat(story.get("b").progress().lock()).isEqualTo(new LockStanding("k", null, "a"));
   }
@@ -84,7 +86,8 @@ class LocksAfterALossTest {
     story.submit("c");
     var successor = new Fact.LockChanged(new LockTicket(bid("b"), 0, true));
 
-    loseWithALate("a", () -> {}, new Fact.LockLeft(bid("a")), successor);
+    lose(new Fact.LockLeft(bid("a")), successor);
+    release();
     story.submit("d");
     story.failOver();
     cancel("b");
