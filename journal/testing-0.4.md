@@ -57,3 +57,6 @@ A model that had written none of it put pools' workers behind throttling proxies
 - Once, a pool's writes passed `max_rate` by one call, just after a coordinator's pause.
 - By the code, a write whose release comes late on a line with a round trip of over 5 s is staged again, so its arguments cross twice.
 - A log that goes to a full pipe counts as a disk, so a node that hangs on it never exits. Nor may one whose disk is always syncing.
+- With a round trip of 3.6 s, an idle worker dials again without end, since it gives a heartbeat's answer 2.5 s. No page states that limit.
+
+The one run with workers of 0.3 and 0.4 in one pool was cut short on overloaded cores. No worker was killed.
