@@ -18,7 +18,7 @@ but its workers run on, its shards are from different moments, and its nodes may
 
 **Leads.**
 
-- Locks and a workflow that is set aside may disagree between shards after a lost majority, as keys did.
+- A workflow that is set aside may disagree with another shard after a lost majority, as keys did. [Locks did too](bugs/KA8.md).
 - One empty replica beside one that is gone for good is a lost majority too, but `recover` treated nothing as restored then. [It does now](lost-majority.md#other-losses-that-consent-accepts).
 - A survivor of 0.3 that is itself still recovering may force the empty replicas by its own rule.
 - As the rule for empty pages asks, a 204 under `text/html` puts a write in doubt, and a HEAD of a page fails unless it has an `output`. Some frameworks give every 204 that type.

@@ -209,6 +209,11 @@ public final class LocalCatalog implements Catalog {
   }
 
   @Override
+  public boolean isHeldByRestore() {
+    return Restoration.isHolding(state());
+  }
+
+  @Override
   public Guessing guessing(String namespace, String runbook, String tool) {
     Map<Level, Guessing> rules = index.guessing;
     Guessing strictest = null;

@@ -30,10 +30,14 @@ public final class Restoration {
     return restored(catalog, AFTER_A_LOSS, id, at, Restore.afterALoss(shortened(id)));
   }
 
+  static boolean isHolding(CatalogState catalog) {
+    return catalog.restore() != null
+        && clusterHold(catalog).filter(hold -> hold.by().equals(Hold.BY_RESTORE)).isPresent();
+  }
+
   /** What an operator has yet to do after a restore; null if nothing. */
   public static @Nullable String nextSteps(CatalogState catalog) {
-    if (catalog.restore() == null
-        || clusterHold(catalog).filter(hold -> hold.by().equals(Hold.BY_RESTORE)).isEmpty()) {
+    if (!isHolding(catalog)) {
       return null;
     }
     return (catalog.tokenTable().awaitingKeeping().isEmpty()

@@ -138,6 +138,11 @@ public interface Catalog {
     return null;
   }
 
+  /** Whether the hold that a restore has set is yet to be released. */
+  default boolean isHeldByRestore() {
+    return false;
+  }
+
   /** The strictest of the settings for the cluster, the namespace, the runbook and the tool. */
   Guessing guessing(String namespace, String runbook, String tool);
 

@@ -13,9 +13,10 @@ public sealed interface LockMessage {
    * To the line: the workflow wants the lock.
    *
    * @param skips whether it would rather end than wait
+   * @param won whether it holds the lock by its own log, after a loss that may have taken the award
    */
   @Since(Formats.SIXTH)
-  record Wants(LockBid bid, boolean skips) implements LockMessage {}
+  record Wants(LockBid bid, boolean skips, boolean won) implements LockMessage {}
 
   /** To the line: the workflow has ended. Nothing else frees a lock. */
   @Since(Formats.SIXTH)

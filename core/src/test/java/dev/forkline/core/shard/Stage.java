@@ -224,6 +224,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   }
 
   @Override
+  public boolean isHeldByRestore() {
+    return holding && restore != null;
+  }
+
+  @Override
   public @Nullable Restore restore() {
     return restore;
   }

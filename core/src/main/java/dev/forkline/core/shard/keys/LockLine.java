@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>That word may be on its way while clients already see the end. So nobody is told that the lock
  * is taken until its holder has answered a question that was put after they asked.
+ *
+ * <p>After a lost majority, a workflow may have won the lock although the line does not know. It
+ * goes to the head, so the lock passes to no other while it runs. Such winners speak up when their
+ * shards resume, so nobody else is awarded the lock until the restore's hold is released.
  */
 final class LockLine {
   private static final int MAX_SHOWN = 100;
@@ -57,20 +61,42 @@ final class LockLine {
     return holder;
   }
 
-  void onWants(LockBid bid, boolean skips) {
-    if (holder == null) {
-      award(bid);
-    } else if (holder.equals(bid)) {
+  boolean isUnused() {
+    return holder == null && waiting.isEmpty() && later.isEmpty();
+  }
+
+  void onWants(LockBid bid, boolean skips, boolean won) {
+    if (bid.equals(holder)) {
       askHolder();
+    } else if (won) {
+      putFirst(bid);
+    } else if (isUnused() && !awaitsWinners()) {
+      award(bid);
     } else {
       if (!skips && !waiting.containsKey(bid)) {
-        long number = waiting.isEmpty() ? 1 : waiting.lastEntry().getValue().number() + 1;
-        waiting.put(bid, log(new LockTicket(bid, number, false)));
+        long last = waiting.isEmpty() ? 0 : waiting.lastEntry().getValue().number();
+        waiting.put(bid, log(new LockTicket(bid, Math.max(last, 0) + 1, false)));
       }
-      if (!covered.contains(bid) && later.add(bid) && question == null) {
+      if (!covered.contains(bid) && later.add(bid) && question == null && holder != null) {
         askHolder();
       }
+      if (holder == null && !skips) {
+        mail.toWorkflow(new LockMessage.InLine(bid));
+      }
     }
+    fill();
+  }
+
+  private void putFirst(LockBid winner) {
+    waiting.putFirst(winner, log(new LockTicket(winner, Math.min(firstNumber(), 0) - 1, false)));
+  }
+
+  private long firstNumber() {
+    return waiting.isEmpty() ? 0 : waiting.firstEntry().getValue().number();
+  }
+
+  private boolean awaitsWinners() {
+    return context.hasLostAMajority() && context.node.catalog().isHeldByRestore();
   }
 
   void onLeaves(LockBid bid) {
@@ -91,6 +117,14 @@ final class LockLine {
     covered.addAll(later);
     later = covered;
     covered = new LinkedHashSet<>();
+    fill();
+  }
+
+  /** Awards the lock if it is free, and anyone may have it. */
+  void fill() {
+    if (holder != null || (awaitsWinners() && firstNumber() >= 0)) {
+      return;
+    }
     if (!waiting.isEmpty()) {
       award(waiting.pollFirstEntry().getKey());
     } else if (!later.isEmpty()) {

@@ -1,11 +1,11 @@
 package dev.forkline.core.shard.keys;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.forkline.core.protocol.LockMessage;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.Effect;
+import dev.forkline.core.shard.term.Alarms;
+import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.LockBid;
 import dev.forkline.core.state.LockTicket;
@@ -20,13 +20,31 @@ public final class LockLines {
   private final LockMail mail;
   private final Map<WorkflowKey, LockLine> lines = new LinkedHashMap<>();
 
+  /** Set while a line has no holder, since nothing tells of a hold's release. */
+  private final Alarms.Alarm recheck;
+
   public LockLines(LockMail mail) {
     this.mail = mail;
     context = mail.context();
+    recheck = context.alarms.make(this::fillAll);
     context.store.lockTickets().stream()
         .sorted(Comparator.comparingLong(LockTicket::number))
         .forEach(ticket -> lineOf(ticket.bid()).load(ticket));
-    lines.values().forEach(LockLine::askHolder);
+    lines.values().stream().filter(line -> line.holder() != null).forEach(LockLine::askHolder);
+    fillAll();
+  }
+
+  private void fillAll() {
+    for (LockLine line : lines.values()) {
+      line.fill();
+      recheckIfFree(line);
+    }
+  }
+
+  private void recheckIfFree(LockLine line) {
+    if (line.holder() == null) {
+      recheck.ringBy(context.now() + Backoff.RECHECK_MILLIS);
+    }
   }
 
   private LockLine lineOf(LockBid bid) {
@@ -34,14 +52,18 @@ public final class LockLines {
   }
 
   public void on(LockMessage.Wants wish) {
-    lineOf(wish.bid()).onWants(wish.bid(), wish.skips());
+    LockLine line = lineOf(wish.bid());
+    line.onWants(wish.bid(), wish.skips(), wish.won());
+    recheckIfFree(line);
   }
 
   public void on(LockMessage.Leaves news) {
     LockLine line = lineOf(news.bid());
     line.onLeaves(news.bid());
-    if (line.holder() == null) {
+    if (line.isUnused()) {
       lines.remove(news.bid().lock());
+    } else {
+      recheckIfFree(line);
     }
   }
 
@@ -55,7 +77,8 @@ public final class LockLines {
   /** The last leader of that shard may have ended a holder, and been lost before it said so. */
   public void onNewLeader(int shard) {
     for (LockLine line : lines.values()) {
-      if (requireNonNull(line.holder()).workflow().shard(context.seat.shards()) == shard) {
+      LockBid holder = line.holder();
+      if (holder != null && holder.workflow().shard(context.seat.shards()) == shard) {
         line.askHolder();
       }
     }

@@ -39,7 +39,8 @@ public final class LockBids {
         standing.wonAt() == null
             && workflow.resumedFrom() == null
             && (lock == null || lock.skips());
-    var wish = new LockMessage.Wants(bid, skips);
+    boolean won = standing.wonAt() != null && context.hasLostAMajority();
+    var wish = new LockMessage.Wants(bid, skips, won);
     wishes.put(workflow.key(), wish);
     mail.toLine(wish);
   }

@@ -1,0 +1,117 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.LockMessage;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.LockBid;
+import dev.forkline.core.state.LockStanding;
+import dev.forkline.core.state.LockTicket;
+import dev.forkline.core.state.Phase;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** After a lost majority, a lock's shard and its workflows' are from different moments. */
+class LocksAfterALossTest {
+  private static final String RUNBOOK =
+      "lock: {key: k, if_busy: %s}\nsteps: [{id: look, tool: logs}, {id: fix, tool: page}]";
+
+  private Story story = new Story(RUNBOOK.formatted("wait"));
+
+  private LockBid bid(String id) {
+    return new LockBid(Story.key(id), story.get(id).submission().nonce(), "k");
+  }
+
+  private List<String> lookers() {
+    return story.readsOf("look").stream().map(it -> it.call().workflow().id()).distinct().toList();
+  }
+
+  private void cancel(String id) {
+    story.ask(new Request.Cancel(Story.key(id), "test"));
+    story.pass(1000);
+  }
+
+  /** The line hears from no shard until {@link #release}. */
+  private void lose(Fact... ofLine) {
+    story.stage.holding = true;
+    story.deliveringKeyMail = false;
+    story.loseAllBut(story.batches.size(), ofLine);
+  }
+
+  /** As from a shard that resumes before the winner's. */
+  private void wishFirst(String id, boolean skips) {
+    story.on(new Event.Told(new KeyMessage.OfLock(new LockMessage.Wants(bid(id), skips, false))));
+  }
+
+  private void release() {
+    story.deliveringKeyMail = true;
+    story.pass(1000);
+    story.stage.holding = false;
+    story.pass(1000);
+  }
+
+  @Test
+  void aWinnerWhoseAwardIsLostKeepsItsLock() {
+    story.submit("a");
+    story.submit("b");
+
+    lose(new Fact.LockLeft(bid("a")), new Fact.LockLeft(bid("b")));
+    wishFirst("b", false);
+    release();
+
+    assertThat(lookers()).containsExactly("a");
+    cancel("a");
+    assertThat(lookers()).containsExactly("a", "b");
+  }
+
+  @Test
+  void oneThatSkipsDoesSoForThatWinner() {
+    story = new Story(RUNBOOK.formatted("skip"));
+    story.submit("a");
+
+    lose(new Fact.LockLeft(bid("a")));
+    story.send(Story.submission("b", "{}"));
+    wishFirst("b", true);
+    release();
+
+    assertThat(story.get("b").progress().lock()).isEqualTo(new LockStanding("k", null, "a"));
+  }
+
+  @Test
+  void aWinnerWhoseEndIsLostKeepsAllOthersOutBesideItsSuccessor() {
+    story.submit("a");
+    story.submit("b");
+    story.submit("c");
+    var successor = new Fact.LockChanged(new LockTicket(bid("b"), 0, true));
+
+    lose(new Fact.LockLeft(bid("a")), successor);
+    release();
+    story.submit("d");
+    story.failOver();
+    cancel("b");
+
+    assertThat(lookers()).containsExactly("a", "b");
+    cancel("a");
+    cancel("c");
+    assertThat(lookers()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void aFreeLockIsAwardedInOrderOnceTheHoldIsReleased() {
+    story.stage.holding = true;
+    story.loseAllBut(0);
+    story.submit("gone");
+    story.submit("z");
+    story.submit("a");
+    cancel("gone");
+    story.failOver();
+    assertThat(story.get("z").progress().phase()).isEqualTo(new Phase.Locking("k"));
+
+    story.stage.holding = false;
+    story.pass(1000);
+
+    assertThat(lookers()).containsExactly("z");
+  }
+}
