@@ -21,3 +21,15 @@ Only the second pair had a quiet host, so the others' times are void. In it, a s
 
 Two things are not traced. Workers took 1.6 times the CPU in two of the three later runs, which a busy host did not do to 4cd04b30's workers.
 And the later build's wait was still falling at the end of each run, with fewer calls for each workflow, so it may guess less for longer after a cold start. Scouts [do too](changed-checks-0.4.md).
+
+## At a tenth of the peak
+
+`4cd04b30` and `2b6af956`, alternately, on a quiet host: `forkline bench incident --modes speculative --share 0.1 --workers 3 --warmup 30 --measure 20 --seed 104012`.
+Each run checked 11,407 workflows, with no mismatch. Here the goal is met: the median wait is the same or shorter, and a step costs a third less.
+
+| Each of three runs | p50, s | p99, s | Calls for each workflow | CPU a step, ms |
+| --- | --- | --- | --- | --- |
+| `4cd04b30` | 8.44, 8.51, 9.37 | 17.2, 17.2, 19.1 | 13.7, 13.4, 12.6 | 1.48, 1.52, 1.52 |
+| `2b6af956` | 8.51, 8.32, 8.38 | 17.3, 17.0, 17.1 | 13.8, 13.8, 13.8 | 1.10, 1.02, 0.97 |
+
+These measure all the changes together. What each new mechanism costs by itself is in its own entry.

@@ -1,0 +1,38 @@
+# What is open in 0.4, after the new mechanisms and the merge
+
+The README's known issues and [the testers' leads](testing-0.4.md) are not repeated here, but for those with a fix left to try.
+
+## Wrong answers and needless doubts
+
+| What | Next |
+| --- | --- |
+| [KB7](bugs/KB7.md)'s rest: retries that a copy cost stay charged after some changes of leader. | It has no marked test. |
+| [KB6](bugs/KB6.md): early reads can fill a server that has never been seen full. | Three designs end it, for 4 to 19% of a cold median. Choose one. The failing read looks mendable by itself. |
+| A majority of old disks with no marks [looks like a power cut](lost-majority.md), so `recover` treats nothing as restored. | It is documented, and has no marked test. |
+| After a lost majority, two holders of a lock from before it [can coexist](bugs/KA8.md). Their writes ask a person. | Shown in stories of one shard only. |
+| A restored workflow shows as applied a write that the old cluster has undone. | It is only documented. |
+| An empty 204 under `text/html` puts a write in doubt, as the rule for empty pages asks. | Flask and PHP send it by default. Exempting a 204 needs a change of that rule. |
+| Copies in another namespace, or in another shard during an upgrade, [are not seen](asking-about-copies.md). | |
+
+## Slower than 0.3
+
+- At the peak, [the wait and the workers' CPU](cost-of-the-merge.md).
+- Once one tool's failures show a server full, healthy tools at that host lose their early reads. Five of `ContractTest`'s stories met this, and now have servers of their own.
+- With no queue after 429s, [p99 rises](no-invented-queue.md) by 38 to 65%.
+- A pool's token [is held for a round trip](staging.md), which slows a tool with `max_burst: 1`.
+- Scouts gain 1.17 after a minute, where they gained 1.44 before the merge. Both reach 1.46.
+
+## Checks that are due
+
+- The fixes of KA1, KA8, KB7, KC1 and KD1 to KD4 have had no tester. Nor have KA2 to KA7's and KB1 to KB5's, which their finders wrote. KD1's and KD2's have not been shown whole on real processes.
+- Nobody has read the changes that came with KA1's fix to `LostMajorityStoriesTest`, or to `MarkTest`. [Seven other checks](changed-checks-0.4.md) stay weaker, above all the oracle's rule on retries.
+- Not run on the merged code: most of the outside cases, the whole checker, a long fault run with partitions, clocks and disks, `bin/test` on 2 cores, and 100,000 new seeds on one commit. Of 2,000 starts of a cluster, 24 ran.
+- Many new unit tests were not seen to fail without their change. Hazard 10 of the merge, a signal for a workflow whose program is damaged, has no test.
+- Format 6 has no fixture yet. The fixture of format 5 is of exactly 4cd04b30's records: none changed after it was written.
+
+## Whole runs of CI
+
+| Commit | Took | Failed |
+| --- | --- | --- |
+| `eefa9a5e`, beside other work | 32 min | Lint, shellcheck, two seeds (18575 and 25377, both bugs), a planted patch, `ContractTest` and `FiguresTest`. All are mended, `ContractTest` by a change of the test. |
+| `49e82299`, beside other work | 26 min | The upgrade from `76b0e516`: [a 500, now mended, and a stall of 9 s, which is not](bugs/status-of-a-starting-node.md). |
