@@ -36,3 +36,13 @@ The README's known issues and [the testers' leads](testing-0.4.md) are not repea
 | --- | --- | --- |
 | `eefa9a5e`, beside other work | 32 min | Lint, shellcheck, two seeds (18575 and 25377, both bugs), a planted patch, `ContractTest` and `FiguresTest`. All are mended, `ContractTest` by a change of the test. |
 | `49e82299`, beside other work | 26 min | The upgrade from `76b0e516`: [a 500, now mended, and a stall of 9 s, which is not](bugs/status-of-a-starting-node.md). |
+| `2b6af956`, alone | 24 min | Nothing: 6,319 passed. |
+
+## The outside cases on `2b6af956`
+
+97 of them ran once, ten at a time, and 94 held, among them all 15 of `early`, `reports` and `firstmonth`. `forkline demo` ran beside them, with no mismatch.
+
+| Case | Why it did not hold |
+| --- | --- |
+| `clients/silenced-alert-runs-again`, `known/founder-captures-workers` | They [cannot hold](final-cases.md), and did not on 0.3. |
+| `calls/cancel-deletes-the-collection` | Its job must start on a guess, which [now needs `uncached`](bugs/VW1.md). A copy with that one field held. Nobody else has checked the copy. |
