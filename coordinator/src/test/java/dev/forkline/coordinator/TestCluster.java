@@ -242,7 +242,17 @@ final class TestCluster implements AutoCloseable {
     Address link = freeAddress();
     var duties =
         new NodeConfig.Coordinator(
-            link, link, freeAddress(), link, root.resolve(id), 0, 0, 0, 0, replaceAfterMillis);
+            link,
+            link,
+            freeAddress(),
+            link,
+            root.resolve(id),
+            0,
+            0,
+            0,
+            0,
+            replaceAfterMillis,
+            false);
     var config = new NodeConfig(id, "a", seeds, token, null, duties);
     configs.put(id, config);
     return config;

@@ -58,6 +58,7 @@ final class ConfigReader {
     var config =
         new NodeConfig(
             name("id", worker && !root.has("id") ? hostName() : ""),
+            name("region", NodeConfig.DEFAULT_REGION),
             name("zone", "default"),
             pooled ? List.of() : coordinators(),
             token(role),
@@ -212,7 +213,16 @@ final class ConfigReader {
         number("replicas", 0, 5),
         duration("history"),
         size("disk_budget"),
-        duration("replace_after"));
+        duration("replace_after"),
+        flag("witness"));
+  }
+
+  private boolean flag(String name) {
+    JsonNode value = field(name);
+    if (!value.isBoolean() && !value.isMissingNode()) {
+      mistake(name, "must be true or false, without quotes");
+    }
+    return value.booleanValue();
   }
 
   private long duration(String name) {

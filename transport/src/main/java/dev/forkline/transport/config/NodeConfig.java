@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's config file, whose fields have these names. Paths are absolute.
  *
+ * @param zone lies within {@code region}
  * @param coordinators the {@code advertise} addresses of some coordinators
  * @param token from {@code token} or {@code token_file}: the cluster's, or a worker's own
  */
 public record NodeConfig(
     String id,
+    String region,
     String zone,
     List<Address> coordinators,
     String token,
@@ -24,8 +26,21 @@ public record NodeConfig(
     Duties duties) {
   public static final int MAX_SHARDS = 512;
 
-  /** Of a node or a zone. */
+  public static final String DEFAULT_REGION = "default";
+
+  /** Of a node, a region or a zone. */
   public static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+  /** A node that names no region. */
+  public NodeConfig(
+      String id,
+      String zone,
+      List<Address> coordinators,
+      String token,
+      @Nullable TlsFiles tls,
+      Duties duties) {
+    this(id, DEFAULT_REGION, zone, coordinators, token, tls, duties);
+  }
 
   /** The fields that only one role has. */
   public sealed interface Duties {}
@@ -39,6 +54,7 @@ public record NodeConfig(
    * @param historyMillis from {@code history}; 0 if not given
    * @param diskBudgetBytes from {@code disk_budget}; 0 if not given
    * @param replaceAfterMillis from {@code replace_after}; 0 if not given
+   * @param witness it keeps replicas and votes, but hands over any shard that it comes to lead
    */
   public record Coordinator(
       Address listen,
@@ -50,7 +66,8 @@ public record NodeConfig(
       int replicas,
       long historyMillis,
       long diskBudgetBytes,
-      long replaceAfterMillis)
+      long replaceAfterMillis,
+      boolean witness)
       implements Duties {
     /** Where others dial {@code replication}. */
     public Address advertisedReplication() {

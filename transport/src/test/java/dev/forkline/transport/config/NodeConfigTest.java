@@ -29,6 +29,19 @@ class NodeConfigTest {
   }
 
   @Test
+  void aCoordinatorNamesItsRegionAndMayBeAWitness() throws IOException {
+    String least = "id: c0\nrole: coordinator\ntoken: t0ken\ndata: d\n";
+
+    var witness = read(least + "region: eu-north\nwitness: true\n");
+
+    assertThat(witness.region()).isEqualTo("eu-north");
+    assertThat(((NodeConfig.Coordinator) witness.duties()).witness()).isTrue();
+    assertThat(read(least).region()).isEqualTo("default");
+    assertThatThrownBy(() -> read(least + "region: eu/north\nwitness: \"true\"\n"))
+        .hasMessageContainingAll("\"region\" must be a name", "\"witness\" must be true or false");
+  }
+
+  @Test
   void filesSavedOnWindowsReadLikeCleanOnes() throws IOException {
     Files.writeString(directory.resolve("token"), "\uFEFFt0ken\r\n");
 
