@@ -36,6 +36,11 @@ public interface Witnesses {
     return false;
   }
 
+  /** Those of these nodes that are best placed to lead, and at least one. Must not block. */
+  default List<String> bestLeaders(List<String> nodes) {
+    return nodes;
+  }
+
   /** Whether a node can be reached by other means than its replicas. Must not block. */
   default boolean hears(String node) {
     return true;

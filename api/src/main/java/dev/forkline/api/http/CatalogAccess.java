@@ -24,6 +24,7 @@ public final class CatalogAccess {
       case Verdict.Accepted accepted -> accepted.created();
       case Verdict.Refused(var cause, var message) ->
           throw switch (cause) {
+            case INVALID -> new ProblemException(400, message);
             case FORBIDDEN -> new ProblemException(403, message);
             case NOT_FOUND -> new ProblemException(404, message);
             case CONFLICT -> new ProblemException(409, message);

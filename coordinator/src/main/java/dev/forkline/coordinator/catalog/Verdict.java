@@ -28,6 +28,9 @@ public sealed interface Verdict {
     UNAVAILABLE,
     /** It would undo what an admin of the cluster has set. */
     @Since(Formats.SECOND)
-    FORBIDDEN
+    FORBIDDEN,
+    /** It asks for a value that this cluster cannot have. */
+    @Since(Formats.SIXTH)
+    INVALID
   }
 }

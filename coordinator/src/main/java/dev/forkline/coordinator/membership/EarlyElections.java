@@ -6,6 +6,9 @@ import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,11 +51,14 @@ public final class EarlyElections {
     if (quiet.isEmpty()) {
       return;
     }
+    // A lost region takes heirs with it, whose turns would pass unused.
+    var order =
+        Comparator.<String, Boolean>comparing(quiet::containsKey).thenComparing(mesh::leadRank);
     for (Log log : host.logs()) {
       GroupStatus status = log.status();
       String leader = status.leader();
       int pulses = leader == null ? 0 : quiet.getOrDefault(leader, 0);
-      if (leader == null || !isTurnOf(mesh.self(), status, pulses)) {
+      if (leader == null || !isTurnOf(mesh.self(), status, pulses, order)) {
         continue;
       }
       if (pulses < OVERTHROW_PULSE) {
@@ -91,15 +97,18 @@ public final class EarlyElections {
     return 2 * heard > group.members().size();
   }
 
-  static boolean isTurnOf(String self, GroupStatus group, int quietPulses) {
-    List<String> heirs =
-        group.members().stream().map(Member::id).filter(id -> !id.equals(group.leader())).toList();
+  /** Every heir gets a turn, since the last in {@code order} may have the only log that can win. */
+  static boolean isTurnOf(
+      String self, GroupStatus group, int quietPulses, Comparator<String> order) {
+    var heirs = new ArrayList<>(group.members().stream().map(Member::id).toList());
+    heirs.remove(group.leader());
     if (quietPulses < FIRST_PULSE || heirs.isEmpty()) {
       return false;
     }
     int turn = (quietPulses - FIRST_PULSE) / PULSES_PER_TURN;
     // One node's shards are often evenly spaced, so their numbers alone would all pick one heir.
-    int first = new SplittableRandom(group.group()).nextInt(heirs.size());
-    return heirs.get((first + turn) % heirs.size()).equals(self);
+    Collections.rotate(heirs, -new SplittableRandom(group.group()).nextInt(heirs.size()));
+    heirs.sort(order);
+    return heirs.get(turn % heirs.size()).equals(self);
   }
 }

@@ -80,8 +80,9 @@ public final class LeadRequests {
       return leader == null;
     }
     Topology topology = metadata.requireTopology();
-    return LeadLoad.of(peers.self(), topology, peers, health)
-        .canTakeFrom(LeadLoad.of(leader, topology, peers, health));
+    return topology.leadRank(peers.self()).isBefore(topology.leadRank(leader))
+        || LeadLoad.of(peers.self(), topology, peers, health)
+            .canTakeFrom(LeadLoad.of(leader, topology, peers, health));
   }
 
   private IntStream due() {

@@ -12,6 +12,7 @@ import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.placement.Assignment;
 import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.LeadRank;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.replication.GroupStatus;
@@ -141,10 +142,16 @@ public final class Mover implements AutoCloseable {
     Long move = moves.get(group);
     boolean free =
         !steps.containsKey(group) || (move != null && move != topology.group(group).moves());
-    boolean sick = move != null && shedding(group) == Shedding.ALL;
-    if ((free || sick) && !shed(log, status, topology) && free && current) {
+    boolean urgent = move != null && mustGoAtOnce(group, topology);
+    if ((free || urgent) && !shed(log, status, topology) && free && current) {
       lead(log, status, topology);
     }
+  }
+
+  private boolean mustGoAtOnce(int group, Topology topology) {
+    return shedding(group) == Shedding.ALL
+        || (topology.coordinators().containsKey(mesh.self())
+            && topology.coordinator(mesh.self()).isWitness());
   }
 
   private Shedding shedding(int group) {
@@ -166,16 +173,22 @@ public final class Mover implements AutoCloseable {
   }
 
   /**
-   * Gives a group away if this node is sick or much the fullest, has to leave it, or has more than
-   * its share of an absent node's shards. Returns whether the group is on its way.
+   * Gives a group away if this node is sick or much the fullest, has to leave it, is outranked, or
+   * has more than its share of an absent node's shards. Returns whether the group is on its way.
    */
   private boolean shed(Log log, GroupStatus status, Topology topology) {
     Assignment wanted = topology.group(log.group());
     Shedding shedding = shedding(log.group());
     boolean leaves = !wanted.members().contains(mesh.self());
+    boolean mustGo = shedding == Shedding.ALL || leaves;
+    boolean atOnce = mustGoAtOnce(log.group(), topology);
+    LeadRank rank = topology.leadRank(mesh.self());
+    Predicate<String> outranks = id -> topology.leadRank(id).isBefore(rank);
     Predicate<String> suits;
-    if (shedding == Shedding.ALL || leaves) {
+    if (mustGo) {
       suits = _ -> true;
+    } else if (atOnce || yieldsByRank(log, status, wanted, outranks)) {
+      suits = outranks;
     } else if (shedding == Shedding.SOME) {
       suits = health::hasRoom;
     } else if (isBusy(log) && standsIn(wanted)) {
@@ -189,12 +202,14 @@ public final class Mover implements AutoCloseable {
       return false;
     }
     // A sick node cannot wait for a steady heir: it counts that time in pulses, which all but stop.
-    long fitMillis = shedding == Shedding.ALL ? 0 : FIT_MILLIS;
+    long fitMillis = atOnce ? 0 : FIT_MILLIS;
     String heir =
         wanted.members().stream()
             .filter(id -> canInherit(id, status, fitMillis) && suits.test(id))
+            .filter(id -> mustGo || !rank.isBefore(topology.leadRank(id)))
             .min(
-                Comparator.<String, Boolean>comparing(id -> !mesh.hasBeenFit(id, FIT_MILLIS))
+                Comparator.comparing(topology::leadRank)
+                    .thenComparing(id -> !mesh.hasBeenFit(id, FIT_MILLIS))
                     .thenComparing(id -> !id.equals(wanted.leader()))
                     .thenComparingLong(id -> shardsOf(id, topology)))
             .orElse(null);
@@ -202,7 +217,7 @@ public final class Mover implements AutoCloseable {
       return false;
     }
     // A shard that stands still here gains nothing by waiting for its turn.
-    if (shedding != Shedding.ALL && isBusy(log)) {
+    if (!atOnce && isBusy(log)) {
       long now = ClusterClock.monotonicMillis();
       if (now < nextHandOverAt) {
         return leaves;
@@ -213,15 +228,27 @@ public final class Mover implements AutoCloseable {
     return true;
   }
 
+  /** The leader that the topology names takes a shard at its own pace, if it can. */
+  private boolean yieldsByRank(
+      Log log, GroupStatus status, Assignment wanted, Predicate<String> outranks) {
+    return !goesToItsLeader(log, status, wanted)
+        && wanted.members().stream()
+            .anyMatch(id -> outranks.test(id) && canInherit(id, status, FIT_MILLIS));
+  }
+
+  private boolean goesToItsLeader(Log log, GroupStatus status, Assignment wanted) {
+    return !wanted.moving()
+        && log.group() != Topology.METADATA
+        && canInherit(wanted.leader(), status, FIT_MILLIS);
+  }
+
   private void lead(Log log, GroupStatus status, Topology topology) {
     int group = log.group();
     Assignment wanted = topology.group(group);
     if (status.members().size() == 1 && !wanted.isHeldBy(mesh.self())) {
       return; // The group has gone on without it, and must not be sent its log.
     }
-    if (!wanted.moving()
-        && group != Topology.METADATA
-        && canInherit(wanted.leader(), status, FIT_MILLIS)) {
+    if (goesToItsLeader(log, status, wanted)) {
       if (!isBusy(log) || leadRequests.isInvited(group)) {
         handOver(log, wanted.leader());
       }

@@ -123,6 +123,12 @@ public final class OldDiskWitnesses implements Witnesses {
   }
 
   @Override
+  public List<String> bestLeaders(List<String> nodes) {
+    Topology topology = metadata.topology();
+    return topology == null ? nodes : topology.bestLeaders(nodes);
+  }
+
+  @Override
   public boolean holdsNothingYet(int group) {
     Topology topology = metadata.isCurrent() ? metadata.topology() : null;
     return topology != null && !topology.isFounded(group);

@@ -1,5 +1,7 @@
 package dev.forkline.coordinator.metadata;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.coordinator.catalog.AdminAuthority;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Command;
@@ -9,6 +11,7 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Placement;
+import dev.forkline.coordinator.placement.PlacementPolicy;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.growth.Growth;
@@ -44,6 +47,7 @@ record Decision(@Nullable Update update, Verdict verdict) {
       case Proposal.Arrive(int group, long move) -> reshape(now, topology.arrived(group, move));
       case Proposal.Grow(int shards, var command) ->
           grow(shards, now, seeds.mesh().live(), clock).unlessAnswered(command, now);
+      case Proposal.Place place -> place(place, now).unlessAnswered(place.command(), now);
       case Proposal.AdvanceGrowth(var before, var after) ->
           reshape(now, before.equals(growth) ? topology.with(after) : topology);
       case Proposal.AbandonGrowth(long first, var why) ->
@@ -81,7 +85,7 @@ record Decision(@Nullable Update update, Verdict verdict) {
               && next.coordinators().size() < Topology.MAX_COORDINATORS
               && (!next.isToSpread() || seeds.name(contact));
       if (welcome || next.coordinators().containsKey(contact.id())) {
-        next = next.with(contact);
+        next = next.with(contact.in(now.format()));
       }
     }
 
@@ -149,6 +153,18 @@ record Decision(@Nullable Update update, Verdict verdict) {
     }
     Growth begun = Growth.begin(last, topology.shards(), to, clock.now());
     return reshape(now, Placement.withGroupsFor(topology, to, live).with(begun));
+  }
+
+  private static Decision place(Proposal.Place asked, Metadata now) {
+    Topology topology = now.topology();
+    var policy =
+        new PlacementPolicy(
+            requireNonNullElse(asked.leadIn(), topology.policy().leadIn()),
+            requireNonNullElse(asked.replicas(), topology.policy().replicas()));
+    String objection = topology.objectionToReplicas(policy.replicas());
+    return objection == null
+        ? reshape(now, topology.with(policy))
+        : new Decision(null, new Verdict.Refused(Verdict.Cause.INVALID, objection));
   }
 
   /** A try can be served after its sender has had another try's answer, and has acted on it. */

@@ -4,6 +4,7 @@ import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.growth.Growth;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A change that a node asks the metadata leader for. Each is safe to repeat. */
@@ -38,4 +39,9 @@ public sealed interface Proposal {
   /** From a leader that may lack entries. It does nothing if the cluster has reached these eras. */
   @Since(Formats.SIXTH)
   record TreatAsRestored(Eras needed) implements Proposal {}
+
+  /** Sets the placement's policy. What is null stays. */
+  @Since(Formats.SIXTH)
+  record Place(@Nullable List<String> leadIn, @Nullable Integer replicas, String command)
+      implements Proposal {}
 }

@@ -29,7 +29,12 @@ sealed interface Frame {
       Map<Integer, Long> leads,
       @Nullable String metadataLeader,
       boolean fit)
-      implements Frame {}
+      implements Frame {
+    /** As much of it as this format holds. */
+    Beat in(int format) {
+      return new Beat(contact.in(format), cluster, number, clock, leads, metadataLeader, fit);
+    }
+  }
 
   record Message(String topic, Slice body) implements Frame {}
 

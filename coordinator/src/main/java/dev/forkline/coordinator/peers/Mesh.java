@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.LeadRank;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.growth.Growth;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.transport.Link;
@@ -52,6 +54,7 @@ public final class Mesh implements Peers, Link.Handler {
   private long beats;
   private volatile @Nullable String clusterOnDisk;
   private volatile BiConsumer<Peer, Map<Integer, Long>> claimWatcher = (_, _) -> {};
+  private volatile @Nullable Topology topology;
   private volatile boolean fit;
   private volatile @Nullable Growth growth;
   private volatile Set<String> members = Set.of();
@@ -119,7 +122,8 @@ public final class Mesh implements Peers, Link.Handler {
   /** Looks for a way round each broken link. */
   public void findDetours() {
     detours.search(
-        members.stream().filter(id -> !id.equals(self())).toList(), () -> Codec.encode(nextBeat()));
+        members.stream().filter(id -> !id.equals(self())).toList(),
+        () -> Codec.encode(nextBeat().in(clusterFormat())));
   }
 
   /** Tells all that this node leads a group. */
@@ -165,10 +169,17 @@ public final class Mesh implements Peers, Link.Handler {
 
   /** Takes the cluster's members, so that this node can tell when it has lost most of them. */
   public void countOn(Topology topology) {
+    this.topology = topology;
     members = topology.coordinators().keySet();
     holders = holdersIn(topology);
     growth = topology.growth();
     strangers.expect(topology.coordinators());
+  }
+
+  /** By the last topology that it was told to count on. */
+  public LeadRank leadRank(String id) {
+    Topology known = topology;
+    return known == null ? LeadRank.PREFERRED : known.leadRank(id);
   }
 
   /** The coordinators that replicas belong on. One that was replaced stays listed, and is not. */
@@ -179,8 +190,11 @@ public final class Mesh implements Peers, Link.Handler {
         .toList();
   }
 
+  /** A region may have most of the machines, and yet a minority of each group. */
   private boolean hasLostMajority() {
-    return 2 * silentHolders().size() > holders.size();
+    List<String> silent = silentHolders();
+    return 2 * silent.size() > holders.size()
+        && !requireNonNull(topology).hasMetadataQuorum(id -> !silent.contains(id));
   }
 
   private List<String> silentHolders() {
@@ -369,7 +383,7 @@ public final class Mesh implements Peers, Link.Handler {
   @Override
   public void opened(Link link) {
     conversations.put(link, new Conversation(link));
-    link.send(link.encode(nextBeat()));
+    send(nextBeat(), link);
   }
 
   @Override
@@ -459,11 +473,27 @@ public final class Mesh implements Peers, Link.Handler {
   }
 
   private void announce() {
-    Frame beat = nextBeat();
-    conversations.keySet().forEach(link -> link.send(link.encode(beat)));
+    Frame.Beat beat = nextBeat();
+    conversations.keySet().forEach(link -> send(beat, link));
   }
 
-  private synchronized Frame nextBeat() {
+  /**
+   * A newcomer does not know the cluster's format, and must not be placed before it has told its
+   * region. So it goes by what the peer reads, which only a detour cannot say.
+   */
+  private void send(Frame.Beat beat, Link link) {
+    link.send(
+        link.encode(beat.in(link instanceof Detour ? clusterFormat() : link.peer().format())));
+  }
+
+  private int clusterFormat() {
+    return conversations.keySet().stream()
+        .mapToInt(Link::format)
+        .max()
+        .orElse(Formats.OLDEST_LINKED);
+  }
+
+  private synchronized Frame.Beat nextBeat() {
     return new Frame.Beat(
         self, clusterOnDisk, ++beats, clock.read(), Map.copyOf(leads), metadataLeader(), fit);
   }

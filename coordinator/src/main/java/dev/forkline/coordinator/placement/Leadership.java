@@ -10,14 +10,28 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads the shards' leaders evenly. With as many coordinators as shards, one that leads two
- * rarely shares a shard with the one that leads none, so leadership is passed along a chain.
+ * Spreads the shards' leaders evenly over the members of the best {@link LeadRank}. With as many
+ * coordinators as shards, one that leads two rarely shares a shard with the one that leads none, so
+ * leadership is passed along a chain.
  */
 final class Leadership {
   private Leadership() {}
 
   /** One link of a chain, which points back to the link before it. */
   private record Handover(int shard, String to, @Nullable Handover after) {}
+
+  /** Replaces the leaders that are outranked, which unlike a balance cannot wait for moves. */
+  static Topology byRank(Topology topology) {
+    Topology next = topology;
+    for (int number : topology.groups().keySet()) {
+      Assignment group = topology.group(number);
+      List<String> candidates = topology.bestLeaders(group.members());
+      if (!candidates.contains(group.leader())) {
+        next = next.assign(number, group.ledBy(candidates.get(number % candidates.size())));
+      }
+    }
+    return next;
+  }
 
   static Topology balance(Topology topology) {
     Topology next = topology;
@@ -54,7 +68,7 @@ final class Leadership {
         return reached.get(from);
       }
       for (int shard : shards) {
-        for (String to : topology.group(shard).members()) {
+        for (String to : topology.bestLeaders(topology.group(shard).members())) {
           if (!to.equals(busy) && !reached.containsKey(to)) {
             reached.put(to, new Handover(shard, to, reached.get(from)));
             queue.add(to);

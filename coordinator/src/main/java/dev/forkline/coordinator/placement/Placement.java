@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.growth.Growth;
 import dev.forkline.core.state.Sharding;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,12 +12,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Moves replicas, one of a group at a time, until no move helps. In order of weight: a group has
- * all its replicas, none on a removed or dead coordinator, over as many zones as there are, and
+ * all its replicas, none on a removed or dead coordinator, with the least {@link Crowding}, and
  * coordinators hold equally many. Each move improves one of these without harming an earlier one,
  * so it ends.
  */
@@ -28,12 +28,13 @@ public final class Placement {
   static final int MAX_REPAIRS = 2;
 
   private final Topology topology;
+  private final PlacementPolicy policy;
   private final List<String> available;
   private final Map<String, Integer> load = new HashMap<>();
 
   private Placement(Topology topology, Collection<String> healthy) {
-
     this.topology = topology;
+    policy = topology.policy();
     available = topology.staying().stream().filter(healthy::contains).toList();
     topology.groups().entrySet().stream()
         .filter(group -> group.getKey() != Topology.METADATA)
@@ -75,6 +76,7 @@ public final class Placement {
         next = next.assign(group, now.movingTo(better));
       }
     }
+    next = Leadership.byRank(next);
     return (moves(next) == 0 ? Leadership.balance(next) : next).withoutDeparted();
   }
 
@@ -104,7 +106,8 @@ public final class Placement {
       if (!next.has(group)) {
         List<String> members = new Placement(next, healthy).firstMembers(group);
         String leader =
-            Collections.min(members, Comparator.comparingInt(id -> led.getOrDefault(id, 0)));
+            Collections.min(
+                next.bestLeaders(members), Comparator.comparingInt(id -> led.getOrDefault(id, 0)));
         next = next.assign(group, Assignment.first(members, leader, null));
       }
       led.merge(next.group(group).leader(), 1, Integer::sum);
@@ -122,7 +125,7 @@ public final class Placement {
     List<String> staying = topology.staying();
     if (growth == null
         || staying.stream().filter(healthy::contains).count()
-            < Math.min(topology.replicas(), staying.size())) {
+            < Math.min(topology.policy().replicas(), staying.size())) {
       return topology;
     }
     Topology next = topology;
@@ -145,8 +148,8 @@ public final class Placement {
 
   private List<String> firstMembers(int group) {
     List<String> members = List.of();
-    while (members.size() < Math.min(topology.replicas(), available.size())) {
-      members = requireNonNull(grow(group, members, topology.replicas()));
+    while (members.size() < Math.min(policy.replicas(), available.size())) {
+      members = requireNonNull(grow(group, members, SpreadLimit.NONE));
     }
     return members;
   }
@@ -183,16 +186,16 @@ public final class Placement {
       return null; // A group that lacks a member is not put at further risk for balance.
     }
     if (members.size() < topology.replicas()) {
-      return grow(group, members, wanted); // Any copy is better than none.
+      return grow(group, members, SpreadLimit.NONE); // Any copy is better than none.
     }
     if (members.size() < wanted) {
       // Four replicas survive no more than three, so it starts only if it can end.
       return available.size() < wanted ? null : growSafely(group, members);
     }
     if (members.size() > wanted) {
-      return without(
-          members,
-          Collections.max(members, Comparator.comparingLong(id -> neighbours(id, members))));
+      return Collections.min(
+          members.stream().map(id -> without(members, id)).toList(),
+          Comparator.comparing(this::crowding));
     }
     return members.stream()
         .sorted(Comparator.comparingInt(this::load).reversed())
@@ -222,40 +225,47 @@ public final class Placement {
   }
 
   private @Nullable List<String> replace(int group, List<String> members, String out) {
-    List<String> others = without(members, out);
-    List<String> next = grow(group, others, members.size());
+    List<String> next = grow(group, without(members, out), SpreadLimit.NONE);
     if (next == null) {
       return null;
     }
-    String in = next.getLast();
-    long spread = neighbours(out, others) - neighbours(in, others);
-    boolean evens = group != Topology.METADATA && load(out) - load(in) > 1;
-    return spread > 0 || (spread == 0 && evens) ? next : null;
+    int gain = crowding(members).compareTo(crowding(next));
+    boolean evens = group != Topology.METADATA && load(out) - load(next.getLast()) > 1;
+    return gain > 0 || (gain == 0 && evens) ? next : null;
   }
 
-  /** Waits for a zone that is down, rather than leave a majority in one that may be next. */
+  /** Waits for a machine that is down, rather than leave a majority where the next loss may be. */
   private @Nullable List<String> growSafely(int group, List<String> members) {
-    return grow(group, members, topology.mostInOneZone(topology.sizeOf(group)));
+    List<Contact> all = topology.contacts(topology.staying());
+    return grow(group, members, SpreadLimit.of(topology.sizeOf(group), all));
   }
 
   /** The members followed by the best newcomer; null if there is none. */
-  private @Nullable List<String> grow(int group, List<String> members, int mostInOneZone) {
+  private @Nullable List<String> grow(int group, List<String> members, SpreadLimit limit) {
+    record Choice(String id, Crowding crowding) {}
+    List<Contact> present = topology.contacts(members);
     return available.stream()
-        .filter(id -> !members.contains(id) && neighbours(id, members) < mostInOneZone)
+        .filter(id -> !members.contains(id))
+        .map(topology::coordinator)
+        .filter(newcomer -> limit.admits(newcomer, present))
+        .map(newcomer -> new Choice(newcomer.id(), Crowding.of(with(present, newcomer), policy)))
         .min(
-            Comparator.<String>comparingLong(id -> neighbours(id, members))
-                .thenComparingInt(this::load)
+            Comparator.comparing(Choice::crowding)
+                .thenComparingInt(it -> load(it.id()))
                 // Scatters the groups, so that many coordinators share a dead one's work.
-                .thenComparingInt(id -> Sharding.shardOf(id + group, Integer.MAX_VALUE)))
-        .map(id -> Stream.concat(members.stream(), Stream.of(id)).toList())
+                .thenComparingInt(it -> Sharding.shardOf(it.id() + group, Integer.MAX_VALUE)))
+        .map(choice -> with(members, choice.id()))
         .orElse(null);
   }
 
-  private long neighbours(String id, List<String> members) {
-    String zone = topology.coordinator(id).zone();
-    return members.stream()
-        .filter(other -> topology.coordinator(other).zone().equals(zone))
-        .count();
+  private Crowding crowding(List<String> members) {
+    return Crowding.of(topology.contacts(members), policy);
+  }
+
+  private static <T> List<T> with(List<T> members, T newcomer) {
+    var all = new ArrayList<>(members);
+    all.add(newcomer);
+    return List.copyOf(all);
   }
 
   private int load(String id) {

@@ -14,21 +14,23 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's coordinators, and where each group belongs.
  *
- * @param replicas how many a group has once there are enough coordinators
+ * @param replicas how many a group was founded to have. The cluster takes work with so many, even
+ *     while its {@link #policy} asks for more.
  * @param removed coordinators that an operator has removed. One stays in {@code coordinators} until
  *     its replicas have moved, and here for good, so that it does not join again by itself.
  * @param groups each shard under its number, then any that a growth has added and not yet put to
  *     use, and {@link #METADATA}
  * @param growth the latest, whether or not it has ended
  * @param founder set if the cluster has spread from one coordinator
+ * @param chosenPolicy null until an operator has set one
  */
 public record Topology(
     String clusterId,
@@ -38,7 +40,8 @@ public record Topology(
     List<String> removed,
     Map<Integer, Assignment> groups,
     @Since(Formats.FOURTH) @Nullable Growth growth,
-    @Since(Formats.FIFTH) @Nullable Founder founder) {
+    @Since(Formats.FIFTH) @Nullable Founder founder,
+    @Since(Formats.SIXTH) @Nullable PlacementPolicy chosenPolicy) {
 
   /** {@code named} is how many coordinators its config names. */
   @Since(Formats.FIFTH)
@@ -61,7 +64,8 @@ public record Topology(
   public static Topology found(String clusterId, int shards, int replicas, List<Contact> founders) {
     var coordinators = founders.stream().collect(Collectors.toMap(Contact::id, contact -> contact));
     return Placement.initial(
-        new Topology(clusterId, shards, replicas, coordinators, List.of(), Map.of(), null, null));
+        new Topology(
+            clusterId, shards, replicas, coordinators, List.of(), Map.of(), null, null, null));
   }
 
   /** A group's name, to start a sentence with. */
@@ -127,7 +131,7 @@ public record Topology(
       return "Shards can only be multiplied. The cluster has %d, so ask for %d, %d or another multiple."
           .formatted(shards, 2 * shards, 3 * shards);
     }
-    int wanted = Math.min(replicas, staying().size());
+    int wanted = Math.min(policy().replicas(), staying().size());
     return staying().stream().filter(live::contains).count() < wanted
             || group(METADATA).copies() < wanted
         ? "Each new shard needs %d coordinators that run and have joined.".formatted(wanted)
@@ -137,7 +141,15 @@ public record Topology(
   /** The count changes with a growth that is done, and in no other way. */
   public Topology with(Growth next) {
     return new Topology(
-        clusterId, next.shards(), replicas, coordinators, removed, groups, next, founder);
+        clusterId,
+        next.shards(),
+        replicas,
+        coordinators,
+        removed,
+        groups,
+        next,
+        founder,
+        chosenPolicy);
   }
 
   public Contact coordinator(String id) {
@@ -149,28 +161,68 @@ public record Topology(
     return coordinators.keySet().stream().filter(id -> !removed.contains(id)).toList();
   }
 
+  /** The operator's, or else that of the founding. */
+  public PlacementPolicy policy() {
+    return chosenPolicy == null ? new PlacementPolicy(List.of(), replicas) : chosenPolicy;
+  }
+
+  /** Why a shard cannot have so many replicas, in words for an operator; null if it can. */
+  public @Nullable String objectionToReplicas(int to) {
+    int now = policy().replicas();
+    if (to == now) {
+      return null;
+    } else if (now != 3 || to != 5) {
+      return "Each shard has %d replicas. That number can only rise from 3 to 5.".formatted(now);
+    }
+    return staying().size() >= to
+        ? null
+        : "Five replicas need five coordinators, and the cluster has %d. Start more first."
+            .formatted(staying().size());
+  }
+
+  public Topology with(PlacementPolicy next) {
+    return next.equals(policy())
+        ? this
+        : Leadership.byRank(
+            new Topology(
+                clusterId, shards, replicas, coordinators, removed, groups, growth, founder, next));
+  }
+
+  /** One that has left the cluster comes last. */
+  public LeadRank leadRank(String id) {
+    Contact contact = coordinators.get(id);
+    return contact == null ? LeadRank.WITNESS : policy().rankOf(contact);
+  }
+
+  /** Those of these coordinators that none of the others outranks. */
+  public List<String> bestLeaders(List<String> ids) {
+    LeadRank best = Collections.min(ids.stream().map(this::leadRank).toList());
+    return ids.stream().filter(id -> leadRank(id) == best).toList();
+  }
+
+  /** Whether these are most of the metadata group, which can then grant them leases. */
+  public boolean hasMetadataQuorum(Predicate<String> coordinators) {
+    List<String> members = group(METADATA).members();
+    return 2 * members.stream().filter(coordinators).count() > members.size();
+  }
+
+  List<Contact> contacts(List<String> ids) {
+    return ids.stream().map(this::coordinator).toList();
+  }
+
   /** How many replicas a group is meant to have. */
   int sizeOf(int group) {
-    boolean fiveFit =
-        staying().size() >= METADATA_REPLICAS
-            && (survivesAZone(METADATA_REPLICAS) || !survivesAZone(replicas));
-    return group == METADATA && replicas > 1 && fiveFit ? METADATA_REPLICAS : replicas;
+    int wanted = policy().replicas();
+    return group == METADATA && wanted > 1 && fiveAreAsSafeAs(wanted) ? METADATA_REPLICAS : wanted;
   }
 
-  /** How many of a group may share a zone: a minority, unless there are too few zones for that. */
-  int mostInOneZone(int size) {
-    Collection<Long> zones =
-        staying().stream()
-            .collect(Collectors.groupingBy(id -> coordinator(id).zone(), Collectors.counting()))
-            .values();
-    return IntStream.range(Math.max(1, size / 2), size)
-        .filter(most -> zones.stream().mapToLong(nodes -> Math.min(nodes, most)).sum() >= size)
-        .findFirst()
-        .orElse(size);
-  }
-
-  private boolean survivesAZone(int size) {
-    return 2 * mostInOneZone(size) < size;
+  private boolean fiveAreAsSafeAs(int size) {
+    List<Contact> all = contacts(staying());
+    var five = SpreadLimit.of(METADATA_REPLICAS, all);
+    var fewer = SpreadLimit.of(size, all);
+    return all.size() >= METADATA_REPLICAS
+        && (2 * five.inOneRegion() < METADATA_REPLICAS || 2 * fewer.inOneRegion() >= size)
+        && (2 * five.inOneZone() < METADATA_REPLICAS || 2 * fewer.inOneZone() >= size);
   }
 
   /** Whether the metadata group may have only one replica so far, and is meant to have more. */
@@ -203,7 +255,8 @@ public record Topology(
             removed,
             groups,
             growth,
-            new Founder(leader, named))
+            new Founder(leader, named),
+            chosenPolicy)
         : this;
   }
 
@@ -221,11 +274,12 @@ public record Topology(
         .orElse(0);
   }
 
-  /** Adds a coordinator, or takes note of its new zone or addresses. */
+  /** Adds a coordinator, or takes note of its new place or addresses. */
   public Topology with(Contact contact) {
     var next = new TreeMap<>(coordinators);
     next.put(contact.id(), contact);
-    return new Topology(clusterId, shards, replicas, next, removed, groups, growth, founder);
+    return new Topology(
+        clusterId, shards, replicas, next, removed, groups, growth, founder, chosenPolicy);
   }
 
   /** Why a coordinator cannot be removed, in words for an operator; null if it can. */
@@ -237,7 +291,7 @@ public record Topology(
       return "No coordinator is called \"" + id + "\". The members are " + staying() + ".";
     }
     int largest = groups.values().stream().mapToInt(it -> it.members().size()).max().orElse(1);
-    int needed = Math.min(largest, replicas);
+    int needed = Math.min(largest, policy().replicas());
     return staying().size() > needed
         ? null
         : "Each shard has %d replicas, and would have too few coordinators. Start another first."
@@ -262,7 +316,8 @@ public record Topology(
   public Topology settled() {
     var next = new TreeMap<>(groups);
     next.replaceAll((_, group) -> group.arrived());
-    return new Topology(clusterId, shards, replicas, coordinators, removed, next, growth, founder);
+    return new Topology(
+        clusterId, shards, replicas, coordinators, removed, next, growth, founder, chosenPolicy);
   }
 
   /** Drops the removed coordinators that hold nothing any more. */
@@ -271,23 +326,26 @@ public record Topology(
     removed.stream()
         .filter(id -> groups.values().stream().noneMatch(group -> group.isHeldBy(id)))
         .forEach(next::remove);
-    return new Topology(clusterId, shards, replicas, next, removed, groups, growth, founder);
+    return new Topology(
+        clusterId, shards, replicas, next, removed, groups, growth, founder, chosenPolicy);
   }
 
   Topology assign(int group, Assignment assignment) {
     var next = new TreeMap<>(groups);
     next.put(group, assignment);
-    return new Topology(clusterId, shards, replicas, coordinators, removed, next, growth, founder);
+    return new Topology(
+        clusterId, shards, replicas, coordinators, removed, next, growth, founder, chosenPolicy);
   }
 
   private Topology withRemoved(List<String> next) {
-    return new Topology(clusterId, shards, replicas, coordinators, next, groups, growth, founder);
+    return new Topology(
+        clusterId, shards, replicas, coordinators, next, groups, growth, founder, chosenPolicy);
   }
 
   /** The metadata's lineage is a digest of this text, which must stay that of earlier releases. */
   @Override
   public String toString() {
-    return "Topology[clusterId=%s, shards=%s, replicas=%s, coordinators=%s, removed=%s, groups=%s%s%s]"
+    return "Topology[clusterId=%s, shards=%s, replicas=%s, coordinators=%s, removed=%s, groups=%s%s%s%s]"
         .formatted(
             clusterId,
             shards,
@@ -296,6 +354,7 @@ public record Topology(
             removed,
             groups,
             growth == null ? "" : ", " + growth,
-            founder == null ? "" : ", " + founder);
+            founder == null ? "" : ", " + founder,
+            chosenPolicy == null ? "" : ", " + chosenPolicy);
   }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class ManifestTest {
   @Test
   void itRecognisesEveryTokenThatTheClusterAccepted() {
-    var topology = new Topology("old", 1, 1, Map.of(), List.of(), Map.of(), null, null);
+    var topology = new Topology("old", 1, 1, Map.of(), List.of(), Map.of(), null, null, null);
     var manifest =
         Manifest.of(
             0, 0, "first\nsecond", Metadata.founding(topology, CatalogState.initial()), null);

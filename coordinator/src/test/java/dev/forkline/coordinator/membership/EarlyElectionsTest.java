@@ -9,6 +9,7 @@ import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Member;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +38,24 @@ class EarlyElectionsTest {
     Stream<String> first = Stream.of(0, 6, 12, 18).flatMap(shard -> standing(shard, 4).stream());
 
     assertThat(first.distinct()).hasSize(2);
+  }
+
+  @Test
+  void aWitnessStandsLastButDoesStand() {
+    var witnessLast = Comparator.comparing((String id) -> id.equals("b"));
+    for (int group = 0; group < 24; group++) {
+      GroupStatus status = status(group);
+      int[] firstTurns =
+          Stream.of("c", "b")
+              .mapToInt(
+                  id ->
+                      IntStream.range(0, 20)
+                          .filter(pulse -> EarlyElections.isTurnOf(id, status, pulse, witnessLast))
+                          .findFirst()
+                          .orElseThrow())
+              .toArray();
+      assertThat(firstTurns[0]).isLessThan(firstTurns[1]);
+    }
   }
 
   @Test
@@ -73,7 +92,7 @@ class EarlyElectionsTest {
 
   private static List<String> standing(int group, int quietPulses) {
     return MEMBERS.stream()
-        .filter(id -> EarlyElections.isTurnOf(id, status(group), quietPulses))
+        .filter(id -> EarlyElections.isTurnOf(id, status(group), quietPulses, (_, _) -> 0))
         .toList();
   }
 

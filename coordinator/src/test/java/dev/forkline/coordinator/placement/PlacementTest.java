@@ -189,7 +189,7 @@ class PlacementTest {
     }
   }
 
-  private static Topology settle(Topology start, List<String> healthy, List<String> dead) {
+  static Topology settle(Topology start, List<String> healthy, List<String> dead) {
     Topology topology = start;
     for (int round = 0; round < 1_000; round++) {
       Topology next = Placement.next(topology, healthy, dead);
