@@ -423,9 +423,7 @@ final class CoordinatorWiring {
             WorkerClocks.of(shards.workers().wallClocks(), network.self(), network.peers());
         clock.witness(System.currentTimeMillis(), workers);
       }
-      if (metadata.catalog().format() >= Formats.FOURTH) {
-        clock.voteWith(System::currentTimeMillis);
-      }
+      clock.voteWith(System::currentTimeMillis);
       clock.align(Mesh.holdersIn(topology).size());
     }
   }
@@ -459,12 +457,8 @@ final class CoordinatorWiring {
     Halt.onFailure("joining the cluster", () -> OlderSeeds.requireUpgraded(copy)).run();
     format.reached(copy.format());
     shards.expect(copy);
-    if (copy.format() >= Formats.FIFTH) {
-      shards.workers().keepKeysIn(data.digestKeys());
-    }
-    if (copy.format() >= Formats.FOURTH) {
-      shards.workers().useKeys();
-    }
+    shards.workers().keepKeysIn(data.digestKeys());
+    shards.workers().useKeys();
     quotas.expect(namespace -> quotaIn(copy.catalog(), namespace) != null);
     Growth growth = copy.topology().growth();
     quotas.heed(

@@ -32,7 +32,6 @@ public final class Scope {
   private final int confirmed;
 
   private final Dialect dialect;
-  private final boolean upgraded;
 
   private Scope(
       Runbook runbook,
@@ -40,11 +39,9 @@ public final class Scope {
       JsonNode workflow,
       @Nullable JsonNode[] views,
       int confirmed,
-      Dialect dialect,
-      boolean upgraded) {
+      Dialect dialect) {
     this.confirmed = confirmed;
     this.dialect = dialect;
-    this.upgraded = upgraded;
     this.runbook = runbook;
     this.input = input;
     this.workflow = workflow;
@@ -70,13 +67,12 @@ public final class Scope {
         workflow,
         new @Nullable JsonNode[runbook.steps().size()],
         0,
-        Dialect.ORIGINAL,
-        true);
+        Dialect.ORIGINAL);
   }
 
   /** The same values, for a workflow of this dialect. */
   public Scope in(Dialect other) {
-    return new Scope(runbook, input, workflow, views, confirmed, other, upgraded);
+    return new Scope(runbook, input, workflow, views, confirmed, other);
   }
 
   /** The same values, under a {@code workflow} that has no part in common with this one. */
@@ -87,23 +83,13 @@ public final class Scope {
             .objectNode()
             .put("id", "-" + workflow.path("id").asText() + "-")
             .set("started_at", new TimeNode(startedAt.minus(Duration.parse("P1DT1H1M1.001S"))));
-    return new Scope(runbook, input, other, views, confirmed, dialect, upgraded);
+    return new Scope(runbook, input, other, views, confirmed, dialect);
   }
 
   /** The same values, with {@code workflow.status}. */
   public Scope endedAs(String status) {
     ObjectNode ended = workflow.deepCopy();
-    return new Scope(
-        runbook, input, ended.put("status", status), views, confirmed, dialect, upgraded);
-  }
-
-  /** The same values, for a cluster in which a leader of release 0.2 may still come next. */
-  public Scope duringUpgrade() {
-    return new Scope(runbook, input, workflow, views, confirmed, dialect, false);
-  }
-
-  boolean isUpgraded() {
-    return upgraded;
+    return new Scope(runbook, input, ended.put("status", status), views, confirmed, dialect);
   }
 
   public Dialect dialect() {
@@ -118,14 +104,14 @@ public final class Scope {
   private Scope with(int step, JsonNode view, int confirmedSteps) {
     @Nullable JsonNode[] extended = views.clone();
     extended[step] = view;
-    return new Scope(runbook, input, workflow, extended, confirmedSteps, dialect, upgraded);
+    return new Scope(runbook, input, workflow, extended, confirmedSteps, dialect);
   }
 
   /** Notes that the next step has been confirmed, with a view that equals its early one. */
   public Scope confirmingNext(JsonNode view) {
     return runbook.outline().hasBlocks()
         ? withNext(view)
-        : new Scope(runbook, input, workflow, views, confirmed + 1, dialect, upgraded);
+        : new Scope(runbook, input, workflow, views, confirmed + 1, dialect);
   }
 
   /** Adds the view of the next step to be confirmed. */
@@ -139,7 +125,7 @@ public final class Scope {
     for (int step = 0; step < steps; step++) {
       extended[step] = view.apply(step);
     }
-    return new Scope(runbook, input, workflow, extended, steps, dialect, upgraded);
+    return new Scope(runbook, input, workflow, extended, steps, dialect);
   }
 
   /** Whether the round with these steps runs, or null if its views do not tell. */

@@ -145,11 +145,6 @@ record ScopeBindings(
   }
 
   @Override
-  public boolean refusesMisreadings() {
-    return scope.isUpgraded();
-  }
-
-  @Override
   public boolean quotesMask(AccessPath access) {
     Formula formula = place.formulaOf(access);
     if (formula != null) {

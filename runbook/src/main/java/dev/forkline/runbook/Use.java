@@ -190,11 +190,6 @@ public final class Use {
     }
 
     @Override
-    public boolean refusesMisreadings() {
-      return rest.refusesMisreadings();
-    }
-
-    @Override
     public Budget budget() {
       return rest.budget();
     }

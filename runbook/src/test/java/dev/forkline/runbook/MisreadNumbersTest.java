@@ -117,7 +117,6 @@ class MisreadNumbersTest {
           .startsWith("error")
           .contains("double(", advice);
     }
-    assertThat(evaluate(expression, Scope::duringUpgrade)).doesNotStartWith("error");
   }
 
   @ParameterizedTest

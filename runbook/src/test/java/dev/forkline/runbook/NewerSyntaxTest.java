@@ -15,9 +15,6 @@ class NewerSyntaxTest {
       {'effect': 'read', 'novel': 1} -> novel
       {'pages': {'max': 2, 'novel': 1}} -> novel
       {'job': {'id': 'body.id', 'poll': {'path': '/', 'novel': 1}}} -> novel
-      {'replies': 'novel'} -> replies
-      {'steps': [], 'inputs': {'n': {'type': 'integer', 'default': 2.0}}} -> inputs
-      {'steps': [], 'prepare': 'novel'} -> prepare
       {'steps': [{'id': 'a'}, {'approval': {'novel': 1}}]} -> novel
       {'replies': 'text', 'body': {'novel': 1}, 'job': {'poll': {'query': {'novel': 1}}}} -> ``
       {'steps': [{'args': {'novel': 1}}], 'prepare': true, 'inputs': {'novel': 'string'}} -> ``
@@ -47,11 +44,9 @@ class NewerSyntaxTest {
       {'pool': 'p', 'command': 'c', 'share_for': 'fresh', 'ignore_spare_args': true} -> ``
       {'steps': [{'together': [{'id': 'a'}]}, {'at_once': 2}], 'prepare': 'all'} -> ``
       """)
-  void whatTheFifthFormatLacksIsNewerThanTheFourthToo(String definition, String newer) {
+  void whatTheFifthFormatLacksIsNewer(String definition, String newer) {
     Json source = Json.parse(definition.replace('\'', '"'));
 
-    assertThat(NewerSyntax.sinceFifthFormat(source).orElse("")).isEqualTo(newer);
-    assertThat(NewerSyntax.sinceFourthFormat(source).orElse("")).isEqualTo(newer);
-    assertThat(NewerSyntax.in(source)).isPresent();
+    assertThat(NewerSyntax.in(source).orElse("")).isEqualTo(newer);
   }
 }

@@ -52,6 +52,5 @@ class WriteGroupTest {
     assertThat(KeyedStep.in(Stream.of(source)))
         .extracting(it -> it.step().id())
         .containsExactly("b");
-    assertThat(NewerSyntax.in(source)).contains("together");
   }
 }

@@ -15,7 +15,7 @@ public final class PoolSocket {
    * The least that either end must read. Customers upgrade their workers in their own time, so a
    * link does not follow its cluster, but has the newest format of its two ends.
    */
-  public static final int FORMAT = Formats.FOURTH;
+  public static final int FORMAT = Formats.OLDEST_LINKED;
 
   /** Has the token's {@linkplain WorkerToken#hash hash}, so that a refusal can have a status. */
   public static final String TOKEN_HEADER = "Forkline-Token-Sha256";

@@ -2,10 +2,8 @@ package dev.forkline.api.admin;
 
 import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ApiRequest;
-import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.runbook.RequestShape;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.file.Document;
@@ -31,9 +29,6 @@ public final class Apply {
   private record OlderRequests(String runbook, @Nullable Instant before, Set<String> tools) {}
 
   public static ApiAnswer post(ApiRequest apiRequest) {
-    if (apiRequest.coordinator().format() < Formats.FOURTH) {
-      throw new ProblemException(503, Formats.needsUpgrade("Applying documents together"));
-    }
     Namespace before = apiRequest.definitions();
     List<Document> documents = DefinitionBodies.readAll(apiRequest, before);
     Change.Define change = ProposedDefinitions.judge(apiRequest.namespace(), before, documents);

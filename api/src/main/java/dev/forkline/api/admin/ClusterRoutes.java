@@ -6,7 +6,6 @@ import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Restoration;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -71,9 +70,6 @@ public final class ClusterRoutes {
 
   public static ApiAnswer grow(ApiRequest apiRequest) {
     int shards = apiRequest.body().only("shards").integer("shards", 1, NodeConfig.MAX_SHARDS);
-    if (apiRequest.coordinator().format() < Formats.FOURTH) {
-      throw new ProblemException(503, Formats.needsUpgrade("Growing the shards"));
-    }
     apiRequest
         .changes()
         .makeAndNote(

@@ -10,7 +10,6 @@ import dev.forkline.coordinator.catalog.Role;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.TokenTable;
 import dev.forkline.coordinator.pools.PoolRoster;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.runbook.Tool;
 import dev.forkline.transport.WorkerToken;
@@ -94,11 +93,9 @@ public final class PoolRoutes {
     for (Change.PutTool put : change.tools()) {
       PoolId pool = PoolId.of(change.namespace(), Tool.of(put.source()));
       if (pool != null && !tokens.has(pool)) {
-        throw apiRequest.coordinator().format() < Formats.FOURTH
-            ? new ProblemException(503, Formats.needsUpgrade("This use of \"pool\""))
-            : ProblemException.invalid(
-                "Tool %s names pool %s, which this namespace does not have. Make it with `forkline pool create %s`."
-                    .formatted(put.name(), pool.name(), pool.name()));
+        throw ProblemException.invalid(
+            "Tool %s names pool %s, which this namespace does not have. Make it with `forkline pool create %s`."
+                .formatted(put.name(), pool.name(), pool.name()));
       }
     }
     return change;

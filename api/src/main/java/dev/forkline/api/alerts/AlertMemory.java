@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.Coordinator;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
@@ -43,10 +42,10 @@ final class AlertMemory {
 
   /** A delivery that may be a late copy or a relapse ends here, with a 503. */
   Firing fires(Firing.@Nullable Delivery toKeep) {
-    Long activeAt =
-        alert.activeAt() != null && coordinator.format() >= Formats.FIFTH ? alert.activeAt() : null;
     return requireNonNull(
-        tell(new Request.AlertFires(key, alert.startsAt(), alert.seenAt(), activeAt, toKeep)));
+        tell(
+            new Request.AlertFires(
+                key, alert.startsAt(), alert.seenAt(), alert.activeAt(), toKeep)));
   }
 
   /** Looks up what has become of the firing's workflows. */
@@ -102,8 +101,7 @@ final class AlertMemory {
 
   /** Returns its latest firing, which need not be the one that this notice ends. */
   @Nullable Firing resolved() {
-    Long endsAt = coordinator.format() >= Formats.FOURTH ? alert.endsAt() : null;
-    return tell(new Request.AlertResolved(key, alert.startsAt(), endsAt));
+    return tell(new Request.AlertResolved(key, alert.startsAt(), alert.endsAt()));
   }
 
   /**

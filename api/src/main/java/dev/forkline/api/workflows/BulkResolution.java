@@ -2,7 +2,6 @@ package dev.forkline.api.workflows;
 
 import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
@@ -135,10 +134,8 @@ final class BulkResolution {
         return new Entry(place, request, carried, 0, tryOutput(request, reply));
       }
       Doubt doubt = shown.doubt();
-      // The sender's trial covers all who wait for its write, if their leaders can be asked.
-      boolean covered =
-          !doubt.write().workflow().equals(request.key())
-              && apiRequest.coordinator().catalog().format() >= Formats.FOURTH;
+      // The sender's trial covers all who wait for its write.
+      boolean covered = !doubt.write().workflow().equals(request.key());
       ProblemException misfit = covered ? null : tryOutput(request, reply);
       return new Entry(
           place, request, doubt.write(), ((Reply.Found) reply).progress().committed(), misfit);

@@ -4,17 +4,14 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.coordinator.catalog.Definition;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
-import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.KeyShape;
 import dev.forkline.runbook.KeyedStep;
-import dev.forkline.runbook.OutputCheck;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -26,21 +23,6 @@ final class NeededOutput {
 
   static boolean isAskedFor(Reply.Found found) {
     return !DoubtView.shownBy(found).isEmpty();
-  }
-
-  /** Why an output lacks what the state says is read, or null. */
-  static @Nullable String lackOf(JsonNode output, Reply.Found found, LocalCatalog catalog) {
-    NextStep next = found.remarks().next();
-    Stream<String> own = next == null ? Stream.empty() : next.neededOutput().stream();
-    Doubt doubt = found.progress().doubt();
-    // Only the sender knows the key itself.
-    boolean sent = doubt == null || doubt.write().workflow().equals(found.submission().key());
-    return OutputCheck.lack(
-        sent
-            ? Stream.concat(
-                own, ofSharers(found, DoubtView.shownBy(found).getFirst(), catalog).stream())
-            : own,
-        output);
   }
 
   /**

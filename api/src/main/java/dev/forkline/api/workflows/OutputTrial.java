@@ -3,7 +3,6 @@ package dev.forkline.api.workflows;
 import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.ApiRequest;
 import dev.forkline.coordinator.catalog.LocalCatalog;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Phase;
@@ -13,7 +12,6 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.OutputCheck;
 import dev.forkline.store.Query;
 import dev.forkline.store.Summary;
 import java.util.ArrayList;
@@ -57,14 +55,6 @@ final class OutputTrial {
       return null;
     }
     LocalCatalog catalog = apiRequest.coordinator().catalog();
-    if (catalog.format() < Formats.FOURTH) {
-      // A leader of that format takes any output.
-      String lack =
-          DoubtView.named(found, word) != null
-              ? NeededOutput.lackOf(output.view(), found, catalog)
-              : null;
-      return lack == null ? null : OutputCheck.refusal(lack);
-    }
     WriteId write = writeOf(word, found);
     if (write == null || !NeededOutput.isReadBySharers(found, word.step(), word.index(), catalog)) {
       return null;

@@ -65,9 +65,6 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest, boolea
         doubt.has("index")
             ? Integer.valueOf(doubt.integer("index", 0, Limits.MAX_FOR_EACH_ITEMS - 1))
             : null;
-    if (index != null && apiRequest.coordinator().catalog().format() < Formats.FOURTH) {
-      throw new ProblemException(503, "\"index\" needs every node to be upgraded.");
-    }
     if (newKey && apiRequest.coordinator().catalog().format() < Formats.SIXTH) {
       throw new ProblemException(503, "\"new_key\" needs every node to be upgraded.");
     }

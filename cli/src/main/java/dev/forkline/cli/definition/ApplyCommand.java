@@ -1,15 +1,11 @@
 package dev.forkline.cli.definition;
 
-import static java.util.Comparator.comparing;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.cli.remote.NamespaceCommand;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.client.Cluster;
-import dev.forkline.client.ForklineException;
-import dev.forkline.client.Request;
 import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
@@ -39,23 +35,15 @@ public final class ApplyCommand extends NamespaceCommand {
     Reading reading = Documents.read(files, stored.effects(), stored::runbook);
     List<Problem> problems =
         reading.ok() ? stored.objections(reading.documents()) : reading.problems();
-    boolean together = stored.takesDocumentsTogether();
-    if (problems.isEmpty() && !together) {
-      problems = stored.changesOfToolWithCaller(reading.documents());
-    }
     if (!problems.isEmpty()) {
       problems.forEach(problem -> terminal.note(problem.toString()));
       return Exit.REFUSED;
     }
-    if (together) {
-      sendTogether(cluster, reading.documents());
-    } else {
-      sendSingly(cluster, reading.documents());
-    }
+    send(cluster, reading.documents());
     return Exit.OK;
   }
 
-  private void sendTogether(Cluster cluster, List<Document> documents) throws InterruptedException {
+  private void send(Cluster cluster, List<Document> documents) throws InterruptedException {
     ObjectNode body = object();
     ArrayNode list = body.putArray("documents");
     documents.forEach(document -> list.add(Includes.written(document.source()).tree()));
@@ -64,29 +52,6 @@ public final class ApplyCommand extends NamespaceCommand {
       answer.path(kind.word() + "s").forEach(applied -> showApplied(kind, applied));
     }
     new OlderWorkflows(cluster, route(), terminal).tell(answer.path("older"));
-  }
-
-  /**
-   * Tools go first, and then what others include. No document waits for a later one, so it is safe
-   * to stop at any.
-   */
-  private void sendSingly(Cluster cluster, List<Document> documents) throws InterruptedException {
-    for (Document document :
-        documents.stream()
-            .sorted(
-                comparing(Document::kind).thenComparing(it -> Includes.depthOf(it.source().tree())))
-            .toList()) {
-      Request place = route(document.kind().word() + "s", document.name());
-      try {
-        showApplied(
-            document.kind(), cluster.send(place.put(Includes.written(document.source()).tree())));
-      } catch (ForklineException e) {
-        terminal.note(
-            "%s:%d: stopped at %s. Those before it stay applied."
-                .formatted(document.file(), document.line(), StoredDefinitions.label(document)));
-        throw e;
-      }
-    }
   }
 
   private void showApplied(Document.Kind kind, JsonNode applied) {

@@ -1,12 +1,9 @@
 package dev.forkline.cli.definition;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Request;
 import dev.forkline.coordinator.catalog.HostLimit;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
@@ -17,6 +14,7 @@ import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,60 +28,22 @@ public final class StoredDefinitions {
   private final Request namespace;
   private final Map<String, ToolEffect> effects = new HashMap<>();
 
-  /** By label. */
-  private final Map<String, String> digests = new HashMap<>();
-
-  /** The tools of each runbook, by its label. */
-  private final Map<String, List<String>> calls = new HashMap<>();
+  private final Set<String> runbooks = new HashSet<>();
 
   StoredDefinitions(Cluster cluster, Request namespace) throws InterruptedException {
     this.cluster = cluster;
     this.namespace = namespace;
-    for (Document.Kind kind : Document.Kind.values()) {
-      String list = kind.word() + "s";
-      for (JsonNode stored : cluster.send(namespace.under(list)).path(list)) {
-        String name = stored.path("name").asText();
-        digests.put(label(kind, name), stored.path("digest").asText());
-        if (kind == Document.Kind.TOOL) {
-          String effect = stored.path("effect").asText().replace('-', '_');
-          effects.put(name, ToolEffect.valueOf(effect.toUpperCase(Locale.ROOT)));
-        } else {
-          calls.put(
-              label(kind, name), stored.path("tools").valueStream().map(JsonNode::asText).toList());
-        }
-      }
+    for (JsonNode tool : cluster.send(namespace.under("tools")).path("tools")) {
+      String effect = tool.path("effect").asText().replace('-', '_');
+      effects.put(tool.path("name").asText(), ToolEffect.valueOf(effect.toUpperCase(Locale.ROOT)));
     }
-  }
-
-  static String label(Document document) {
-    return label(document.kind(), document.name());
+    for (JsonNode runbook : cluster.send(namespace.under("runbooks")).path("runbooks")) {
+      runbooks.add(runbook.path("name").asText());
+    }
   }
 
   static String label(Document.Kind kind, String name) {
     return kind.word() + " " + name;
-  }
-
-  /** False until an upgrade from release 0.2 has ended. */
-  boolean takesDocumentsTogether() throws InterruptedException {
-    return cluster.send(namespace).path("format").asInt() >= Formats.FOURTH;
-  }
-
-  /** Sent singly, these would leave a runbook for a time beside a tool that it does not fit. */
-  List<Problem> changesOfToolWithCaller(List<Document> documents) {
-    Set<String> replaced =
-        documents.stream().filter(this::replaces).map(StoredDefinitions::label).collect(toSet());
-    var problems = new ArrayList<Problem>();
-    for (Document runbook : documents.stream().filter(this::replaces).toList()) {
-      for (String tool : calls.getOrDefault(label(runbook), List.of())) {
-        if (replaced.contains(label(Document.Kind.TOOL, tool))) {
-          String change = "changing %s together with tool %s".formatted(label(runbook), tool);
-          problems.add(
-              new Problem(
-                  runbook.file(), runbook.line(), "", null, Formats.needsUpgrade(change), ""));
-        }
-      }
-    }
-    return problems;
   }
 
   Map<String, ToolEffect> effects() {
@@ -93,7 +53,7 @@ public final class StoredDefinitions {
   /** Null if it has none of this name. */
   @Nullable Json runbook(String name) {
     try {
-      return digests.containsKey(label(Document.Kind.RUNBOOK, name))
+      return runbooks.contains(name)
           ? sourceIn(cluster.send(namespace.under("runbooks", name)))
           : null;
     } catch (InterruptedException e) {
@@ -109,11 +69,6 @@ public final class StoredDefinitions {
         .path(Includes.FIELD)
         .forEachEntry((name, source) -> included.put(name, Json.parse(source.toString())));
     return Includes.joined(Json.parse(shown.path("document").toString()), included);
-  }
-
-  private boolean replaces(Document document) {
-    String stored = digests.get(label(document));
-    return stored != null && !stored.equals(document.source().digest());
   }
 
   /** What the cluster would say of these tools' hosts, and of calls of tools that only it has. */

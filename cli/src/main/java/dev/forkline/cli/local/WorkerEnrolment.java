@@ -6,7 +6,6 @@ import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.client.Request;
 import dev.forkline.coordinator.catalog.Token;
-import dev.forkline.core.codec.Formats;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,8 +24,7 @@ final class WorkerEnrolment {
   static final String FILE = "worker-token";
 
   private static final String NAME = "up-workers";
-  private static final String CLUSTERS_FILE = "token";
-  private static final Pattern FIELD = Pattern.compile("(?m)^token_file: (token|worker-token)$");
+  private static final Pattern FIELD = Pattern.compile("(?m)^token_file: token$");
 
   /** A worker that no coordinator lets in has nothing to drain. */
   private static final Duration GRACE = Duration.ofSeconds(5);
@@ -59,12 +57,8 @@ final class WorkerEnrolment {
       if (!status.hasNonNull("cluster_id")) {
         return "the coordinators have not formed a cluster.";
       }
-      // An upgrade ends only while a worker is up, and a later start then gives it its own token.
-      boolean upgraded = status.path("format").asInt() >= Formats.FOURTH;
-      if (upgraded) {
-        renew(cluster);
-      }
-      giveWorkers(upgraded ? FILE : CLUSTERS_FILE);
+      renew(cluster);
+      giveWorkersTheirToken();
       done = true;
       return null;
     } catch (ForklineException e) {
@@ -110,11 +104,11 @@ final class WorkerEnrolment {
   }
 
   /** Leaves alone a config that names a file of its owner's. */
-  private void giveWorkers(String tokenFile) throws IOException {
+  private void giveWorkersTheirToken() throws IOException {
     for (LocalNode worker : workers) {
       Path config = worker.file();
       String text = Files.readString(config);
-      String changed = FIELD.matcher(text).replaceFirst("token_file: " + tokenFile);
+      String changed = FIELD.matcher(text).replaceFirst("token_file: " + FILE);
       if (!changed.equals(text)) {
         ClusterDirectory.writePrivately(config, changed);
       }

@@ -117,7 +117,7 @@ public final class Backup {
   private CompletableFuture<List<Checkpoints.Taken>> rehearse(int shards, long millis) {
     return LinkedFutures.all(
         IntStream.range(0, shards)
-            .mapToObj(shard -> new Checkpoints.Take(id, shard, count.toTell(shards)))
+            .mapToObj(shard -> new Checkpoints.Take(id, shard, shards))
             .map(take -> peers.askLeader(take.shard(), Checkpoints.REHEARSE, () -> take, 0, millis))
             .toList());
   }
@@ -127,7 +127,7 @@ public final class Backup {
       List<Checkpoints.Taken> rehearsed, PeerQuestion<Checkpoints.Take, A> question, long millis) {
     var answers = new ArrayList<CompletableFuture<A>>();
     for (Checkpoints.Taken taken : rehearsed) {
-      var take = new Checkpoints.Take(id, taken.shard(), count.toTell(rehearsed.size()));
+      var take = new Checkpoints.Take(id, taken.shard(), rehearsed.size());
       answers.add(peers.ask(taken.coordinator(), question, take, millis));
     }
     return LinkedFutures.all(answers).join();

@@ -26,12 +26,7 @@ public final class NewerChanges {
       return Optional.of("This change");
     }
     return definitionsIn(command.change())
-        .map(
-            format < Formats.FOURTH
-                ? NewerSyntax::in
-                : format < Formats.FIFTH
-                    ? NewerSyntax::sinceFourthFormat
-                    : NewerSyntax::sinceFifthFormat)
+        .map(NewerSyntax::in)
         .flatMap(Optional::stream)
         .findFirst()
         .map("This use of \"%s\""::formatted);

@@ -143,7 +143,7 @@ public final class NamespaceDeletion {
   private CompletableFuture<List<Occupant>> askAll(String namespace, int shards, long millis) {
     return LinkedFutures.all(
         IntStream.range(0, shards)
-            .mapToObj(shard -> new Search(shard, namespace, metadata.shardCount().toTell(shards)))
+            .mapToObj(shard -> new Search(shard, namespace, shards))
             .map(search -> peers.askLeader(search.shard(), QUESTION, () -> search, 0, millis))
             .toList());
   }

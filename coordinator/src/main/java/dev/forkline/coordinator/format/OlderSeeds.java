@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OlderSeeds implements Link.Handler {
   private static final String ADVICE =
-      "Stop every node and start them all on this release, or upgrade them all to 0.2 first.";
+      "Stop every node and start them all on this release, or upgrade them all to 0.3 first.";
 
   private static final long PATIENCE_MILLIS = 3_000;
 
@@ -41,10 +41,10 @@ public final class OlderSeeds implements Link.Handler {
     }
   }
 
-  /** A leader of 0.2 keeps an older format for as long as it hears an older worker. */
+  /** A leader of 0.3 keeps an older format for as long as it hears an older worker. */
   public static void requireUpgraded(Metadata copy) {
     if (copy.format() < Formats.OLDEST_LINKED) {
-      throw new IllegalStateException("Its upgrade to 0.2 has not ended. " + ADVICE);
+      throw new IllegalStateException("Its upgrade to 0.3 has not ended. " + ADVICE);
     }
   }
 

@@ -3,11 +3,9 @@ package dev.forkline.coordinator.metadata;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.LinkedFutures;
 import dev.forkline.coordinator.peers.UnavailableException;
-import dev.forkline.core.codec.Formats;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks what depends on the number of shards. Leaders refuse a question by a count that is behind,
@@ -58,11 +56,6 @@ public final class ShardCount {
               }
             });
     giveUpIfBehind(counted);
-  }
-
-  /** What a question to every shard says of its count, for its leader to check. */
-  public @Nullable Integer toTell(int shards) {
-    return metadata.catalog().format() >= Formats.FOURTH ? Integer.valueOf(shards) : null;
   }
 
   void changed() {

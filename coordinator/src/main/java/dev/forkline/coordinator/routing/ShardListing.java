@@ -88,7 +88,7 @@ public final class ShardListing implements AutoCloseable {
 
     var pages = new ArrayList<CompletableFuture<Page>>();
     for (int shard = 0; shard < shards; shard++) {
-      var ask = Ask.of(shard, span, metadata.shardCount().toTell(shards));
+      var ask = Ask.of(shard, span, shards);
       pages.add(peers.askLeader(shard, LIST, () -> ask, 0, patienceMillis));
     }
     return LinkedFutures.all(pages);

@@ -8,7 +8,6 @@ import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.process.Halt;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Reply;
@@ -473,9 +472,7 @@ final class LeaderShell {
               c.watchers(),
               batches,
               batchBytes,
-              node.format().get() >= Formats.FOURTH
-                  ? Integer.valueOf(mailbox.busyPercent())
-                  : null);
+              mailbox.busyPercent());
     }
   }
 

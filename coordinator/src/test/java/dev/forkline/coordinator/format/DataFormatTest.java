@@ -17,7 +17,7 @@ class DataFormatTest {
   @Test
   void noFlippedBitChangesTheFormat() throws IOException {
     Path file = root.resolve("format");
-    new DataFormat(file).raiseTo(Formats.THIRD);
+    new DataFormat(file).raiseTo(Formats.OLDEST_LINKED);
     byte[] sound = Files.readAllBytes(file);
 
     for (int bit = 0; bit < Byte.SIZE; bit++) {
@@ -25,7 +25,7 @@ class DataFormatTest {
       flipped[sound.length - 2] ^= (byte) (1 << bit);
       Files.write(file, flipped);
 
-      assertThat(new DataFormat(file).get()).isEqualTo(Formats.THIRD);
+      assertThat(new DataFormat(file).get()).isEqualTo(Formats.OLDEST_LINKED);
       assertThat(file).hasBinaryContent(sound);
     }
   }

@@ -11,18 +11,20 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FullLinkTest {
+  record Text(String text) {}
+
   private final List<Frame> sent = new ArrayList<>();
   private long waiting;
 
   @Test
   void aPeerThatTakesNothingGetsOnlySmallAnswersAndThoseToChanges() {
     var conversation = new Conversation(new Stalled());
-    String state = "x".repeat(30_000);
+    var state = new Text("x".repeat(30_000));
 
     conversation.answer(1, false, completedFuture(state));
     waiting = Runtime.getRuntime().maxMemory() / 16;
     conversation.answer(2, false, completedFuture(state));
-    conversation.answer(3, false, completedFuture("small"));
+    conversation.answer(3, false, completedFuture(new Text("small")));
     conversation.answer(4, true, completedFuture(state));
 
     assertThat(sent)

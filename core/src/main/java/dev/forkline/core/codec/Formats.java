@@ -21,7 +21,7 @@ public final class Formats {
   public static final int SIXTH = 6;
 
   /** Data of an older format still opens, but its nodes cannot run beside this build. */
-  public static final int OLDEST_LINKED = THIRD;
+  public static final int OLDEST_LINKED = FIFTH;
 
   /** The newest that this build reads. */
   public static final int NEWEST = SIXTH;

@@ -161,11 +161,6 @@ public sealed interface FromWorker {
       this(call, write, null);
     }
 
-    /** Before the fifth format, its leader takes it for a time-out. */
-    public WriteOpen inFormat(int format) {
-      return format >= Formats.FIFTH ? this : new WriteOpen(call, write, toolMillis);
-    }
-
     @Override
     public int shard() {
       return call.shard();

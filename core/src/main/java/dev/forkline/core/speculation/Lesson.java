@@ -11,18 +11,14 @@ sealed interface Lesson {
   /**
    * A step gave this answer; if {@code refuted}, to arguments that its workflow did not need.
    *
-   * @param call its name among the {@link LatestReplies}, which is sent from the fourth format on
+   * @param call its name among the {@link LatestReplies}
    */
   record Answered(
       Question question,
       Answer answer,
       boolean refuted,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long call)
-      implements Lesson {
-    Answered withoutCall() {
-      return new Answered(question, answer, refuted, LatestReplies.NO_CALL);
-    }
-  }
+      implements Lesson {}
 
   /** A step's tool took this long. */
   record Timed(String namespace, String runbook, String step, long millis) implements Lesson {}

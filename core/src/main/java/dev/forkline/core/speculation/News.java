@@ -34,8 +34,7 @@ record News(
     var caches = new ArrayList<Lesson.Cached>();
     for (Lesson lesson : lessons) {
       switch (lesson) {
-        case Lesson.Answered answered ->
-            answers.add(format >= Formats.FOURTH ? answered : answered.withoutCall());
+        case Lesson.Answered answered -> answers.add(answered);
         case Lesson.Timed timed -> times.add(timed);
         case Lesson.Hedged hedged -> hedges.add(hedged);
         case Lesson.Cached cached -> caches.add(cached);

@@ -170,11 +170,6 @@ public record Firing(
     return with(latestStartsAt, RESOLVED, heardAt, end, response, chosen);
   }
 
-  /** As the third format can hold it, where the end passes for one of the firing's start times. */
-  public Firing inThirdFormat() {
-    return endsAt == null ? this : with(endsAt, RESOLVED, lastHeardAt, null, response, chosen);
-  }
-
   public Firing contradictedAt(long heardAt) {
     return with(heardAt, deferral);
   }

@@ -24,11 +24,9 @@ public sealed interface Uplink {
 
   /** Without what a link of this format cannot carry. */
   default Uplink inFormat(int format) {
-    return switch (this) {
-      case Report(FromWorker.WriteOpen open) -> new Report(open.inFormat(format));
-      case Report(var message) when format < Formats.SIXTH -> new Report(message.inFifthFormat());
-      default -> this;
-    };
+    return format < Formats.SIXTH && this instanceof Report(var message)
+        ? new Report(message.inFifthFormat())
+        : this;
   }
 
   /**

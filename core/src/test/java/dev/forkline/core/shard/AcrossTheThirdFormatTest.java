@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What began under the second format goes on under the third. */
+/** What began under the second format goes on under this one. */
 class AcrossTheThirdFormatTest {
   @Test
   void aRunningWorkflowSendsItsWrite() {
@@ -29,11 +29,9 @@ class AcrossTheThirdFormatTest {
   private static Story heldAcrossTheUpgrade(String input) {
     var story = new Story("steps: [{id: act, tool: page, args: '${{ input }}'}]");
     story.stage.redefine("page", "body", Map.of("pod", "${{ args.name }}"));
-    story.stage.format = Formats.SECOND;
     story.stage.holding = true;
-    story.ask(Story.submission("a", input));
+    story.underFormat(Formats.SECOND, () -> story.ask(Story.submission("a", input)));
 
-    story.stage.format = Formats.THIRD;
     story.stage.holding = false;
     story.pass(1000);
     return story;
@@ -137,12 +135,13 @@ class AcrossTheThirdFormatTest {
     String runbook =
         "steps: [{id: act, tool: page, for_each: \"${{ %s }}\", args: %s}]".formatted(list, args);
     var before = new Story(runbook);
-    before.stage.format = Formats.SECOND;
-    before.submit("a");
+    before.stage.holding = true;
+    before.underFormat(Formats.SECOND, () -> before.submit("a"));
+    before.stage.holding = false;
+    before.pass(1000);
     before.endWrite(Story.success("{}"));
     before.endWrite(new Outcome.Rejected("403", false));
     before.pass(5000);
-    before.stage.format = Formats.THIRD;
     before.ask(new Request.Resume(Story.key("a"), "test"));
 
     var after = new Story(runbook);
@@ -175,7 +174,7 @@ class AcrossTheThirdFormatTest {
         it.priority(),
         it.preparedAt(),
         null,
-        it.rules(),
+        null,
         null,
         null);
   }

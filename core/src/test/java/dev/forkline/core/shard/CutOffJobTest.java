@@ -2,7 +2,6 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
@@ -112,17 +111,6 @@ class CutOffJobTest {
     story.pass(30_000);
     atWorker(new WorkerEvent.Stalled(30_000));
     atWorker(new WorkerEvent.TimePassed());
-
-    assertThat(stopped).isEmpty();
-  }
-
-  @Test
-  void aLeaderOfTheThirdFormatRenewsNothingAndLosesNothing() {
-    story.stage.format = Formats.THIRD;
-    start();
-    story.pass(30_000);
-    assertThat(story.otherOrders).noneMatch(ToWorker.Renew.class::isInstance);
-    pass(100);
 
     assertThat(stopped).isEmpty();
   }

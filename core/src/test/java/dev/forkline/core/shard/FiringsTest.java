@@ -230,15 +230,23 @@ class FiringsTest {
   }
 
   @Test
-  void anEndThatIsHeardDuringAnUpgradeIsStoredAsTheThirdFormatAndHoldsAfterIt() {
-    story.stage.format = Formats.THIRD;
-    fires(START, null);
-    story.pass(5 * MINUTE);
-    fires(START, START + 5 * MINUTE);
-    resolves(START, null);
+  void anEndThatTheThirdFormatStoredAsAStartHolds() {
+    var third =
+        new OlderRecords(
+            Formats.THIRD,
+            (record, name, value) ->
+                record instanceof Firing it && it.endsAt() != null && name.equals("latestStartsAt")
+                    ? it.endsAt()
+                    : value);
+    story.under(
+        third,
+        () -> {
+          fires(START, null);
+          story.pass(5 * MINUTE);
+          fires(START, START + 5 * MINUTE);
+          resolves(START, null);
+        });
     assertThat(requireNonNull(story.store().firing(ALERT)).endsAt()).isNull();
-    story.stage.format = Formats.FOURTH;
-    story.failOver();
 
     assertThat(fires(START + MINUTE, null)).isEqualTo(Answer.ASK_AGAIN);
     story.pass(MINUTE);
@@ -435,13 +443,6 @@ class FiringsTest {
 
     assertThat(story.dueFirings).hasSize(1);
     assertThat(fires(START + 30_000, START + 2 * MINUTE)).isEqualTo(Answer.PAGE);
-  }
-
-  @Test
-  void itPagesAtOnceWhileTheFormatCannotStoreIt() {
-    story.stage.format = Formats.FOURTH;
-
-    assertThat(relapseAfterAnOldEnd()).isEqualTo(Answer.PAGE);
   }
 
   private Answer relapseAfterAnOldEnd() {

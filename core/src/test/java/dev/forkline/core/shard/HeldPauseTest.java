@@ -294,20 +294,6 @@ class HeldPauseTest {
   }
 
   @Test
-  void inTheThirdFormatNoReadIsEarlySoEachOutlastsItsLeaderAndItsWorker() {
-    story = started("{id: slow, tool: owners}, {id: look, tool: logs, retry_for: 10m}");
-    story.stage.format = Formats.THIRD;
-    story.guess("a", "look", "{}");
-    assertThat(story.readsOf("look")).isEmpty();
-    story.reply("slow", "1");
-    heard(new WorkerEvent.CallEnded(order("look"), refusal(30_000)));
-    long endsAt = story.now() + 30_000;
-    story.pass(2_000);
-    story.failOver();
-    assertRetriedAt(endsAt);
-  }
-
-  @Test
   void aGuessesOutlastsANewLimit() {
     refuseAnEarlyRead(false, 30_000);
 
@@ -431,13 +417,17 @@ class HeldPauseTest {
 
   @Test
   void inTheThirdFormatOneFromItsStepsTurnOutlastsItsLeaderAndItsWorker() {
-    story.stage.format = Formats.THIRD;
-    story.end(story.readsOf("look").getLast(), refusal(30_000));
     long endsAt = story.now() + 30_000;
-    assertThat(story.get("a").progress().pauses()).isNull();
+    var third =
+        new OlderRecords(
+            Formats.THIRD, (_, name, value) -> name.equals("notBefore") ? endsAt : value);
 
-    story.stage.format = Formats.FOURTH;
-    story.failOver();
+    story.under(
+        third,
+        () -> {
+          story.end(story.readsOf("look").getLast(), refusal(30_000));
+          assertThat(story.get("a").progress().retries()).hasSize(1);
+        });
 
     assertRetriedAt(endsAt);
   }

@@ -3,8 +3,6 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Codec;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
@@ -301,35 +299,7 @@ class KeyAcrossReleasesTest {
   }
 
   @Test
-  void besideLeadersOfTheThirdFormatNothingNewIsSentOrStored() {
-    story.stage.format = Formats.THIRD;
-    story.stage.seesNoOlderKeys = true;
-
-    pages("a", "{}");
-
-    assertThat(story.batches).allMatch(it -> Codec.formatOf(Codec.encode(it)) <= Formats.THIRD);
-    assertThat(story.time.jobs).isEmpty();
-  }
-
-  @Test
-  void besideThemAComputedKeyWaitsForProofThatItIsFree() {
-    story.stage.format = Formats.THIRD;
-    FirstRelease.paged(story, "cart/null", "{}");
-
-    submit("a", "{}");
-    story.pass(10_000);
-    assertThat(pagers()).isEmpty();
-    assertThat(story.get("a").toString()).contains("upgrade");
-    assertThat(story.batches).allMatch(it -> Codec.formatOf(Codec.encode(it)) <= Formats.THIRD);
-
-    story.stage.format = Formats.FOURTH;
-    story.pass(2000);
-    story.workAside();
-    assertAsked("a");
-  }
-
-  @Test
-  void andTheirQuestionsAboutFormerSpellingsAreAnswered() {
+  void questionsAboutFormerSpellingsAreAnswered() {
     FirstRelease.paged(story, "cart/null", "{}");
     var asker = new WriteId(Story.key("a"), "n", "wake", 0);
     story.deliveringKeyMail = false;

@@ -3,7 +3,6 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -73,8 +72,6 @@ class LastingDoubtTest {
 
     story.resolve("a", "wake", 1001, null, false);
     assertThat(requireNonNull(story.get("a").remarks().carried()).doubts()).hasSize(1);
-    story.stage.format = Formats.FOURTH;
-    assertThat(story.get("a").remarks().carried()).isNull();
   }
 
   @Test

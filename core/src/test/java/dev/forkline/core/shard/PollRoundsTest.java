@@ -34,7 +34,7 @@ class PollRoundsTest {
   @Test
   void noRoundTakesAReplyFromBeforeTheLastOneWasAnswered() {
     var story = started("every: 15s, for: 5m");
-    story.stage.format = Formats.SECOND;
+    story.storedAs = new OlderRecords(Formats.SECOND);
     story.reply("look", "{'ok': false}");
     story.pass(15_000);
     ToWorker.Read second = story.reads.getLast();

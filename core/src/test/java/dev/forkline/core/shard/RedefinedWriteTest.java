@@ -150,16 +150,15 @@ class RedefinedWriteTest {
 
   @ParameterizedTest
   @ValueSource(ints = {Formats.SECOND, Formats.THIRD})
-  void aWriteIsNotResentWhileAnOlderWorkerCouldSendOtherBytes(int format) {
+  void aWriteIsNotResentIfAnOlderWorkerMayHaveSentOtherBytes(int format) {
     var story = new Story("steps: [{id: act, tool: ticket, args: {n: 1}}]");
-    story.stage.format = format;
     story.stage.redefine("ticket", "body", "${{ args.n }}");
     story.stage.redefine("ticket", "headers", Map.of("Content-Type", "text/plain"));
-    story.submit("a");
+    story.underFormat(format, () -> story.submit("a"));
 
     story.endWrite(new Outcome.Unknown("500", 0));
-    story.pass(1000);
+    story.pass(15_000);
 
-    assertThat(story.writes).hasSize(format == Formats.THIRD ? 2 : 1);
+    assertThat(story.writes.size() > 1).as("resent").isEqualTo(format == Formats.THIRD);
   }
 }

@@ -66,11 +66,13 @@ class ResumeTest {
   @Test
   void itKeepsTheRulesOfAnOlderRelease() {
     var story = new Story(LOOP);
-    story.stage.format = Formats.SECOND;
-    story.submit("a");
-    story.endWrite(REFUSED);
+    story.underFormat(
+        Formats.SECOND,
+        () -> {
+          story.submit("a");
+          story.endWrite(REFUSED);
+        });
 
-    story.stage.format = Formats.THIRD;
     resume(story, "a");
     assertThat(story.get("a:r1").submission().rules()).isNull();
     assertThat(story.writes.getLast().call().rules()).isNull();
@@ -84,10 +86,12 @@ class ResumeTest {
   void anErrorsWordsKeepItFromResumingOnlyIfTheThirdFormatStoredThem() {
     var story = new Story("steps: [{id: act, tool: page}]");
     var lookalike = new Outcome.Rejected("404" + OlderTexts.UNRECORDED, false);
-    story.stage.format = Formats.THIRD;
-    story.submit("old");
-    story.endWrite(lookalike);
-    story.stage.format = Formats.FOURTH;
+    story.underFormat(
+        Formats.THIRD,
+        () -> {
+          story.submit("old");
+          story.endWrite(lookalike);
+        });
     story.submit("new");
     story.endWrite(lookalike);
 

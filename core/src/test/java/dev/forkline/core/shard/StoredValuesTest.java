@@ -27,7 +27,7 @@ class StoredValuesTest {
 
   private static Story waiting(int format) {
     var story = new Story(GATED);
-    story.stage.format = format;
+    story.storedAs = new OlderRecords(format);
     story.ask(Story.submission("a", "{'all': %s}".formatted(LIST)));
     story.reply("look", LIST);
     story.pass(10);
@@ -38,7 +38,7 @@ class StoredValuesTest {
   @ValueSource(ints = {Formats.FIRST, Formats.SECOND})
   void aNewLeaderReadsAWaitingWorkflowsValuesOnlyWhenItGoesOn(int storedIn) {
     Story story = waiting(storedIn);
-    story.stage.format = Formats.SECOND;
+    story.storedAs = null;
     story.piecesRead = 0;
 
     story.failOver();

@@ -118,6 +118,9 @@ final class Story {
   /** How many pieces of large values have been read from the store. */
   int piecesRead;
 
+  /** Null while facts reach the store as this release logs them. */
+  @Nullable OlderRecords storedAs;
+
   /** Ended workflows that the store has dropped. */
   final Set<WorkflowKey> expired = new HashSet<>();
 
@@ -497,11 +500,24 @@ final class Story {
     }
   }
 
-  private void apply(Batch batch) {
+  /** Plays a part whose facts are stored as an older release's. A new leader then reads them. */
+  void under(OlderRecords release, Runnable part) {
+    storedAs = release;
+    part.run();
+    storedAs = null;
+    failOver();
+  }
+
+  void underFormat(int format, Runnable part) {
+    under(new OlderRecords(format), part);
+  }
+
+  private void apply(Batch decided) {
+    Batch batch = storedAs == null ? decided : (Batch) requireNonNull(storedAs.from(decided));
     assertThat(Codec.formatOf(Codec.encode(batch)))
         .as("%s", batch)
-        .isLessThanOrEqualTo(Math.max(stage.format, Formats.FOURTH));
-    boolean packs = stage.format >= Formats.SECOND;
+        .isLessThanOrEqualTo(Math.max(stage.format, Formats.OLDEST_LINKED));
+    boolean packs = storedAs == null || storedAs.format() >= Formats.SECOND;
     store.apply(
         packs ? wire(BatchPacker.pack(batch, BatchPacker.INLINE_BYTES), Batch.class) : batch);
   }

@@ -3,7 +3,6 @@ package dev.forkline.core.speculation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.speculation.Drill.Sent;
 import java.util.List;
@@ -66,14 +65,6 @@ class LatestReplyTest {
     second.planner = first.planner;
 
     assertThat(second.run().guessed()).isEmpty();
-  }
-
-  @Test
-  void aNodeOfTheThirdFormatIsNotSentTheCallsName() {
-    first.format = Formats.THIRD;
-    first.run();
-
-    assertThat(first.planner.gossip()).asString().contains("db-7").doesNotContain("\"call\"");
   }
 
   @Test

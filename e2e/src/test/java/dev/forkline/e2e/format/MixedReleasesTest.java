@@ -24,9 +24,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -34,11 +34,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Tag("long")
 class MixedReleasesTest {
+  private static final String LAST = "4cd04b30";
 
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"c462a9c", "db653faf"})
+  @ValueSource(strings = {"c462a9c", "db653faf", "467f7b0b", "76b0e516"})
   void aReleaseBeforeTheLastIsUpgradedOnlyWithAllNodesStopped(String commit) throws IOException {
     try (var cluster = new LocalCluster(directory, 3, 1, "--shards", 2)) {
       cluster.up(release(commit));
@@ -69,11 +70,9 @@ class MixedReleasesTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"467f7b0b, 3", "76b0e516, 4", "4cd04b30, 5"})
-  void theFormatRisesAfterTheLastWorkerAndThenOlderNodesStayOut(String commit, int older)
-      throws IOException {
-    Path release = release(commit);
+  @Test
+  void theFormatRisesAfterTheLastWorkerAndThenOlderNodesStayOut() throws IOException {
+    Path release = release(LAST);
     try (var cluster = new LocalCluster(directory, 1, 1, "--replicas", 1)) {
       cluster.up(release);
       Node coordinator = cluster.coordinators().getFirst();
@@ -89,12 +88,12 @@ class MixedReleasesTest {
       api.put(workflow.path(), json("{runbook: 'r', priority: 'high'}")).isCreated();
       workflow.ends("completed");
       assertAComputedKeyIsSent(api);
-      putToolOnce(api, "share_for: 'fresh'").is(older < Formats.FOURTH ? 503 : 201);
-      putToolOnce(api, "uncached: true").is(older < Formats.FIFTH ? 503 : 200);
+      putToolOnce(api, "share_for: 'fresh'").is(201);
+      putToolOnce(api, "uncached: true").is(200);
       JsonNode ended = api.get(workflow.path()).is(200).json();
       assertLabelsAndVersionsWait(api);
       assertNewerSyntaxWaits(api);
-      assertThat(format(api)).isEqualTo(older);
+      assertThat(format(api)).isEqualTo(Formats.OLDEST_LINKED);
 
       worker.kill();
       worker.launch(Map.of());
@@ -231,6 +230,7 @@ class MixedReleasesTest {
       strings = {
         "url: 'http://tool', replies: 'text', share_for: '1s'",
         "url: 'http://tool', pool: 'site'",
+        "url: 'http://tool', query: {q: '${{ hash.sha256(args.q) }}'}",
         "url: 'http://tool', mcp: {tool: 'search'}",
         "url: 'http://tool', mcp: {tool: 'search', novel: true}"
       })
@@ -245,7 +245,7 @@ class MixedReleasesTest {
         Files.writeString(
             directory.resolve("t.yaml"), "kind: tool\nname: t\neffect: read\nurl: http://tool\n");
 
-    Command last = Command.run(release("467f7b0b"), "validate", tool, file);
+    Command last = Command.run(release(LAST), "validate", tool, file);
 
     assertThat(NewerSyntax.in(Json.parse(source)).isPresent())
         .as(last.printed())

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The two ways in which history files could lose a step, on real processes. */
 @Tag("long")
 class ParkedHistoryTest {
-  private static final Path LAST_RELEASE =
+  private static final Path THIRD_FORMATS_RELEASE =
       Path.of("../target/servers/forkline-467f7b0b/bin/forkline").toAbsolutePath().normalize();
 
   private final Random random = new Random(1);
@@ -38,7 +38,7 @@ class ParkedHistoryTest {
   void parkedWorkflowsOutlastAKillAsTheFormatRisesAndThenTheHistoryOnAFullBudget()
       throws IOException {
     try (var cluster = new LocalCluster(directory, 1, 1, "--replicas", 1, "--shards", 1)) {
-      cluster.up(LAST_RELEASE);
+      cluster.up(THIRD_FORMATS_RELEASE);
       Node coordinator = cluster.coordinators().getFirst();
       Api api = cluster.api();
       api.put("/runbooks/quick", json("{steps: [{id: 'a', wait: '1ms'}]}")).isCreated();

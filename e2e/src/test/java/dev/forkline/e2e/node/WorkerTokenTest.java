@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Workers hold a token of their own, on real processes. */
 @Tag("long")
 class WorkerTokenTest {
-  private static final Path LAST_RELEASE =
+  private static final Path THIRD_FORMATS_RELEASE =
       Path.of("../target/servers/forkline-467f7b0b/bin/forkline").toAbsolutePath().normalize();
 
   @AutoClose private final ToolServer tools = new ToolServer(0);
@@ -83,9 +83,9 @@ class WorkerTokenTest {
   }
 
   @Test
-  void theLastReleasesWorkersGiveUpTheClustersTokenUnderLoad() throws IOException {
+  void anOlderReleasesWorkersGiveUpTheClustersTokenUnderLoad() throws IOException {
     try (var cluster = new LocalCluster(directory, 3, 2, "--shards", 4)) {
-      cluster.up(LAST_RELEASE);
+      cluster.up(THIRD_FORMATS_RELEASE);
       cluster.down();
       cluster.up();
       Api api = cluster.api();

@@ -30,24 +30,6 @@ class ShortRunTest {
     passes(
         directory,
         "--seconds=180",
-        "--upgrade-from=../../target/servers/forkline-467f7b0b/bin/forkline");
-  }
-
-  @Test
-  void anUpgradeFromTheFourthFormatsReleaseUnderLoadBreaksNoPromise(
-      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    passes(
-        directory,
-        "--seconds=180",
-        "--upgrade-from=../../target/servers/forkline-76b0e516/bin/forkline");
-  }
-
-  @Test
-  void anUpgradeFromTheFifthFormatsReleaseUnderLoadBreaksNoPromise(
-      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    passes(
-        directory,
-        "--seconds=180",
         "--upgrade-from=../../target/servers/forkline-4cd04b30/bin/forkline");
   }
 

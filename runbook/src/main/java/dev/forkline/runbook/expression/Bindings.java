@@ -30,14 +30,6 @@ public interface Bindings {
     return Dialect.ORIGINAL;
   }
 
-  /**
-   * Whether a comparison fails where exact numbers would give another answer. It does not while a
-   * leader of an older release, which would give its own, may come next.
-   */
-  default boolean refusesMisreadings() {
-    return true;
-  }
-
   /** Whether what this reads may be an error that quotes a reply from which a secret was taken. */
   default boolean quotesMask(AccessPath access) {
     return false;

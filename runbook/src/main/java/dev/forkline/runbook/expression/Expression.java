@@ -251,10 +251,10 @@ public final class Expression {
     try {
       Object value =
           ScopedValue.where(Budget.CURRENT, budget)
-              .where(DecimalTexts.REFUSED, bindings.refusesMisreadings())
+              .where(DecimalTexts.REFUSED, true)
               .call(() -> program.in(bindings.dialect()).trace(evaluation::resolve, evaluation));
       budget.checkSolvent(); // An || can swallow the meter's error.
-      if (program.withQuotients() != null && bindings.refusesMisreadings()) {
+      if (program.withQuotients() != null) {
         checkQuotients(program.withQuotients().apply(bindings.dialect()), program, evaluation);
       }
       return value;

@@ -68,11 +68,6 @@ public record KeyBindings(Bindings real) implements Bindings {
   }
 
   @Override
-  public boolean refusesMisreadings() {
-    return real.refusesMisreadings();
-  }
-
-  @Override
   public boolean quotesMask(AccessPath access) {
     return real.quotesMask(access);
   }

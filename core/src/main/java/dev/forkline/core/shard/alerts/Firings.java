@@ -2,7 +2,6 @@ package dev.forkline.core.shard.alerts;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.Effect;
@@ -44,11 +43,6 @@ public final class Firings {
 
   public Reply on(Request.AlertFires notice) {
     Firing known = latest(notice.key());
-    if (!context.hasFormat(Formats.FIFTH)) {
-      // A deferral cannot be stored, and a repeated page is better than a lost one.
-      Firing firing = FiringRule.onFiring(known, notice, context.now());
-      return firing == null ? IN_DOUBT : keep(firing);
-    }
     LaggardRule.Verdict verdict = LaggardRule.onFiring(known, notice, context.now());
     if (verdict.answers()) {
       return keep(verdict.firing());
@@ -64,12 +58,7 @@ public final class Firings {
     if (known == null) {
       return new Reply.Heard(null);
     }
-    Firing firing = LaggardRule.onResolved(known, notice, context.now());
-    if (context.hasFormat(Formats.FOURTH)) {
-      return keep(firing);
-    }
-    // Release 0.2 would misread the note of an earlier firing's end.
-    return keep(firing.hasEnded() ? firing.inThirdFormat() : known);
+    return keep(LaggardRule.onResolved(known, notice, context.now()));
   }
 
   public Reply on(Request.AlertChooses proposal) {

@@ -257,8 +257,7 @@ public final class KeyLocks {
   }
 
   private boolean canStore(SharedKey.Receipt receipt) {
-    return (receipt.earliestAt() == null || context.hasFormat(Formats.FOURTH))
-        && (receipt.notBefore() == null || context.hasFormat(Formats.SIXTH));
+    return receipt.notBefore() == null || context.hasFormat(Formats.SIXTH);
   }
 
   public void onWithdrawn(KeyMessage.Withdrawn withdrawn) {
@@ -386,7 +385,7 @@ public final class KeyLocks {
     private void offer(
         KeyMessage.Claim claim, @Nullable SharedKey rival, OlderKeys.@Nullable Findings findings) {
       KeyMessage.Spelling spelling = claim.spelling();
-      if (context.holds(claim) || (spelling != null && !context.hasFormat(Formats.FOURTH))) {
+      if (context.holds(claim)) {
         keepWaiting(claim);
       } else if (spelling != null && spelling.older()) {
         grant(claim, SharedKey.Ends.UNKNOWN, rival);
@@ -435,9 +434,7 @@ public final class KeyLocks {
     }
 
     private SharedKey ownedHere(SharedKey applied) {
-      return applied.mayBeDisplaced() && context.hasFormat(Formats.FIFTH)
-          ? applied.keptWith(id)
-          : applied;
+      return applied.mayBeDisplaced() ? applied.keptWith(id) : applied;
     }
 
     private void keep(SharedKey displaced) {

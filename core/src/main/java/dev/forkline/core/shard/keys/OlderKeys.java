@@ -1,10 +1,8 @@
 package dev.forkline.core.shard.keys;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.progress.SubmissionCheck;
-import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.PendingFacts;
 import dev.forkline.core.shard.term.ShardMail;
@@ -155,7 +153,7 @@ public final class OlderKeys {
   }
 
   public void onEnded() {
-    if (!haveEnded(context) && context.hasFormat(Formats.FOURTH)) {
+    if (!haveEnded(context)) {
       var ended = new Fact.OlderKeysEnded();
       context.pendingFacts.record(PendingFacts.SHARD, ended, ended, 0);
     }
@@ -164,12 +162,10 @@ public final class OlderKeys {
   public void on(KeyMessage.Survey survey) {
     if (!survey.closing() || context.store.haveOlderResumesEnded()) {
       answerOnceScanned(survey);
-    } else if (context.hasFormat(Formats.FOURTH)) {
+    } else {
       var ended = new Fact.OlderResumesEnded();
       context.pendingFacts.record(PendingFacts.SHARD, ended, ended, 0);
       context.pendingFacts.then(PendingFacts.SHARD, () -> answerOnceScanned(survey));
-    } else { // Its sender has heard of the format first.
-      context.alarms.make(() -> on(survey)).ringBy(context.now() + Backoff.RECHECK_MILLIS);
     }
   }
 

@@ -3,7 +3,6 @@ package dev.forkline.core.shard.keys;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.SharedKey;
@@ -27,9 +26,8 @@ final class SetBack {
 
   /** By ending a clock's lead, or by restoring the backup of a cluster whose clocks ran fast. */
   boolean mayHaveHappened() {
-    return context.hasFormat(Formats.FIFTH)
-        && (context.node.reachedBeforeStart() > context.seatedAt()
-            || context.node.catalog().restore() != null);
+    return context.node.reachedBeforeStart() > context.seatedAt()
+        || context.node.catalog().restore() != null;
   }
 
   boolean isAhead(long time) {
@@ -74,7 +72,7 @@ final class SetBack {
     long latest = hadClosed ? madeBy - key.windowMillis() - skew : madeBy;
     boolean restored = context.node.catalog().restore() != null;
     SharedKey dated = key.withReceipt(receipt.madeBy(latest, restored), key.forgottenAt());
-    return key.knowsItsShard() && context.hasFormat(Formats.FIFTH)
+    return key.knowsItsShard()
         ? dated.keptWith(requireNonNullElse(key.home(), key.id().digest()))
         : dated;
   }

@@ -18,6 +18,7 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.StaleTime;
+import dev.forkline.runbook.expression.Dialect;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -59,7 +60,7 @@ public final class Preparations {
             request.runbook(),
             program,
             request.input(),
-            context.newestRules());
+            Dialect.SORTING.rules());
     if (refusal != null) {
       return refusal;
     }

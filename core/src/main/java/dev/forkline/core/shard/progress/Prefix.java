@@ -3,7 +3,6 @@ package dev.forkline.core.shard.progress;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.history.ValueId;
 import dev.forkline.core.port.Catalog;
@@ -355,15 +354,11 @@ public final class Prefix {
   }
 
   public Scope scope() {
-    return forCluster(values.scope());
+    return values.scope();
   }
 
   public Scope scopeOfNotices() {
-    return forCluster(values.scopeOfNotices());
-  }
-
-  private Scope forCluster(Scope scope) {
-    return context.hasFormat(Formats.FOURTH) ? scope : scope.duringUpgrade();
+    return values.scopeOfNotices();
   }
 
   public Dialect dialect() {
@@ -394,9 +389,9 @@ public final class Prefix {
     return context.deadline(submission, runbook.deadlineMillis());
   }
 
-  /** The deadline, if it cuts short a wait until this time, and the log can say so. */
+  /** The deadline, if it cuts short a wait until this time. */
   public @Nullable Long deadlineBefore(long time) {
-    return deadline() < time && context.hasFormat(Formats.FOURTH) ? Long.valueOf(deadline()) : null;
+    return deadline() < time ? Long.valueOf(deadline()) : null;
   }
 
   public long bytes() {

@@ -386,9 +386,7 @@ public final class ProgressLog {
             discarded,
             List.copyOf(committedAt),
             savedByGuessing,
-            (status == Status.FAILED && context.hasFormat(Formats.FOURTH))
-                ? Boolean.valueOf(unrecorded)
-                : null,
+            status == Status.FAILED ? Boolean.valueOf(unrecorded) : null,
             null,
             stopped));
   }

@@ -2,7 +2,6 @@ package dev.forkline.core.shard.progress;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.Program;
@@ -93,9 +92,6 @@ public final class SubmissionCheck {
 
   /** The {@link Submission#rules} of a workflow of this program that begins now. */
   public static @Nullable Integer rulesFor(Context context, WorkflowKey key, Program program) {
-    if (!context.hasFormat(Formats.FIFTH)) {
-      return context.newestRules();
-    }
     Supplier<Dialect> newest =
         () -> KeyDialect.newestFor(Runbook.of(program.runbook()), toolsOf(program));
     return withRoomFor(context, key, program, newest, Dialect.REVISED).rules();

@@ -1,6 +1,5 @@
 package dev.forkline.core.shard.reads;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Context;
@@ -28,7 +27,7 @@ final class JobRenewals {
   /** Renews it at once, since a worker watches only a job that has been renewed. */
   void add(CallId job, WorkerId worker) {
     jobs.put(job, worker);
-    renew(worker, List.of(job));
+    context.send(worker, new ToWorker.Renew(List.of(job)));
     next.ringBy(context.now() + ToWorker.Renew.EVERY_MILLIS);
   }
 
@@ -40,15 +39,9 @@ final class JobRenewals {
     var byWorker = new LinkedHashMap<WorkerId, List<CallId>>();
     jobs.forEach(
         (job, worker) -> byWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(job));
-    byWorker.forEach(this::renew);
+    byWorker.forEach((worker, open) -> context.send(worker, new ToWorker.Renew(open)));
     if (!jobs.isEmpty()) {
       next.ringBy(context.now() + ToWorker.Renew.EVERY_MILLIS);
-    }
-  }
-
-  private void renew(WorkerId worker, List<CallId> open) {
-    if (context.hasFormat(Formats.FOURTH)) {
-      context.send(worker, new ToWorker.Renew(open));
     }
   }
 }

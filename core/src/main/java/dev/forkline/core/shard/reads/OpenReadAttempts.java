@@ -2,7 +2,6 @@ package dev.forkline.core.shard.reads;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.CopyMessage.Reason;
 import dev.forkline.core.protocol.FromWorker;
@@ -316,7 +315,7 @@ public final class OpenReadAttempts {
                 strays.keySet().stream())
             .filter(id -> isWith(worker, id))
             .toList();
-    if (!unsure.isEmpty() && context.hasFormat(Formats.FOURTH)) {
+    if (!unsure.isEmpty()) {
       context.send(worker, ToWorker.Renew.askingAbout(unsure));
       if (!context.node.workers().groupOf(worker).stagesCalls(worker)) {
         context

@@ -3,7 +3,6 @@ package dev.forkline.core.shard.reads;
 import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
@@ -240,12 +239,9 @@ public final class WorkflowReads {
     }
   }
 
-  /**
-   * The planner may go by an older definition of the tool. The third format cannot log the pause
-   * that a tool asks of an early read.
-   */
+  /** The planner may go by an older definition of the tool. */
   private boolean mayStartEarly(Step step) {
-    return Ordering.mayStartEarly(prefix::tool, step) && context.hasFormat(Formats.FOURTH);
+    return Ordering.mayStartEarly(prefix::tool, step);
   }
 
   Tool presentTool(Step step) {
@@ -559,16 +555,12 @@ public final class WorkflowReads {
     }
   }
 
-  /** The third format logs no early pause, so its worker keeps the refusal as long as it will. */
   void forgetOnceLogged(ReadAttempt attempt) {
-    if (context.hasFormat(Formats.FOURTH)) {
-      refused.add(attempt);
-    }
+    refused.add(attempt);
   }
 
   public void logPauses(ProgressLog progressLog) {
-    List<RequestPause> running =
-        context.hasFormat(Formats.FOURTH) ? pauses.takeChanges(context.now()) : null;
+    List<RequestPause> running = pauses.takeChanges(context.now());
     if (running != null) {
       progressLog.notePauses(running);
     }

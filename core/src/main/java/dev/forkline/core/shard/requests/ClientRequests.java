@@ -12,6 +12,7 @@ import dev.forkline.core.shard.keys.OlderKeys;
 import dev.forkline.core.shard.prepare.Lookup;
 import dev.forkline.core.shard.prepare.Preparation;
 import dev.forkline.core.shard.prepare.Preparations;
+import dev.forkline.core.shard.progress.ConfirmedValues;
 import dev.forkline.core.shard.progress.ProgressLog;
 import dev.forkline.core.shard.progress.SubmissionCheck;
 import dev.forkline.core.shard.term.Context;
@@ -207,7 +208,7 @@ public final class ClientRequests {
             submit.ticket(),
             submit.priority(),
             prepared == null ? null : prepared.submission().startedAt(),
-            inherit == null ? null : Resumption.origin(context, inherit.from()),
+            inherit == null ? null : ConfirmedValues.originOf(inherit.from()),
             inherit == null ? SubmissionCheck.rulesFor(context, key, program) : commission.rules(),
             commission.labels(),
             commission.version());

@@ -15,6 +15,7 @@ import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Labels;
 import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.expression.Dialect;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -55,7 +56,7 @@ record Commission(
   static Commission of(Context context, Request.Submit submit) throws RefusedException {
     Particulars given = requireNonNullElse(submit.particulars(), Particulars.NONE);
     RunbookVersion.Fit version = version(context.node.catalog(), submit, given);
-    Integer rules = context.newestRules();
+    Integer rules = Dialect.SORTING.rules();
     check(context, submit, version == null ? null : version.program(), rules);
     Program program = requireNonNull(version).program();
     return context.hasFormat(Formats.SIXTH)

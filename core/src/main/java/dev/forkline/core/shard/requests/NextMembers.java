@@ -3,7 +3,6 @@ package dev.forkline.core.shard.requests;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.shard.term.Context;
@@ -59,8 +58,7 @@ final class NextMembers {
       Context context, @Nullable Run run, Progress committed) {
     if (run == null
         || committed.openMembers().isEmpty()
-        || run.prefix().length() != committed.nextStep()
-        || !context.hasFormat(Formats.FIFTH)) {
+        || run.prefix().length() != committed.nextStep()) {
       return null;
     }
     List<Reply.MemberWait> waits =

@@ -2,12 +2,10 @@ package dev.forkline.core.shard.requests;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
-import dev.forkline.core.shard.progress.ConfirmedValues;
 import dev.forkline.core.shard.progress.ResumeIds;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.workflow.RunParts;
@@ -129,10 +127,5 @@ final class Resumption {
   private static boolean isInherited(StepRecord item, List<StepRecord> steps) {
     return item.item() == null
         || (!item.endsWorkflow() && steps.stream().noneMatch(step -> step.id().equals(item.id())));
-  }
-
-  /** What the resumed workflow's expressions see as {@code workflow}; null below format 3. */
-  static Submission.@Nullable Origin origin(Context context, Submission from) {
-    return context.hasFormat(Formats.THIRD) ? ConfirmedValues.originOf(from) : null;
   }
 }

@@ -3,7 +3,6 @@ package dev.forkline.core.shard.requests;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
@@ -204,7 +203,6 @@ public final class Watchers implements ProgressListener {
     // Clients take this doubt for what a live workflow waits for, so that has them as carried.
     WriteDriver left =
         committed.status().isEnded() ? Iterables.getFirst(writes.leftInDoubt(key), null) : null;
-    boolean fourth = context.hasFormat(Formats.FOURTH);
     return new Reply.Remarks(
         endings.committedAt(key),
         retrying(key, committed),
@@ -212,8 +210,8 @@ public final class Watchers implements ProgressListener {
         groupDoubts(committed) != null
             ? new GroupDoubts(context.store, writes, key, live.apply(key), committed).describe()
             : NextSteps.of(context, live.apply(key), committed),
-        left == null || !fourth ? null : describe(left),
-        fourth ? noticesUnderWay(key, committed) : null,
+        left == null ? null : describe(left),
+        noticesUnderWay(key, committed),
         NextMembers.waits(context, live.apply(key), committed),
         committed.status().isEnded() ? null : carriedDoubts(key, committed));
   }
@@ -225,7 +223,7 @@ public final class Watchers implements ProgressListener {
             // A leader that is ahead of its log would tell of a step that is not yet committed.
             .filter(write -> remembers(committed, write) || !remembers(latest.apply(key), write))
             .toList();
-    if (carried.isEmpty() || !context.hasFormat(Formats.FIFTH)) {
+    if (carried.isEmpty()) {
       return null;
     }
     List<ShownDoubt> doubts = LeftDoubts.of(context, key, carried);

@@ -1,6 +1,5 @@
 package dev.forkline.core.shard.term;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.shard.Effect;
@@ -16,7 +15,6 @@ import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.expression.Dialect;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -194,14 +192,6 @@ public final class Context {
   /** Whether every node reads what only this format has. */
   public boolean hasFormat(int format) {
     return node.catalog().format() >= format;
-  }
-
-  /** The newest {@link Submission#rules} that every node knows. */
-  public @Nullable Integer newestRules() {
-    if (hasFormat(Formats.FIFTH)) {
-      return Dialect.SORTING.rules();
-    }
-    return hasFormat(Formats.THIRD) ? Dialect.REVISED.rules() : null;
   }
 
   /** Null unless the cluster was founded from a backup. */

@@ -3,7 +3,6 @@ package dev.forkline.core.shard.workflow;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.shard.WorkflowBug;
 import dev.forkline.core.shard.keys.LockMail;
 import dev.forkline.core.shard.progress.Prefix;
@@ -77,7 +76,7 @@ public final class Runs {
       return stored;
     }
     Program found = context.lostProgramOf(workflow);
-    if (found != null && context.hasFormat(Formats.FOURTH)) {
+    if (found != null) {
       context.pendingFacts.record(
           workflow.key().namespace(), new Fact.ProgramKept(found, context.now()), found.bytes());
     }
