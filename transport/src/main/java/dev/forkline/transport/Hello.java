@@ -33,6 +33,7 @@ record Hello(Peer peer, String tokenHash) {
     out.writeUTF(peer.incarnation());
     out.writeInt(peer.format());
     out.writeUTF(tokenHash);
+    out.writeUTF(peer.region());
     return bytes.toByteArray();
   }
 
@@ -55,6 +56,7 @@ record Hello(Peer peer, String tokenHash) {
             in.readUTF(),
             in.readUTF(),
             in.available() > 0 ? in.readInt() : Formats.FIRST);
-    return new Hello(peer, in.available() > 0 ? in.readUTF() : "");
+    String tokenHash = in.available() > 0 ? in.readUTF() : "";
+    return new Hello(in.available() > 0 ? peer.inRegion(in.readUTF()) : peer, tokenHash);
   }
 }

@@ -2,6 +2,7 @@ package dev.forkline.transport;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.PoolId;
+import dev.forkline.transport.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +12,27 @@ import org.jspecify.annotations.Nullable;
  * @param format the newest of the {@link Formats} that it reads
  * @param token the name of the {@link WorkerToken} that it has proved to hold; null for a node that
  *     holds the cluster's. All else is its own word.
+ * @param region a worker's. A coordinator tells its own in its beats.
  */
 public record Peer(
-    String id, NodeRole role, String zone, String incarnation, int format, @Nullable String token) {
+    String id,
+    NodeRole role,
+    String zone,
+    String incarnation,
+    int format,
+    @Nullable String token,
+    String region) {
+  /** One in the default region. */
+  public Peer(
+      String id,
+      NodeRole role,
+      String zone,
+      String incarnation,
+      int format,
+      @Nullable String token) {
+    this(id, role, zone, incarnation, format, token, NodeConfig.DEFAULT_REGION);
+  }
+
   public Peer(String id, NodeRole role, String zone, String incarnation, int format) {
     this(id, role, zone, incarnation, format, null);
   }
@@ -29,7 +48,11 @@ public record Peer(
   }
 
   Peer holding(String name) {
-    return new Peer(id, role, zone, incarnation, format, name);
+    return new Peer(id, role, zone, incarnation, format, name, region);
+  }
+
+  public Peer inRegion(String name) {
+    return new Peer(id, role, zone, incarnation, format, token, name);
   }
 
   @Override

@@ -37,7 +37,7 @@ class DrainTest {
 
   private final Coordinators coordinators =
       new Coordinators(
-          network, List.of(), new NoLinks(), () -> new Itinerary("w", "a", state::workflows));
+          network, List.of(), new NoLinks(), () -> new Itinerary("w", "r", "a", state::workflows));
   private long now;
 
   DrainTest() {

@@ -60,5 +60,9 @@ public record NodeStatus(
       @Since(Formats.FOURTH) @Nullable Integer busyPercent) {}
 
   /** A worker that is up, with the calls that it last reported open. */
-  public record Worker(WorkerId id, int openCalls, boolean draining) {}
+  public record Worker(
+      WorkerId id,
+      int openCalls,
+      boolean draining,
+      @Since(Formats.SIXTH) @Nullable String region) {}
 }

@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.workers;
 
 import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
@@ -53,6 +54,15 @@ final class WorkerLink {
 
   void send(Downlink message) {
     link.send(link.encode(message));
+  }
+
+  String region() {
+    return link.peer().region();
+  }
+
+  /** Null until the cluster's format can pass it on. */
+  @Nullable String toldRegion() {
+    return link.format() >= Formats.SIXTH ? region() : null;
   }
 
   void heard() {

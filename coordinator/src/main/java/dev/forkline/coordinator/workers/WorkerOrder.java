@@ -12,7 +12,8 @@ import java.util.stream.Collectors;
  * The order in which a coordinator fills its workers. A call costs a busy worker a fraction of what
  * it costs a quiet one, whose code is not compiled and whose messages travel singly. So calls go to
  * the first few workers that have room, and all coordinators agree on which those are. Only workers
- * in another region come after all the rest.
+ * in another region come after all the rest. Their configs tell which those are, or else their
+ * round trips.
  */
 final class WorkerOrder {
   /** So that a workflow's forks run on different workers, however quiet the cluster is. */
@@ -23,11 +24,20 @@ final class WorkerOrder {
 
   private final List<WorkerLink> workers;
   private final Set<WorkerLink> far;
+  private final String region;
+  private final boolean anyInRegion;
   private final long nearestMillis;
 
   /** The same names give the same order, so a node that restarts finds its workers warm. */
-  WorkerOrder(Collection<WorkerLink> workers) {
-    nearestMillis = workers.stream().mapToLong(it -> it.roundTrip.millis()).min().orElse(0);
+  WorkerOrder(Collection<WorkerLink> workers, String region) {
+    this.region = region;
+    anyInRegion = workers.stream().anyMatch(it -> it.region().equals(region));
+    nearestMillis =
+        workers.stream()
+            .filter(it -> !isAbroad(it))
+            .mapToLong(it -> it.roundTrip.millis())
+            .min()
+            .orElse(0);
     far = workers.stream().filter(this::isFar).collect(Collectors.toSet());
     this.workers =
         workers.stream()
@@ -41,11 +51,15 @@ final class WorkerOrder {
   /** Whether this worker's distance has changed so much that the order should be made again. */
   boolean misplaces(WorkerLink worker) {
     return isFar(worker) != far.contains(worker)
-        || worker.roundTrip.millis() + FARTHER_MILLIS < nearestMillis;
+        || (!isAbroad(worker) && worker.roundTrip.millis() + FARTHER_MILLIS < nearestMillis);
   }
 
   private boolean isFar(WorkerLink worker) {
-    return worker.roundTrip.millis() > nearestMillis + FARTHER_MILLIS;
+    return isAbroad(worker) || worker.roundTrip.millis() > nearestMillis + FARTHER_MILLIS;
+  }
+
+  private boolean isAbroad(WorkerLink worker) {
+    return anyInRegion && !worker.region().equals(region);
   }
 
   List<WorkerLink> workers() {

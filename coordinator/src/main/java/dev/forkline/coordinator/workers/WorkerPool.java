@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
@@ -26,7 +27,9 @@ import dev.forkline.runbook.Json;
 import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.Link;
+import dev.forkline.transport.config.NodeConfig;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -85,6 +88,7 @@ public final class WorkerPool implements Workers, Link.Handler {
   private final ReplyIntake intake = new ReplyIntake();
   private final List<SealKey> sealKeys;
 
+  private final String self;
   private final Listener listener;
   private final WorkerRelay workerRelay;
   private final WorkerSubset subset;
@@ -96,6 +100,7 @@ public final class WorkerPool implements Workers, Link.Handler {
   private Downlink.DigestKeys digestKeys;
   private boolean keepsKeys;
   private volatile Roster roster;
+  private volatile String region = NodeConfig.DEFAULT_REGION;
   private Downlink.@Nullable Coordinators coordinators;
   private volatile @Nullable PoolReach pools;
   private volatile boolean usesKeys;
@@ -107,7 +112,8 @@ public final class WorkerPool implements Workers, Link.Handler {
     sealKeys = tokens.keysFor("seals of calls").stream().map(SealKey::parse).toList();
     digestKeys = new Downlink.DigestKeys(tokens.keysFor("digests of writes"));
     this.listener = listener;
-    roster = new Roster(List.of(), new WorkerOrder(List.of()));
+    self = peers.self();
+    roster = new Roster(List.of(), new WorkerOrder(List.of(), NodeConfig.DEFAULT_REGION));
     workerRelay = new WorkerRelay(peers, this, listener);
     subset = new WorkerSubset(peers, this, departed);
   }
@@ -159,6 +165,19 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   List<WorkerLink> picked() {
     return roster.takingCalls().workers();
+  }
+
+  WorkerOrder inOrder(Collection<WorkerLink> workers) {
+    return new WorkerOrder(workers, region);
+  }
+
+  String region() {
+    return region;
+  }
+
+  /** How many of these are in this node's region. */
+  long countNear(Collection<WorkerLink> workers) {
+    return workers.stream().filter(worker -> worker.region().equals(region)).count();
   }
 
   boolean hears(WorkerId worker) {
@@ -308,6 +327,11 @@ public final class WorkerPool implements Workers, Link.Handler {
   /** Tells every worker, now and when it connects, which coordinators to dial. */
   public synchronized void advertise(
       long revision, List<String> addresses, Topology topology, int format) {
+    Contact contact = topology.coordinators().get(self);
+    if (contact != null && !contact.region().equals(region)) {
+      region = contact.region();
+      publishRoster();
+    }
     List<Downlink.Berth> berths = format >= Formats.SIXTH ? subset.follow(topology) : null;
     var next = new Downlink.Coordinators(revision, addresses, listener.clusterId(), berths);
     if (coordinators == null
@@ -323,7 +347,10 @@ public final class WorkerPool implements Workers, Link.Handler {
     return byId.values().stream()
         .filter(worker -> worker.up)
         .sorted(BY_NAME)
-        .map(w -> new NodeStatus.Worker(w.id, w.heartbeat.openCalls(), w.heartbeat.draining()))
+        .map(
+            w ->
+                new NodeStatus.Worker(
+                    w.id, w.heartbeat.openCalls(), w.heartbeat.draining(), w.toldRegion()))
         .toList();
   }
 
@@ -496,12 +523,14 @@ public final class WorkerPool implements Workers, Link.Handler {
             .filter(WorkerLink::takesCalls)
             .collect(Collectors.partitioningBy(WorkerLink::isVisitor));
     var picked = new LinkedHashSet<>(requireNonNull(visiting.get(false)));
-    new WorkerOrder(requireNonNull(visiting.get(true)))
-        .workers().stream()
-            .limit(Math.max(0, WorkerSubset.FEWEST_WORKERS - picked.size()))
-            .forEach(picked::add);
+    for (WorkerLink visitor : inOrder(requireNonNull(visiting.get(true))).workers()) {
+      long rivals = visitor.region().equals(region) ? countNear(picked) : picked.size();
+      if (rivals < WorkerSubset.FEWEST_WORKERS) {
+        picked.add(visitor);
+      }
+    }
     up.forEach(worker -> worker.picked = picked.contains(worker));
-    roster = new Roster(up.stream().map(worker -> worker.id).toList(), new WorkerOrder(picked));
+    roster = new Roster(up.stream().map(worker -> worker.id).toList(), inOrder(picked));
   }
 
   /** Only a process on the same machine can tell an exit from a pause or a partition. */

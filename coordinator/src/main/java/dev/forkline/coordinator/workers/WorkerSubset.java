@@ -1,10 +1,12 @@
 package dev.forkline.coordinator.workers;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.placement.LeadRank;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
@@ -38,9 +40,14 @@ public final class WorkerSubset {
   /** Each worker has other homes, so a paused peer is not waited for. */
   private static final long ANSWER_MILLIS = 500;
 
-  /** Asks for the workers that are tied to these shards, those that are named, and so many more. */
+  /**
+   * Asks for the workers that are tied to these shards, those that are named, and so many more.
+   *
+   * @param spareIn the region that the spare ones must be in; null for any
+   */
   @Since(Formats.SIXTH)
-  record Summons(String to, ShardSet shards, List<WorkerId> named, int spare) {}
+  record Summons(
+      String to, ShardSet shards, List<WorkerId> named, int spare, @Nullable String spareIn) {}
 
   @Since(Formats.SIXTH)
   record Summoned(List<WorkerId> coming, List<WorkerId> exited) {}
@@ -52,6 +59,7 @@ public final class WorkerSubset {
   private final WorkerPool pool;
   private final LostWorkers departed;
   private final Set<WorkerId> missed = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Topology topology;
   private volatile int coordinators;
   private volatile int shards = 1;
   private volatile boolean hearsMost;
@@ -65,11 +73,15 @@ public final class WorkerSubset {
 
   /** Returns what workers are to choose among, or null if they are to dial all. */
   @Nullable List<Downlink.Berth> follow(Topology topology) {
+    this.topology = topology;
     shards = topology.shards();
     coordinators = topology.coordinators().size();
     return isOn()
         ? topology.coordinators().values().stream()
-            .map(it -> new Downlink.Berth(it.id(), it.zone(), it.linkAddress()))
+            .map(
+                it ->
+                    new Downlink.Berth(
+                        it.id(), it.region(), it.zone(), it.isWitness(), it.linkAddress()))
             .toList()
         : null;
   }
@@ -89,16 +101,30 @@ public final class WorkerSubset {
       return;
     }
     List<String> live = peers.live();
-    hearsMost = 2 * live.size() > coordinators;
+    Topology known = requireNonNull(topology);
+    // The region that is left may have few of the machines, and most of each group.
+    hearsMost = 2 * live.size() > coordinators || known.hasMetadataQuorum(live::contains);
     List<WorkerId> named = List.copyOf(missed);
     if (!named.isEmpty()) {
       named.forEach(missed::remove);
-      live.forEach(peer -> ask(peer, new Summons(peers.self(), ShardSet.NONE, named, 0)));
+      live.forEach(peer -> ask(peer, new Summons(peers.self(), ShardSet.NONE, named, 0, null)));
     }
-    if (pool.picked().size() < FEWEST_WORKERS) {
+    boolean hasEnough = pool.picked().size() >= FEWEST_WORKERS;
+    if (!hasEnough || (mayLead(known) && pool.countNear(pool.picked()) < FEWEST_WORKERS)) {
       String peer = live.get(ThreadLocalRandom.current().nextInt(live.size()));
-      ask(peer, new Summons(peers.self(), ShardSet.NONE, List.of(), FEWEST_WORKERS));
+      ask(
+          peer,
+          new Summons(
+              peers.self(),
+              ShardSet.NONE,
+              List.of(),
+              FEWEST_WORKERS,
+              hasEnough ? pool.region() : null));
     }
+  }
+
+  private boolean mayLead(Topology known) {
+    return known.leadRank(peers.self()) != LeadRank.WITNESS;
   }
 
   private void ask(String peer, Summons summons) {
@@ -126,7 +152,8 @@ public final class WorkerSubset {
         .filter(it -> it.ties != null)
         .forEach(it -> it.send(new Downlink.Directions(true, led, List.of())));
     long giveUpAt = ClusterClock.monotonicMillis() + Uplink.SILENCE_MILLIS;
-    var answers = peers.askAll(SUMMON, new Summons(peers.self(), led, named, 0), ANSWER_MILLIS);
+    var answers =
+        peers.askAll(SUMMON, new Summons(peers.self(), led, named, 0, null), ANSWER_MILLIS);
     return () ->
         ClusterClock.monotonicMillis() >= giveUpAt
             || (answers.isDone() && haveCome(answers.join().values()));
@@ -146,8 +173,10 @@ public final class WorkerSubset {
 
   private Summoned passOn(Summons summons) {
     var named = new HashSet<>(summons.named());
-    new WorkerOrder(pool.picked())
-        .workers().stream().limit(summons.spare()).forEach(worker -> named.add(worker.id));
+    pool.inOrder(pool.picked()).workers().stream()
+        .filter(worker -> summons.spareIn() == null || worker.region().equals(summons.spareIn()))
+        .limit(summons.spare())
+        .forEach(worker -> named.add(worker.id));
     List<WorkerLink> coming =
         pool.links().filter(it -> named.contains(it.id) || it.isTiedTo(summons.shards())).toList();
     coming.forEach(worker -> direct(worker, summons.to()));

@@ -19,7 +19,7 @@ class WorkerOrderTest {
           .mapToObj(i -> new Peer("w" + i, NodeRole.WORKER, "z", "1"))
           .map(peer -> new WorkerLink(new Trio.Wire(peer, _ -> {}), (_, _) -> {}))
           .toList();
-  private final WorkerOrder order = new WorkerOrder(workers);
+  private final WorkerOrder order = new WorkerOrder(workers, "default");
   private ToIntFunction<WorkerLink> lateness = _ -> 0;
   private int usualLateMillis;
 
@@ -54,6 +54,20 @@ class WorkerOrderTest {
 
     beat(100, _ -> 500);
     assertThat(beat(1_200, _ -> 500)).hasSize(3);
+  }
+
+  @Test
+  void aLeaderPicksInItsOwnRegionHoweverNearAnotherIs() {
+    List<WorkerLink> both =
+        IntStream.range(0, 8)
+            .mapToObj(i -> new Peer("w" + i, NodeRole.WORKER, "z", "1").inRegion(i < 2 ? "a" : "b"))
+            .map(peer -> new WorkerLink(new Trio.Wire(peer, _ -> {}), (_, _) -> {}))
+            .toList();
+    var inA = new WorkerOrder(both, "a");
+    var elsewhere = new WorkerOrder(both, "c");
+
+    assertThat(IntStream.range(0, 30).mapToObj(_ -> inA.pick().region())).containsOnly("a");
+    assertThat(elsewhere.workers()).isEqualTo(new WorkerOrder(both, "d").workers()).hasSize(8);
   }
 
   @Test
@@ -94,7 +108,7 @@ class WorkerOrderTest {
     WorkerLink near = order.workers().getLast();
     workers.forEach(worker -> time(worker, worker.equals(near) ? 1 : 80, 0));
     assertThat(order.misplaces(order.workers().getFirst())).isTrue();
-    var again = new WorkerOrder(workers);
+    var again = new WorkerOrder(workers, "default");
 
     assertThat(Stream.generate(again::pick).limit(CallsPerBeat.FIRST)).containsOnly(near);
     assertThat(Stream.generate(again::pick).limit(CallsPerBeat.FIRST)).doesNotContain(near);
@@ -104,7 +118,7 @@ class WorkerOrderTest {
   void retriesReachBothRegions() {
     WorkerLink near = order.workers().getLast();
     workers.forEach(worker -> time(worker, worker.equals(near) ? 1 : 80, 0));
-    var again = new WorkerOrder(workers);
+    var again = new WorkerOrder(workers, "default");
 
     assertThat(Stream.generate(again::pickInAnyRegion).limit(CallsPerBeat.FIRST).map(near::equals))
         .contains(true, false);
@@ -122,7 +136,7 @@ class WorkerOrderTest {
   void oneQuickAnswerShowsThatAWorkerIsNear() {
     WorkerLink first = order.workers().getFirst();
     time(first, 80, 0);
-    var again = new WorkerOrder(workers);
+    var again = new WorkerOrder(workers, "default");
     first.roundTrip.took(1);
 
     assertThat(again.workers().getLast()).isEqualTo(first);
@@ -135,7 +149,7 @@ class WorkerOrderTest {
 
   @Test
   void coordinatorsFillTheSameWorkers() {
-    assertThat(new WorkerOrder(workers.reversed()).workers()).isEqualTo(order.workers());
+    assertThat(new WorkerOrder(workers.reversed(), "default").workers()).isEqualTo(order.workers());
   }
 
   /** {@code strength} is the calls between two heartbeats that give a worker a strain of 1. */

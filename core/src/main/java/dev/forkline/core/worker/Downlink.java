@@ -56,7 +56,7 @@ public sealed interface Downlink {
 
   /** One coordinator, as a worker chooses among them. */
   @Since(Formats.SIXTH)
-  record Berth(String id, String zone, String address) {}
+  record Berth(String id, String region, String zone, boolean witness, String address) {}
 
   /** Asks a worker in the same place whether this other one has exited. */
   record Check(WorkerId worker) implements Downlink {}

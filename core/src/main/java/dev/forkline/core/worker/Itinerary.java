@@ -6,6 +6,7 @@ import dev.forkline.core.state.WorkflowKey;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  */
 public final class Itinerary {
   private static final int HOMES = 3;
-  private static final int HOMES_IN_OWN_ZONE = 2;
+  private static final int NEAR_HOMES = 2;
 
   /**
    * With no home, nobody can say that a new leader asks about a write. So it tries more at once.
@@ -54,6 +55,7 @@ public final class Itinerary {
   private static final int REVIEW_BEATS = 4;
 
   private final String name;
+  private final String region;
   private final String zone;
   private final Supplier<Stream<WorkflowKey>> remembered;
   private final Map<String, Long> silentSince = new TreeMap<>();
@@ -78,19 +80,38 @@ public final class Itinerary {
   /** Until then, any call would tie it to every shard. */
   private boolean knowsCount;
 
-  public Itinerary(String name, String zone, Supplier<Stream<WorkflowKey>> remembered) {
+  public Itinerary(
+      String name, String region, String zone, Supplier<Stream<WorkflowKey>> remembered) {
     this.name = name;
+    this.region = region;
     this.zone = zone;
     this.remembered = remembered;
   }
 
-  /** A coordinator that comes or goes changes only the homes that it is one of. */
+  /**
+   * Two homes are near, and one is in another region, which outlasts theirs. A witness leads
+   * nothing, so it comes last. A coordinator that comes or goes changes only the homes that it is
+   * one of.
+   */
   public void chooseAmong(List<Downlink.Berth> coordinators) {
     List<Downlink.Berth> all =
-        coordinators.stream().sorted(Comparator.comparingLong(this::rank)).toList();
+        coordinators.stream()
+            .sorted(Comparator.comparing(Downlink.Berth::witness).thenComparingLong(this::rank))
+            .toList();
+    List<Downlink.Berth> leaders = all.stream().filter(it -> !it.witness()).toList();
     Stream<Downlink.Berth> near =
-        all.stream().filter(it -> it.zone().equals(zone)).limit(HOMES_IN_OWN_ZONE);
-    ranked = Stream.concat(near, all.stream()).map(Downlink.Berth::id).distinct().toList();
+        leaders.stream()
+            .filter(it -> it.region().equals(region))
+            .sorted(Comparator.comparing(it -> !it.zone().equals(zone)))
+            .limit(NEAR_HOMES);
+    var regions = new HashSet<>(Set.of(region));
+    Stream<Downlink.Berth> abroad = leaders.stream().filter(it -> regions.add(it.region()));
+    ranked =
+        Stream.of(near, abroad, all.stream())
+            .flatMap(it -> it)
+            .map(Downlink.Berth::id)
+            .distinct()
+            .toList();
     chooseHomes();
   }
 

@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Test;
 
 class ItineraryTest {
   private static final List<Downlink.Berth> ALL =
-      IntStream.range(0, 24).mapToObj(i -> new Downlink.Berth("c" + i, "z" + i % 3, "")).toList();
+      IntStream.range(0, 24)
+          .mapToObj(i -> new Downlink.Berth("c" + i, "r", "z" + i % 3, false, ""))
+          .toList();
   private static final ShardSet FIFTH = new ShardSet(24, List.of(5));
 
   private final List<WorkflowKey> calls = new ArrayList<>();
@@ -27,7 +29,7 @@ class ItineraryTest {
   void everyCoordinatorIsHomeToAboutItsShareAndMostlyOfItsOwnZone() {
     var residents = new TreeMap<String, Integer>();
     for (int i = 0; i < 1_000; i++) {
-      var each = new Itinerary("w" + i / 20 + "." + i % 20, "z" + i % 3, Stream::empty);
+      var each = new Itinerary("w" + i / 20 + "." + i % 20, "r", "z" + i % 3, Stream::empty);
       each.chooseAmong(ALL);
       String zone = "z" + i % 3;
       assertThat(each.wanted()).hasSize(3);
@@ -138,7 +140,7 @@ class ItineraryTest {
   }
 
   private Itinerary of(String name) {
-    var made = new Itinerary(name, "z0", calls::stream);
+    var made = new Itinerary(name, "r", "z0", calls::stream);
     made.chooseAmong(ALL);
     return made;
   }
@@ -153,5 +155,26 @@ class ItineraryTest {
       links.removeIf(id -> !itinerary.keeps(id));
       itinerary.wanted().forEach(id -> dials += links.add(id) ? 1 : 0);
     }
+  }
+
+  @Test
+  void homesSpanBothBigRegionsAndLeaveTheWitnessesAlone() {
+    List<Downlink.Berth> all =
+        IntStream.range(0, 24)
+            .mapToObj(i -> i < 18 ? "a" + i : i < 20 ? "b" + i : "w" + i)
+            .map(id -> new Downlink.Berth(id, id.substring(0, 1), "z", id.startsWith("w"), ""))
+            .toList();
+    for (int worker = 0; worker < 50; worker++) {
+      assertThat(regionsOfHomes("w" + worker, "a", all)).containsExactly("a", "a", "b");
+      assertThat(regionsOfHomes("w" + worker, "b", all)).containsExactly("a", "b", "b");
+      assertThat(regionsOfHomes("w" + worker, "default", all)).containsOnly("a", "b");
+    }
+  }
+
+  private static Stream<String> regionsOfHomes(
+      String name, String region, List<Downlink.Berth> all) {
+    var made = new Itinerary(name, region, "z", Stream::empty);
+    made.chooseAmong(all);
+    return made.wanted().stream().map(id -> id.substring(0, 1));
   }
 }

@@ -24,10 +24,11 @@ final class Travels {
   Travels(Cluster cluster, Worker worker, WorkerState state) {
     this.cluster = cluster;
     this.worker = worker;
-    itinerary = new Itinerary(worker.id.name() + cluster.setting.workflows(), "", state::workflows);
+    itinerary =
+        new Itinerary(worker.id.name() + cluster.setting.workflows(), "", "", state::workflows);
     itinerary.chooseAmong(
         IntStream.range(0, cluster.setting.coordinators())
-            .mapToObj(i -> new Downlink.Berth("c" + i, "", ""))
+            .mapToObj(i -> new Downlink.Berth("c" + i, "", "", false, ""))
             .toList());
     linked.addAll(itinerary.wanted());
     worker.after(Uplink.HEARTBEAT_MILLIS, this::beat);
