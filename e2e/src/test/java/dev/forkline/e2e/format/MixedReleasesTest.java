@@ -243,7 +243,7 @@ class MixedReleasesTest {
     Path file = Files.writeString(directory.resolve("definition.json"), source);
     Path tool =
         Files.writeString(
-            directory.resolve("t.yaml"), "kind: tool\nname: t\neffect: read\nurl: http://tool\n");
+            directory.resolve("t.yaml"), "kind: tool\nname: t\neffect: write\nurl: http://tool\n");
 
     Command last = Command.run(release(LAST), "validate", tool, file);
 

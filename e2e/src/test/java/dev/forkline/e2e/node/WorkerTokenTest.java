@@ -87,9 +87,10 @@ class WorkerTokenTest {
     try (var cluster = new LocalCluster(directory, 3, 2, "--shards", 4)) {
       cluster.up(THIRD_FORMATS_RELEASE);
       cluster.down();
-      cluster.up();
+      // Not by `up`, which would give the workers a token of their own at once.
+      cluster.nodes().forEach(node -> node.launch(Map.of()));
       Api api = cluster.api();
-      assertThat(holders(api)).containsExactly("root", "root");
+      await("both workers link").ignoreExceptions().until(() -> holders(api), List.of("root", "root")::equals);
       assertThat(cluster.forkline("status").printed()).contains("hold the cluster's token");
       define(cluster);
       var stop = new AtomicBoolean();
