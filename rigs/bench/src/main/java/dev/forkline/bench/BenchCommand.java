@@ -1,6 +1,7 @@
 package dev.forkline.bench;
 
 import dev.forkline.bench.http.Http;
+import dev.forkline.bench.machine.WatchCommand;
 import dev.forkline.bench.neighbour.NeighbourCommand;
 import dev.forkline.bench.neighbour.TenantsCommand;
 import dev.forkline.bench.oracle.SerialLoad;
@@ -8,6 +9,7 @@ import dev.forkline.bench.report.ReportText;
 import dev.forkline.bench.report.Trace;
 import dev.forkline.bench.run.Benchmark;
 import dev.forkline.bench.run.Plan;
+import dev.forkline.bench.tools.RelayCommand;
 import dev.forkline.bench.tools.ToolsCommand;
 import dev.forkline.bench.workload.Documents;
 import dev.forkline.bench.workload.WorkloadFiles;
@@ -34,6 +36,8 @@ import picocli.CommandLine.Spec;
     abbreviateSynopsis = true,
     subcommands = {
       ToolsCommand.class,
+      RelayCommand.class,
+      WatchCommand.class,
       SumCommand.class,
       NeighbourCommand.class,
       TenantsCommand.class
@@ -89,7 +93,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--patience",
       paramLabel = "SECONDS",
-      description = "A workflow that takes longer is a mismatch. Default: ${DEFAULT-VALUE}.")
+      description =
+          "A workflow that takes longer is late, which fails the run. Default: ${DEFAULT-VALUE}.")
   int patienceSeconds = 600;
 
   @Option(

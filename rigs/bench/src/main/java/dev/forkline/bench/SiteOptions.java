@@ -6,6 +6,7 @@ import dev.forkline.bench.run.Site;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,13 @@ final class SiteOptions {
   List<String> toolServers = new ArrayList<>();
 
   @Option(
+      names = "--relays",
+      split = ",",
+      paramLabel = "URL",
+      description = "For each of those, where every worker finds its `bench relay`.")
+  List<String> relays = new ArrayList<>();
+
+  @Option(
       names = "--tool-processes",
       paramLabel = "N",
       description = "Tool servers to start for each mode. Default: as the load needs.")
@@ -89,13 +97,22 @@ final class SiteOptions {
       throw new IllegalArgumentException(
           "--namespace takes a letter, then up to 31 of A-Za-z0-9_-");
     }
-    if (!Stream.concat(apis.stream(), toolServers.stream())
+    if (!Stream.of(apis, toolServers, relays)
+        .flatMap(List::stream)
         .allMatch(url -> url.matches("https?://[^/\\s]+/?"))) {
-      throw new IllegalArgumentException("--api and --tools take addresses like http://host:7400");
+      throw new IllegalArgumentException(
+          "--api, --tools and --relays take addresses like http://host:7400");
+    }
+    if (!relays.isEmpty() && relays.size() != toolServers.size()) {
+      throw new IllegalArgumentException("--relays needs one address for each of --tools");
+    }
+    var relayOf = new HashMap<String, String>();
+    for (int i = 0; i < relays.size(); i++) {
+      relayOf.put(toolServers.get(i), relays.get(i));
     }
     var own = new Site.Own(coordinators, workers, port, scratch, launcher);
     int processes = toolProcesses > 0 ? toolProcesses : plan.toolProcesses();
-    return new Site(cluster(), own, toolServers, processes, namespace, startAt);
+    return new Site(cluster(), own, toolServers, relayOf, processes, namespace, startAt);
   }
 
   private @Nullable Cluster cluster() throws IOException {

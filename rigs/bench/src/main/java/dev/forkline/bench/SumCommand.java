@@ -35,6 +35,13 @@ final class SumCommand implements Callable<Integer> {
   @Option(names = "--window", paramLabel = "SECONDS", description = "The arrivals in each row.")
   int seconds = 10;
 
+  @Option(
+      names = "--machines",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "What `bench watch` wrote on each machine, to show where their time went.")
+  List<Path> machines = new ArrayList<>();
+
   @Override
   public Integer call() {
     try {
@@ -42,6 +49,9 @@ final class SumCommand implements Callable<Integer> {
         throw new IllegalArgumentException("--window must be a multiple of " + Slice.SECONDS);
       }
       var total = new Total(reports);
+      if (!machines.isEmpty()) {
+        spec.commandLine().getOut().println(total.machines(machines));
+      }
       spec.commandLine()
           .getOut()
           .println(total.text(seconds, usual == null ? null : new Total(List.of(usual))));

@@ -10,7 +10,6 @@ import dev.forkline.bench.workload.Draw;
 import dev.forkline.bench.workload.Stamp;
 import dev.forkline.bench.workload.Workload;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,6 @@ final class Audit {
   private final CallOrder order;
   private final List<String> problems = new ArrayList<>();
   private int sharedReads;
-
-  private record Write(String step, String tool, long argsHash) {}
 
   Audit(
       Workload workload,
@@ -51,14 +48,17 @@ final class Audit {
     }
     if (state.inDoubt() && reached < turns.size()) {
       reached = checkDoubt(reached);
-    } else {
+    } else if (!state.open() || state.steps().size() > turns.size()) {
       checkEnd(state);
     }
-    // One that is still running has failed the check above, and its next writes may be on their
-    // way.
-    checkWrites(state.open() ? turns : turns.subList(0, reached));
+    // The next writes of one that is still running may be on their way.
+    var allowed =
+        new AllowedWrites(workload, arrival.id(), state.open() ? turns : turns.subList(0, reached));
+    // That each committed write was made at all is known by now, from its request id.
+    problems.addAll(allowed.problemsIn(calls));
     int shared = (int) expected.calls().stream().filter(step -> !isOwn(step)).count();
-    return new Verdict(expected, order.committed(), shared, sharedReads, problems);
+    var late = state.open() ? new Verdict.Late(progress(state), allowed) : null;
+    return new Verdict(expected, order.committed(), shared, sharedReads, problems, late);
   }
 
   void report(String step, String problem) {
@@ -151,35 +151,15 @@ final class Audit {
   private void checkEnd(WorkflowState state) {
     int steps = expected.turns().size();
     if (!state.status().equals("completed") || state.steps().size() != steps) {
-      problems.add(
-          "it is %s with %d of %d steps".formatted(state.status(), state.steps().size(), steps));
+      problems.add(progress(state));
     } else if (!Objects.equals(expected.output(), state.output())) {
       problems.add("its output is " + state.output() + ", not " + expected.output());
     }
   }
 
-  /** That each committed write was made at all is known by now, from its request id. */
-  private void checkWrites(List<SerialRun.Turn> allowed) {
-    var effectsLeft = new HashMap<Write, Integer>();
-    for (var turn : allowed) {
-      for (var step : turn.calls()) {
-        if (step.tool().writes() && isOwn(step)) {
-          var write = new Write(step.id(), step.call().tool(), Draw.hash(step.call().args()));
-          effectsLeft.merge(write, 1, Integer::sum);
-        }
-      }
-    }
-    for (var record : calls) {
-      if (!workload.tool(record.tool()).writes()) {
-        continue;
-      }
-      var write = new Write(record.step(), record.tool(), record.argsHash());
-      if (!effectsLeft.containsKey(write) || record.speculative()) {
-        report(record.step(), record.tool() + " got a write that the serial run does not make");
-      } else if (record.applied() && effectsLeft.merge(write, -1, Integer::sum) == -1) {
-        report(record.step(), "the write took effect more than once");
-      }
-    }
+  private String progress(WorkflowState state) {
+    return "it is %s with %d of %d steps"
+        .formatted(state.status(), state.steps().size(), expected.turns().size());
   }
 
   private boolean isOwn(SerialRun.Step step) {

@@ -7,17 +7,26 @@ import dev.forkline.bench.tools.Micros;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's HTTP API. Spreads requests over the nodes, and asks again as the API says to. */
 public final class Api {
   private static final double PAUSE_SECONDS = 0.2;
+  private static final int MAX_CAUSES = 50;
+
+  /** What differs between answers of one cause: the fields around the detail, URLs and numbers. */
+  private static final Pattern PARTICULARS =
+      Pattern.compile("^.*\"detail\":\"|\".*$|https?://\\S+|\\d+");
 
   private final Coordinators nodes;
   private final Map<String, String> headers;
   private final LongAdder retries = new LongAdder();
   private final LongAdder refusals = new LongAdder();
+  private final Map<String, Long> causes = new ConcurrentHashMap<>();
 
   public Api(Http http, Cluster cluster) {
     this(new Coordinators(http, cluster.apis()), cluster.token());
@@ -43,6 +52,20 @@ public final class Api {
     return refusals.sum();
   }
 
+  /** How many were sent again for each reason, since this client was made. */
+  public Map<String, Long> causesOfRetries() {
+    return new TreeMap<>(causes);
+  }
+
+  private void countCause(Http.Answer answer) {
+    var cause =
+        answer.status()
+            + " "
+            + PARTICULARS.matcher(new String(answer.body(), UTF_8)).replaceAll("");
+    causes.merge(
+        causes.size() < MAX_CAUSES || causes.containsKey(cause) ? cause : "other", 1L, Long::sum);
+  }
+
   /** The first 2xx answer to a request below {@code /v1/namespaces/}; any refusal is thrown. */
   public Http.Answer ask(HttpMethod method, String path, @Nullable Object body, long deadline)
       throws IOException {
@@ -53,9 +76,13 @@ public final class Api {
       }
       if (!isPassing(answer) || Micros.now() > deadline) {
         var problem = method + " " + path + ": " + answer.describe();
+        if (isPassing(answer)) {
+          throw new OutOfPatience(problem);
+        }
         throw answer.status() == 410 ? new HistoryDropped(problem) : new IOException(problem);
       }
       retries.increment();
+      countCause(answer);
       refusals.add(answer.status() == 429 ? 1 : 0);
       // After a 503 another node may do better at once. A 429 speaks for them all.
       if (answer.status() == 429 || tries % nodes.size() == 0) {

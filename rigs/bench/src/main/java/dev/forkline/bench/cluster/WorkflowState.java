@@ -16,6 +16,10 @@ public record WorkflowState(
     @Nullable String preparedAt,
     @Nullable List<Doubt> doubts) {
 
+  /** Stands for the state of a workflow about which the cluster has not answered in time. */
+  public static final WorkflowState UNANSWERED =
+      new WorkflowState("refused or unanswered", List.of(), null, null, null, null);
+
   @JsonIgnoreProperties(ignoreUnknown = true)
   public record Doubt(String step, @Nullable Object args) {}
 
@@ -43,7 +47,7 @@ public record WorkflowState(
   }
 
   public boolean open() {
-    return status.equals("running") || status.equals("waiting");
+    return status.equals("running") || status.equals("waiting") || equals(UNANSWERED);
   }
 
   public boolean inDoubt() {

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
  * What the audit found, over the warm-up too.
  *
  * @param examples the first few mismatches
+ * @param late the workflows that outlasted the patience. They fail a run, but are not wrong
  * @param unchecked the checks that could not be made, which fail a run as a mismatch does
  * @param uncheckedExamples why, for the first few
  * @param inDoubtAfterLostReply the doubts that a tool caused by losing a write's reply
@@ -16,6 +17,8 @@ public record Checks(
     long checked,
     long mismatches,
     List<String> examples,
+    long late,
+    List<String> lateExamples,
     long unchecked,
     List<String> uncheckedExamples,
     long inDoubt,
@@ -23,13 +26,15 @@ public record Checks(
     long settled) {
 
   public boolean passed() {
-    return mismatches == 0 && unchecked == 0;
+    return mismatches == 0 && late == 0 && unchecked == 0;
   }
 
   /** The examples, as a report prints them. */
   public Stream<String> lines() {
-    return Stream.concat(
-        examples.stream().map(example -> "MISMATCH " + example),
-        uncheckedExamples.stream().map(example -> "UNCHECKED " + example));
+    return Stream.of(
+            examples.stream().map(example -> "MISMATCH " + example),
+            lateExamples.stream().map(example -> "LATE " + example),
+            uncheckedExamples.stream().map(example -> "UNCHECKED " + example))
+        .flatMap(lines -> lines);
   }
 }

@@ -19,7 +19,8 @@ public record Cost(
     double bytesPerLiveWorkflow,
     double generatorCores,
     long apiRetries,
-    long apiRefusals) {
+    long apiRefusals,
+    Map<String, Long> apiRetriesByCause) {
 
   @JsonProperty("cpu_millis_per_step")
   public double cpuMillisPerStep() {

@@ -8,6 +8,7 @@ import java.util.List;
  * @param nearBursts of the measured arrivals, those in the half minutes that hold a burst
  * @param high of the measured arrivals, those whose priority is high
  * @param speculativeCallsBySecond by when they reached a tool, in seconds since the warm-up
+ * @param measuredFrom when the warm-up ended, in seconds since the epoch
  */
 public record ModeReport(
     String mode,
@@ -18,7 +19,9 @@ public record ModeReport(
     Cost cost,
     List<Window> windows,
     long[] speculativeCallsBySecond,
-    List<Slice> slices) {
+    List<Slice> slices,
+    Phases phases,
+    double measuredFrom) {
 
   /** The arrivals from {@code from} workload seconds after the warm-up; negative within it. */
   public record Window(double from, Figures figures) {}

@@ -94,6 +94,7 @@ public final class ReportText {
     figure("generator lag p99, ms", "%.1f", f -> 1e3 * f.lag().p99());
     figure("workflows measured", "%d", Figures::workflows);
     row("workflows checked", mode -> "" + mode.checks().checked());
+    row("late", mode -> "" + mode.checks().late());
     row("could not be checked", mode -> "" + mode.checks().unchecked());
     row("in doubt", mode -> "" + mode.checks().inDoubt());
     row("  as a tool lost a reply", mode -> "" + mode.checks().inDoubtAfterLostReply());
@@ -222,8 +223,9 @@ public final class ReportText {
             last.cost().cpuMillisByRole().isEmpty() ? Double.NaN : last.cost().cpuMillisPerStep()));
     line.append(
         format(
-            " checked=%d unchecked=%d in_doubt=%d mismatches=%d",
+            " checked=%d late=%d unchecked=%d in_doubt=%d mismatches=%d",
             report.checks().mapToLong(Checks::checked).sum(),
+            report.checks().mapToLong(Checks::late).sum(),
             report.unchecked(),
             report.checks().mapToLong(Checks::inDoubt).sum(),
             report.mismatches()));

@@ -1,8 +1,5 @@
 package dev.forkline.bench.report;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -34,11 +31,7 @@ public record Slice(int from, byte[] waits, long workflows, long calls, double s
       workflows += slice.workflows;
       calls += slice.calls;
       submitted(slice.slowestSubmission);
-      try {
-        waits.add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(slice.waits), 0));
-      } catch (DataFormatException e) {
-        throw new IllegalArgumentException("a report's waits are damaged", e);
-      }
+      waits.add(Histograms.unpack(slice.waits));
     }
 
     void submitted(double seconds) {
@@ -46,9 +39,7 @@ public record Slice(int from, byte[] waits, long workflows, long calls, double s
     }
 
     Slice from(int second) {
-      var packed = ByteBuffer.allocate(waits.getNeededByteBufferCapacity());
-      byte[] bytes = Arrays.copyOf(packed.array(), waits.encodeIntoCompressedByteBuffer(packed));
-      return new Slice(second, bytes, workflows, calls, slowestSubmission);
+      return new Slice(second, Histograms.pack(waits), workflows, calls, slowestSubmission);
     }
   }
 }

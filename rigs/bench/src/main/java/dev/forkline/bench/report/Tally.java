@@ -1,5 +1,6 @@
 package dev.forkline.bench.report;
 
+import dev.forkline.bench.audit.Verdict;
 import dev.forkline.bench.tools.CallRecord;
 import dev.forkline.bench.tools.Micros;
 import dev.forkline.bench.workload.Arrival;
@@ -25,6 +26,8 @@ public final class Tally {
   private final long[] speculativeCallsBySecond;
   private final List<String> examples = new ArrayList<>();
   private final Map<String, String> unchecked = new LinkedHashMap<>();
+  private final Map<String, Verdict.Late> late = new LinkedHashMap<>();
+  private final Phases.Sum phases = new Phases.Sum();
   private long checked;
   private long mismatches;
   private long doubts;
@@ -50,6 +53,11 @@ public final class Tally {
     if (!outcome.verdict().problems().isEmpty()) {
       mismatch(id, String.join("; ", outcome.verdict().problems()));
     }
+    if (outcome.verdict().late() != null) {
+      late.put(id, outcome.verdict().late());
+    } else if (!outcome.doubted() && outcome.arrival().seconds() >= workload.warmup()) {
+      phases.add(outcome, Micros.of(outcome.verdict().expected().ceilingSeconds() * timeScale));
+    }
     if (outcome.doubted()) {
       doubts++;
       if (outcome.calls().stream().anyMatch(c -> c.applied() && c.status() == CallRecord.LOST)) {
@@ -74,8 +82,18 @@ public final class Tally {
         ((int) arrival.seconds()) / Slice.SECONDS * Slice.SECONDS, _ -> new Slice.Sum());
   }
 
-  /** Calls that no audit saw: they came after their workflow's, or it had none. */
-  public synchronized void addLate(String workflow, List<CallRecord> calls) {
+  /**
+   * Calls that no audit saw: they came after their workflow's, or it had none. Of a late workflow,
+   * they are all its calls.
+   */
+  public synchronized void addLeftovers(String workflow, List<CallRecord> calls) {
+    var unfinished = late.get(workflow);
+    if (unfinished != null) {
+      unfinished.writes().problemsIn(calls).stream()
+          .findFirst()
+          .ifPresent(problem -> mismatch(workflow, problem));
+      return;
+    }
     countsFor(workflow).forEach(counts -> counts.add(calls));
     countByTimeOfCall(calls);
     var written = calls.stream().filter(CallRecord::applied).map(CallRecord::step).toList();
@@ -106,6 +124,10 @@ public final class Tally {
     return unchecked.containsKey(workflow);
   }
 
+  public synchronized boolean isLate(String workflow) {
+    return late.containsKey(workflow);
+  }
+
   public synchronized Checks checks() {
     var reasons =
         unchecked.entrySet().stream()
@@ -116,6 +138,11 @@ public final class Tally {
         checked,
         mismatches,
         List.copyOf(examples),
+        late.size(),
+        late.entrySet().stream()
+            .limit(MAX_EXAMPLES)
+            .map(each -> each.getKey() + ": " + each.getValue().progress())
+            .toList(),
         unchecked.size(),
         reasons,
         doubts,
@@ -147,7 +174,9 @@ public final class Tally {
         cost,
         spans,
         speculativeCallsBySecond.clone(),
-        slices.entrySet().stream().map(it -> it.getValue().from(it.getKey())).toList());
+        slices.entrySet().stream().map(it -> it.getValue().from(it.getKey())).toList(),
+        phases.phases(),
+        measuredFrom / 1e6);
   }
 
   private List<Counts> countsFor(String workflow) {

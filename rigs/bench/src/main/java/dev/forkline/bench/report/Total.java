@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -18,6 +19,12 @@ public final class Total {
   private final List<Slice> slices = new ArrayList<>();
   private final List<Checks> checks = new ArrayList<>();
   private final Slice.Sum measured = new Slice.Sum();
+  private final Phases.Sum phases = new Phases.Sum();
+  private final Map<String, Long> causesOfRetries = new TreeMap<>();
+  private double measuredFrom;
+  private double measuredSeconds;
+  private double stepsPerSecond;
+  private double live;
   private double warmup;
   private double rate;
   private double generatorCores;
@@ -29,7 +36,7 @@ public final class Total {
     for (Path file : files) {
       JsonNode report = Documents.JSON.readTree(file.toFile());
       JsonNode mode = report.path("modes").path(report.path("modes").size() - 1);
-      if (!mode.has("slices")) {
+      if (!mode.has("phases")) {
         throw new IOException(file + " is no report of `forkline bench --json`");
       }
       add(report.path("settings"), mode);
@@ -43,6 +50,13 @@ public final class Total {
     generatorLag = Math.max(generatorLag, mode.at("/measured/lag/p99").asDouble());
     retries += mode.at("/cost/api_retries").asLong();
     refusals += mode.at("/cost/api_refusals").asLong();
+    measuredFrom = mode.path("measured_from").asDouble();
+    measuredSeconds = settings.path("measure").asDouble() * settings.path("time_scale").asDouble();
+    stepsPerSecond += mode.at("/cost/steps_per_second").asDouble();
+    live += mode.at("/cost/live_workflows").asDouble();
+    mode.at("/cost/api_retries_by_cause")
+        .forEachEntry((cause, count) -> causesOfRetries.merge(cause, count.asLong(), Long::sum));
+    phases.add(Documents.JSON.treeToValue(mode.path("phases"), Phases.class));
     checks.add(Documents.JSON.treeToValue(mode.path("checks"), Checks.class));
     for (Slice slice : Documents.JSON.treeToValue(mode.path("slices"), Slice[].class)) {
       slices.add(slice);
@@ -67,26 +81,41 @@ public final class Total {
         List.of("workflows", "p50, s", "p99, s", "calls", "slowest submission, s"));
     windows.forEach((from, sum) -> table.add(from + " s", cells(sum, usual)));
     table.add(format("%.0f s on", warmup), cells(measured, usual));
+    var causes = new StringBuilder();
+    causesOfRetries.forEach(
+        (cause, count) -> causes.append(format("RETRIED %d: %s\n", count, cause)));
     return table
+        + "\n"
+        + phases.text()
+        + "\n"
+        + causes
         + checks.stream()
             .flatMap(Checks::lines)
             .limit(10)
             .map(line -> line + "\n")
             .collect(Collectors.joining())
         + format(
-            "TOTAL %s generators=%d rate=%.0f generator_cores=%.1f generator_lag_p99=%.3f retries=%d refused_429=%d checked=%d unchecked=%d in_doubt=%d after_lost_reply=%d mismatches=%d",
+            "TOTAL %s generators=%d rate=%.0f live=%.0f steps_per_s=%.0f generator_cores=%.1f generator_lag_p99=%.3f retries=%d refused_429=%d checked=%d late=%d unchecked=%d in_doubt=%d after_lost_reply=%d mismatches=%d",
             passed() ? "ok" : "FAILED",
             checks.size(),
             rate,
+            live,
+            stepsPerSecond,
             generatorCores,
             generatorLag,
             retries,
             refusals,
             sum(Checks::checked),
+            sum(Checks::late),
             sum(Checks::unchecked),
             sum(Checks::inDoubt),
             sum(Checks::inDoubtAfterLostReply),
             sum(Checks::mismatches));
+  }
+
+  /** What the machines did in the measured time, by their records. */
+  public String machines(List<Path> records) throws IOException {
+    return MachinesText.of(records, measuredFrom, measuredFrom + measuredSeconds, stepsPerSecond);
   }
 
   private long sum(ToLongFunction<Checks> count) {

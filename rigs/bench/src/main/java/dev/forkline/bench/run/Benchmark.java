@@ -83,7 +83,7 @@ public final class Benchmark {
 
   private void runRound(List<String> modes, Cluster cluster, Cleanup cleanup) throws IOException {
     clusterDescription = cluster.describe();
-    var rig = new Rig(http, cluster, plan);
+    var rig = new Rig(http, cluster, plan, site.relays());
     var trials = new ArrayList<Trial>();
     for (var mode : modes) {
       var servers = toolServers(cleanup);

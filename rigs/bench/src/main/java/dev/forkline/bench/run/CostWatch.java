@@ -58,7 +58,8 @@ final class CostWatch {
         (resident.getAverage() - atRest.nodes().residentBytes()) / live.getAverage(),
         last.ownCpu().minus(first.ownCpu()).toMillis() / 1e3 / seconds,
         rig.api().retries() - retriesBefore,
-        rig.api().refusals() - refusalsBefore);
+        rig.api().refusals() - refusalsBefore,
+        rig.api().causesOfRetries());
   }
 
   private Sample read() {

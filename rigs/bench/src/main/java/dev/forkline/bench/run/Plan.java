@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param prefix what workflow ids start with
  * @param guessing the settings to give each namespace, if not the defaults
- * @param patienceSeconds how long a workflow may take, in real time, before it counts as lost
+ * @param patienceSeconds how long a workflow may take, in real time, before it counts as late
  * @param settles whether each write tool has a check
  * @param workerKills the workload's times at which a worker process is killed
  * @param recheckSeconds if not 0, each workflow is also read midway, and so long after its end

@@ -13,6 +13,7 @@ import dev.forkline.bench.workload.World;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** A running cluster, on which trials of one plan are set up. */
@@ -20,10 +21,17 @@ public final class Rig {
   private final Http http;
   private final Cluster cluster;
   private final Plan plan;
+  private final Map<String, String> relays;
   private final Api api;
   private final Oracle oracle;
 
   public Rig(Http http, Cluster cluster, Plan plan) {
+    this(http, cluster, plan, Map.of());
+  }
+
+  /** {@code relays} has the address at which workers call a tool server, if not its own. */
+  Rig(Http http, Cluster cluster, Plan plan, Map<String, String> relays) {
+    this.relays = relays;
     this.http = http;
     this.cluster = cluster;
     this.plan = plan;
@@ -39,13 +47,13 @@ public final class Rig {
       throws IOException {
     int count = plan.lanes(toolServers.size());
     var lanes = new ArrayList<Lane>();
-    var shared = new RemoteTools(http, toolServers.getFirst(), name);
+    var shared = tools(toolServers.getFirst(), name);
     for (int i = 0; i < count; i++) {
       var own = count == 1 ? name : name + "-" + i;
       var tools =
           plan.workload().server() != null
               ? shared
-              : new RemoteTools(http, toolServers.get(i % toolServers.size()), own);
+              : tools(toolServers.get(i % toolServers.size()), own);
       var auditor = new Auditor(oracle, plan.timeScale());
       var lane =
           plan.oneNamespace()
@@ -55,6 +63,10 @@ public final class Rig {
       lanes.add(lane);
     }
     return new Trial(plan, mode, lanes, observer);
+  }
+
+  private RemoteTools tools(String server, String name) {
+    return new RemoteTools(http, server, relays.getOrDefault(server, server), name);
   }
 
   Plan plan() {

@@ -3,6 +3,7 @@ package dev.forkline.bench.run;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.bench.cluster.HistoryDropped;
+import dev.forkline.bench.cluster.OutOfPatience;
 import dev.forkline.bench.cluster.WorkflowState;
 import dev.forkline.bench.report.Outcome;
 import dev.forkline.bench.report.Tally;
@@ -107,14 +108,14 @@ public final class Trial {
     laterLooks.close();
     for (var tools : distinctTools()) {
       try {
-        tools.leftovers(plan.prefix() + "-", deadline(Micros.now())).forEach(tally::addLate);
+        tools.leftovers(plan.prefix() + "-", deadline(Micros.now())).forEach(tally::addLeftovers);
       } catch (IOException e) {
         tally.unchecked("late writes in " + mode, e.toString());
       }
     }
     for (var lane : lanes) {
       for (var key : lane.auditor().keysWithoutSender().entrySet()) {
-        if (!tally.isUnchecked(key.getValue())) {
+        if (!tally.isUnchecked(key.getValue()) && !tally.isLate(key.getValue())) {
           tally.mismatch(key.getKey(), "workflows share a write that none of them made");
         }
       }
@@ -135,7 +136,7 @@ public final class Trial {
   private static void attempt(Arrival arrival, Tally tally, Check check) {
     try {
       check.run();
-    } catch (HistoryDropped e) {
+    } catch (HistoryDropped | OutOfPatience e) {
       tally.unchecked(arrival.id(), e.toString());
     } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
       tally.mismatch(arrival.id(), e.toString());
@@ -145,12 +146,17 @@ public final class Trial {
   private void run(Arrival arrival, long due, Tally tally)
       throws IOException, ExecutionException, InterruptedException {
     long began = Micros.now();
-    submit(arrival, deadline(due));
-    tally.submitted(arrival, Micros.now() - began);
-    var state =
-        plan.recheckSeconds() > 0
-            ? awaitAndRecheck(arrival, deadline(due), tally)
-            : lane(arrival).await(arrival, deadline(due));
+    WorkflowState state;
+    try {
+      submit(arrival, deadline(due));
+      tally.submitted(arrival, Micros.now() - began);
+      state =
+          plan.recheckSeconds() > 0
+              ? awaitAndRecheck(arrival, deadline(due), tally)
+              : lane(arrival).await(arrival, deadline(due));
+    } catch (OutOfPatience e) {
+      state = WorkflowState.UNANSWERED;
+    }
     var seen = new Seen(arrival, due, began, Micros.now());
     if (state.inDoubt()) {
       laterLooks.execute(
@@ -198,8 +204,20 @@ public final class Trial {
     if (arrival.twice()) {
       Thread.startVirtualThread(repeat);
     }
-    if (lane(arrival).submit(arrival, mode, deadline) && arrival.twice() && repeat.get()) {
+    if (lane(arrival).submit(arrival, mode, deadline) && arrival.twice() && wasNew(repeat)) {
       throw new IOException("two submissions of one id were both answered with 201");
+    }
+  }
+
+  private static boolean wasNew(FutureTask<Boolean> submission)
+      throws ExecutionException, InterruptedException, OutOfPatience {
+    try {
+      return submission.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof OutOfPatience late) {
+        throw late;
+      }
+      throw e;
     }
   }
 
@@ -207,7 +225,11 @@ public final class Trial {
     var arrival = seen.arrival();
     List<CallRecord> calls;
     try {
-      calls = lane(arrival).tools().take(arrival.id(), deadline(Micros.now()));
+      // A tool that forgot a running workflow's writes would answer its later reads wrongly.
+      var tools = lane(arrival).tools();
+      long deadline = deadline(Micros.now());
+      calls =
+          state.open() ? tools.peek(arrival.id(), deadline) : tools.take(arrival.id(), deadline);
     } catch (IOException e) {
       tally.unchecked(arrival.id(), e.toString());
       return;

@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -29,18 +31,30 @@ public final class RemoteTools {
 
   private static final class Batch {
     final List<String> workflows = new ArrayList<>();
+    final Set<String> kept = new HashSet<>();
     final CompletableFuture<Map<String, WorkflowRecord>> records = new CompletableFuture<>();
   }
 
   private final Http http;
   private final URI server;
   private final String base;
+  private final String calledBase;
   private Batch gathering = new Batch();
 
   public RemoteTools(Http http, String serverUrl, String name) {
+    this(http, serverUrl, serverUrl, name);
+  }
+
+  /** Workers call the tools at {@code calledUrl}, which is the server's own or a relay's. */
+  public RemoteTools(Http http, String serverUrl, String calledUrl, String name) {
     this.http = http;
-    this.base = serverUrl.replaceAll("/+$", "") + "/simulations/" + name;
+    base = baseOf(serverUrl, name);
+    calledBase = baseOf(calledUrl, name);
     server = URI.create(base);
+  }
+
+  private static String baseOf(String url, String name) {
+    return url.replaceAll("/+$", "") + "/simulations/" + name;
   }
 
   public void start(Setup setup) throws IOException {
@@ -61,11 +75,11 @@ public final class RemoteTools {
   }
 
   public String urlOfCheck() {
-    return base + "/finds";
+    return calledBase + "/finds";
   }
 
   public String url(String tool) {
-    return base + "/tools/" + tool;
+    return calledBase + "/tools/" + tool;
   }
 
   /**
@@ -73,12 +87,25 @@ public final class RemoteTools {
    * a moment share their requests, and the deadline of the first.
    */
   public List<CallRecord> take(String workflow, long deadline) throws IOException {
+    return callsOf(workflow, true, deadline);
+  }
+
+  /** The same, but the server keeps them, and they will be among the {@link #leftovers}. */
+  public List<CallRecord> peek(String workflow, long deadline) throws IOException {
+    return callsOf(workflow, false, deadline);
+  }
+
+  private List<CallRecord> callsOf(String workflow, boolean forget, long deadline)
+      throws IOException {
     Batch batch;
     boolean first;
     synchronized (this) {
       batch = gathering;
       first = batch.workflows.isEmpty();
       batch.workflows.add(workflow);
+      if (!forget) {
+        batch.kept.add(workflow);
+      }
     }
     if (first) {
       Micros.sleep(GATHER_SECONDS);
@@ -100,6 +127,7 @@ public final class RemoteTools {
       var records = Documents.JSON.readValue(answer, WITH_RECEIPTS);
       var receipts = new HashMap<String, WorkflowRecord.Receipt>();
       records.forEach((workflow, record) -> receipts.put(workflow, record.receipt()));
+      receipts.keySet().removeAll(batch.kept);
       ask(HttpMethod.POST, "/receipts", receipts, deadline);
       batch.records.complete(records);
     } catch (IOException | RuntimeException e) {

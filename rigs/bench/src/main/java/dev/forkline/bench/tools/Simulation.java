@@ -8,6 +8,7 @@ import dev.forkline.bench.workload.Call;
 import dev.forkline.bench.workload.Draw;
 import dev.forkline.bench.workload.OwnWrites;
 import dev.forkline.bench.workload.ReadMoment;
+import dev.forkline.bench.workload.ReplyBody;
 import dev.forkline.bench.workload.ServiceWrites;
 import dev.forkline.bench.workload.World;
 import java.util.ArrayList;
@@ -100,7 +101,7 @@ final class Simulation {
     }
   }
 
-  byte[] reply(Call call, Work work) {
+  ReplyBody reply(Call call, Work work) {
     var stamp =
         setup.workload().changes() == 0
             ? null

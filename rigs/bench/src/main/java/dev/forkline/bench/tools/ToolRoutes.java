@@ -10,10 +10,13 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.ServerWebSocket;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tool server's routes, all below {@code /simulations/{name}}.
@@ -77,15 +80,7 @@ final class ToolRoutes {
       return;
     }
     switch (route) {
-      case "POST tools/" -> call(simulation, path[4], request, body);
-      case "POST finds" -> {
-        var key = Documents.JSON.readTree(body).path("key").asText();
-        send(
-            response,
-            200,
-            simulation.applied.find(
-                requireNonNullElse(request.getHeader("Forkline-Workflow"), ""), key));
-      }
+      case "POST tools/", "POST finds" -> serveDirectly(simulation, request, body);
       case "POST records" -> {
         var records = new HashMap<String, WorkflowRecord>();
         for (var workflow : Documents.JSON.readValue(body, String[].class)) {
@@ -112,48 +107,99 @@ final class ToolRoutes {
     }
   }
 
-  private void call(Simulation simulation, String tool, HttpServerRequest request, byte[] body)
+  private void serveDirectly(Simulation simulation, HttpServerRequest request, byte[] body)
       throws IOException {
-    var response = request.response();
-    var workflow = request.getHeader("Forkline-Workflow");
-    var args = Documents.JSON.readValue(body, ARGS);
-    if (workflow == null
-        || args == null
-        || !simulation.setup().workload().tools().containsKey(tool)) {
-      refuse(response, 400, "a call needs a known tool, an object, and a Forkline-Workflow header");
-      return;
-    }
     var setup = simulation.setup();
+    var response = request.response();
+    var asked = ToolRequest.of(request, body);
     if (setup.workload().secured()
+        && !isCheck(asked)
         && !(request.isSSL()
             && ("Bearer " + setup.token()).equals(request.getHeader("Authorization")))) {
       refuse(response, 401, "this workload's tools need TLS and their token");
+    } else {
+      serve(simulation, asked, response, reply -> reply.sendTo(response));
+    }
+  }
+
+  /** Serves the calls that a {@link Relay} passes on. */
+  void serveRelay(ServerWebSocket socket) {
+    var link = new RelayLink<RelayLink.Answered>(vertx, socket);
+    socket.binaryMessageHandler(
+        message -> {
+          for (var each : Documents.read(message.getBytes(), RelayLink.Asked[].class)) {
+            serveRelayed(
+                each.request(), reply -> link.send(new RelayLink.Answered(each.id(), reply)));
+          }
+        });
+  }
+
+  private void serveRelayed(ToolRequest request, Consumer<ToolReply> caller) {
+    var path = request.path().split("/");
+    var simulation = path.length < 4 ? null : simulations.get(path[2]);
+    if (simulation == null || simulation.setup().workload().secured()) {
+      caller.accept(ToolReply.refusal(404, "no such simulation without TLS"));
       return;
     }
+    try {
+      serve(simulation, request, null, caller);
+    } catch (IOException e) {
+      caller.accept(ToolReply.refusal(400, String.valueOf(e.getMessage())));
+    }
+  }
+
+  private static boolean isCheck(ToolRequest request) {
+    return request.path().endsWith("/finds");
+  }
+
+  /** Only a call that came {@code direct} can start a job. */
+  private void serve(
+      Simulation simulation,
+      ToolRequest request,
+      @Nullable HttpServerResponse direct,
+      Consumer<ToolReply> caller)
+      throws IOException {
+    var workflow = request.workflow();
+    if (isCheck(request)) {
+      var key = Documents.JSON.readTree(request.body()).path("key").asText();
+      caller.accept(
+          new ToolReply(200, null, simulation.applied.find(requireNonNullElse(workflow, ""), key)));
+      return;
+    }
+    var setup = simulation.setup();
+    var path = request.path().split("/");
+    var tool = path.length > 4 ? path[4] : "";
+    var args = Documents.JSON.readValue(request.body(), ARGS);
+    if (workflow == null || args == null || !setup.workload().tools().containsKey(tool)) {
+      throw new IOException("a call needs a known tool, an object, and a Forkline-Workflow header");
+    }
+    long trip = Micros.of(setup.workload().tool(tool).job() * setup.timeScale());
+    if (trip > 0 && direct == null) {
+      throw new IOException("a job cannot go through a relay");
+    }
     var call = new Call(workflow, tool, args);
+    var key = request.idempotencyKey();
     var work =
         simulation.accept(
-            new Simulation.Request(
-                call,
-                requireNonNullElse(request.getHeader("Forkline-Step"), ""),
-                "true".equals(request.getHeader("Forkline-Speculative")),
-                request.getHeader("Idempotency-Key")),
-            Micros.now());
-    long trip = Micros.of(setup.workload().tool(tool).job() * setup.timeScale());
-    if (trip > 0 && work.record().status() == 200) {
-      atEnd(work, jobs.start(work, () -> simulation.reply(call, work), trip, response));
-    } else {
-      var key = request.getHeader("Idempotency-Key");
-      atEnd(
-          work,
-          () -> {
-            if (setup.findsWrites() && key != null && work.record().applied()) {
-              simulation.applied.add(
-                  workflow, key.replace("\"", ""), () -> simulation.reply(call, work));
-            }
-            answer(simulation, call, work, response);
-          });
+            new Simulation.Request(call, request.step(), request.speculative(), key), Micros.now());
+    int status = work.record().status();
+    if (direct != null && trip > 0 && status == 200) {
+      atEnd(work, jobs.start(work, () -> simulation.reply(call, work).bytes(), trip, direct));
+      return;
     }
+    atEnd(
+        work,
+        () -> {
+          if (setup.findsWrites() && key != null && work.record().applied()) {
+            simulation.applied.add(
+                workflow, key.replace("\"", ""), () -> simulation.reply(call, work).bytes());
+          }
+          work.finish().run();
+          caller.accept(
+              status == 200
+                  ? new ToolReply(200, simulation.reply(call, work), null)
+                  : ToolReply.refusal(status, "try again"));
+        });
   }
 
   /** On a shared processor, a call's end moves away as other calls arrive. */
@@ -167,22 +213,8 @@ final class ToolRoutes {
     }
   }
 
-  private static void answer(
-      Simulation simulation, Call call, Simulation.Work work, HttpServerResponse response) {
-    work.finish().run();
-    if (response.closed()) {
-      return;
-    }
-    switch (work.record().status()) {
-      case CallRecord.LOST -> response.reset(2); // HTTP/1.1 has no reset: this closes the socket.
-      case CallRecord.DROPPED -> {}
-      case 200 -> send(response, 200, simulation.reply(call, work));
-      default -> refuse(response, work.record().status(), "try again");
-    }
-  }
-
   static void refuse(HttpServerResponse response, int status, String problem) {
-    send(response, status, Map.of("error", problem));
+    ToolReply.refusal(status, problem).sendTo(response);
   }
 
   static void send(HttpServerResponse response, int status, Object body) {

@@ -45,6 +45,7 @@ public final class ToolServer implements AutoCloseable {
   private Future<Integer> listen(HttpServerOptions options, int wanted, int loops) {
     options
         .setAcceptBacklog(8192)
+        .setMaxWebSocketMessageSize(RelayLink.MAX_MESSAGE_BYTES)
         .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(10_000));
     // Vert.x gives all the listeners that name the same negative port one free port.
     int shared = wanted == 0 ? freePorts.decrementAndGet() : wanted;
@@ -65,6 +66,10 @@ public final class ToolServer implements AutoCloseable {
   }
 
   private void handle(HttpServerRequest request) {
+    if (request.uri().equals(RelayLink.PATH)) {
+      request.toWebSocket().onSuccess(routes::serveRelay);
+      return;
+    }
     if (!request.uri().startsWith(TLS_PATH)) {
       routes.handle(request);
       return;

@@ -133,12 +133,17 @@ public final class World {
     return reply;
   }
 
-  /** The same reply, in the bytes that its tool sends. */
-  public byte[] body(
+  /** The same reply, as its tool sends it. */
+  public ReplyBody body(
       Call call, Map<String, Object> answer, String requestId, @Nullable Stamp stamp) {
     var envelope = workload.tool(call.tool()).envelope();
-    var bytes = text(call).addTo(Documents.write(withoutText(answer, requestId, stamp)));
-    return envelope == null ? bytes : envelope.around(bytes, draw(call).and("rows"));
+    var text = text(call);
+    return new ReplyBody(
+        Documents.write(withoutText(answer, requestId, stamp)),
+        text.start(),
+        text.end(),
+        envelope,
+        envelope == null ? 0 : draw(call).and("rows").bits());
   }
 
   private Map<String, Object> withoutText(

@@ -26,7 +26,7 @@ class TimelineTest {
         call("r2", Map.of("query", "" + second.get("query"), "subject", "nope"), true, 0, 8);
     var redone = call("r2", second, false, 16, 32);
     var right = call("r3", run.calls().get(2).call().args(), true, 0, 4);
-    var verdict = new Verdict(run, List.of(first, redone, right), 0, 0, List.of());
+    var verdict = new Verdict(run, List.of(first, redone, right), 0, 0, List.of(), null);
 
     var timeline =
         new Timeline(

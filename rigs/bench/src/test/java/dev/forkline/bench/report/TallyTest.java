@@ -19,18 +19,18 @@ class TallyTest {
 
   @Test
   void aWriteAfterTheAuditIsAMismatch() {
-    tally.addLate(id, List.of(PAGE));
+    tally.addLeftovers(id, List.of(PAGE));
     assertThat(tally.checks().lines()).singleElement().asString().startsWith("MISMATCH");
   }
 
   @Test
   void theWriteOfAnUncheckedWorkflowIsAMismatchOnlyIfDoubled() {
     tally.unchecked(id, "no record");
-    tally.addLate(id, List.of(PAGE));
+    tally.addLeftovers(id, List.of(PAGE));
     assertThat(tally.checks().lines()).containsExactly("UNCHECKED " + id + ": no record");
     assertThat(tally.checks().passed()).isFalse();
 
-    tally.addLate(id, List.of(PAGE, PAGE));
+    tally.addLeftovers(id, List.of(PAGE, PAGE));
     assertThat(tally.checks().mismatches()).isOne();
   }
 }
