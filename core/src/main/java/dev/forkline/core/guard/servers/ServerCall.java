@@ -58,6 +58,7 @@ public final class ServerCall {
   /** Whether other calls have filled the server since. */
   boolean overtaken;
 
+  boolean declared;
   boolean failed;
   boolean late;
   boolean counted;

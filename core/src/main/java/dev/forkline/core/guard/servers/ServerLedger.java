@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,12 +209,13 @@ final class ServerLedger {
         census == null ? null : proved.most(),
         census == null ? null : census.at(),
         census == null ? null : guessed.agoMillis(now),
-        report.early() == null ? null : earlyElsewhere());
+        report.early() == null ? null : sumElsewhere(Report::early),
+        report.queued() == null ? null : sumElsewhere(Report::queued));
   }
 
-  private int earlyElsewhere() {
+  private int sumElsewhere(Function<Report, @Nullable Integer> count) {
     return nodes.values().stream()
-        .mapToInt(heard -> requireNonNullElse(heard.report.early(), 0))
+        .mapToInt(heard -> requireNonNullElse(count.apply(heard.report), 0))
         .sum();
   }
 

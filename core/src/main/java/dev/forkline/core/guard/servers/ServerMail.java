@@ -16,6 +16,7 @@ public record ServerMail(List<Report> reports, List<View> views) {
    * @param answered the highest load at which one of its calls has been answered
    * @param memory the gate's last view, if the ledger may be a new one
    * @param early its open early reads that are not among those, since no write waits for them
+   * @param queued its {@link QueuedEarlyReads}
    */
   @Since(Formats.SECOND)
   public record Report(
@@ -26,7 +27,8 @@ public record ServerMail(List<Report> reports, List<View> views) {
       Map<String, Calls> paths,
       @Nullable View memory,
       @Since(Formats.FIFTH) @Nullable Census census,
-      @Since(Formats.SIXTH) @Nullable Integer early) {}
+      @Since(Formats.SIXTH) @Nullable Integer early,
+      @Since(Formats.SIXTH) @Nullable Integer queued) {}
 
   /**
    * The calls that have been answered since a gate's last report.
@@ -69,6 +71,7 @@ public record ServerMail(List<Report> reports, List<View> views) {
    * @param askedAt the time of the report's {@link Census}
    * @param guessedAgoMillis the age of the {@link LatestGuess} of any node
    * @param earlyElsewhere the sum of the others' {@link Report#early}
+   * @param queuedElsewhere the sum of the others' {@link Report#queued}
    */
   @Since(Formats.SECOND)
   public record View(
@@ -85,7 +88,12 @@ public record ServerMail(List<Report> reports, List<View> views) {
       @Since(Formats.FIFTH) @Nullable Integer proved,
       @Since(Formats.FIFTH) @Nullable Long askedAt,
       @Since(Formats.FIFTH) @Nullable Long guessedAgoMillis,
-      @Since(Formats.SIXTH) @Nullable Integer earlyElsewhere) {
+      @Since(Formats.SIXTH) @Nullable Integer earlyElsewhere,
+      @Since(Formats.SIXTH) @Nullable Integer queuedElsewhere) {
+    int queuedOfOthers() {
+      return queuedElsewhere == null ? 0 : queuedElsewhere;
+    }
+
     /** The early reads that the others have open, beside their guesses. */
     int earlyOfOthers() {
       return earlyElsewhere == null ? 0 : earlyElsewhere;
@@ -111,7 +119,8 @@ public record ServerMail(List<Report> reports, List<View> views) {
           proved,
           askedAt,
           guessedAgoMillis,
-          earlyElsewhere);
+          earlyElsewhere,
+          queuedElsewhere);
     }
   }
 

@@ -35,6 +35,7 @@ class DroppedCallsTest {
             130,
             null,
             null,
+            null,
             null),
         now);
     return gate.room(PATH, 0, false, now).window();

@@ -38,6 +38,7 @@ class SavedLoadTest {
             null,
             null,
             null,
+            null,
             null);
     assertThat(viewAfterARestart(ofTheLastRelease).shown()).isZero();
 
