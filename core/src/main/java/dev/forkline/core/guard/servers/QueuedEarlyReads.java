@@ -1,5 +1,6 @@
 package dev.forkline.core.guard.servers;
 
+import dev.forkline.core.guard.servers.ServerMail.Queued;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
@@ -32,7 +33,15 @@ final class QueuedEarlyReads {
     }
   }
 
-  int size() {
-    return reads.size();
+  boolean isEmpty() {
+    return reads.isEmpty();
+  }
+
+  Queued count() {
+    int overdue = 0;
+    for (ServerCall read : reads) {
+      overdue += read.late ? 1 : 0;
+    }
+    return new Queued(reads.size(), overdue);
   }
 }

@@ -6,6 +6,7 @@ import dev.forkline.core.guard.servers.ServerMail.Calls;
 import dev.forkline.core.guard.servers.ServerMail.Census;
 import dev.forkline.core.guard.servers.ServerMail.Load;
 import dev.forkline.core.guard.servers.ServerMail.PathView;
+import dev.forkline.core.guard.servers.ServerMail.Queued;
 import dev.forkline.core.guard.servers.ServerMail.Report;
 import dev.forkline.core.guard.servers.ServerMail.Timed;
 import dev.forkline.core.guard.servers.ServerMail.View;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -209,13 +209,19 @@ final class ServerLedger {
         census == null ? null : proved.most(),
         census == null ? null : census.at(),
         census == null ? null : guessed.agoMillis(now),
-        report.early() == null ? null : sumElsewhere(Report::early),
-        report.queued() == null ? null : sumElsewhere(Report::queued));
+        report.early() == null ? null : earlyElsewhere(),
+        report.queued() == null ? null : queuedElsewhere());
   }
 
-  private int sumElsewhere(Function<Report, @Nullable Integer> count) {
+  private Queued queuedElsewhere() {
     return nodes.values().stream()
-        .mapToInt(heard -> requireNonNullElse(count.apply(heard.report), 0))
+        .map(heard -> requireNonNullElse(heard.report.queued(), Queued.NONE))
+        .reduce(Queued.NONE, Queued::plus);
+  }
+
+  private int earlyElsewhere() {
+    return nodes.values().stream()
+        .mapToInt(heard -> requireNonNullElse(heard.report.early(), 0))
         .sum();
   }
 

@@ -16,7 +16,6 @@ public record ServerMail(List<Report> reports, List<View> views) {
    * @param answered the highest load at which one of its calls has been answered
    * @param memory the gate's last view, if the ledger may be a new one
    * @param early its open early reads that are not among those, since no write waits for them
-   * @param queued its {@link QueuedEarlyReads}
    */
   @Since(Formats.SECOND)
   public record Report(
@@ -28,7 +27,17 @@ public record ServerMail(List<Report> reports, List<View> views) {
       @Nullable View memory,
       @Since(Formats.FIFTH) @Nullable Census census,
       @Since(Formats.SIXTH) @Nullable Integer early,
-      @Since(Formats.SIXTH) @Nullable Integer queued) {}
+      @Since(Formats.SIXTH) @Nullable Queued queued) {}
+
+  /** How many {@link QueuedEarlyReads} there are, and how many of those are overdue. */
+  @Since(Formats.SIXTH)
+  public record Queued(int reads, int overdue) {
+    static final Queued NONE = new Queued(0, 0);
+
+    Queued plus(Queued more) {
+      return new Queued(reads + more.reads, overdue + more.overdue);
+    }
+  }
 
   /**
    * The calls that have been answered since a gate's last report.
@@ -89,9 +98,9 @@ public record ServerMail(List<Report> reports, List<View> views) {
       @Since(Formats.FIFTH) @Nullable Long askedAt,
       @Since(Formats.FIFTH) @Nullable Long guessedAgoMillis,
       @Since(Formats.SIXTH) @Nullable Integer earlyElsewhere,
-      @Since(Formats.SIXTH) @Nullable Integer queuedElsewhere) {
-    int queuedOfOthers() {
-      return queuedElsewhere == null ? 0 : queuedElsewhere;
+      @Since(Formats.SIXTH) @Nullable Queued queuedElsewhere) {
+    Queued queuedOfOthers() {
+      return queuedElsewhere == null ? Queued.NONE : queuedElsewhere;
     }
 
     /** The early reads that the others have open, beside their guesses. */
