@@ -3,6 +3,7 @@ package dev.forkline.coordinator.catalog;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolAddress;
+import dev.forkline.runbook.ToolEffect;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ final class Deadlines {
   private final Map<String, SortedMap<Long, Long>> byTool = new HashMap<>();
 
   private final Map<String, SortedMap<Long, Long>> byServer = new HashMap<>();
+  private final Map<String, SortedMap<Long, Long>> byServerOfWrite = new HashMap<>();
 
   /** A workflow stays with its version, so one that is replaced counts for another deadline. */
   static Deadlines in(Namespace namespace) {
@@ -45,7 +47,11 @@ final class Deadlines {
     add(byTool, name, millis, until);
     Tool tool = namespace.tool(name);
     if (tool != null) {
-      add(byServer, ToolAddress.of(tool).server(), millis, until);
+      String server = ToolAddress.of(tool).server();
+      add(byServer, server, millis, until);
+      if (tool.effect() == ToolEffect.WRITE) {
+        add(byServerOfWrite, server, millis, until);
+      }
     }
   }
 
@@ -65,6 +71,10 @@ final class Deadlines {
 
   long shortestAt(String server, long now) {
     return shortest(byServer, server, now);
+  }
+
+  boolean hasWriteAt(String server, long now) {
+    return shortest(byServerOfWrite, server, now) != Long.MAX_VALUE;
   }
 
   private static long shortest(Map<String, SortedMap<Long, Long>> index, String key, long now) {

@@ -149,6 +149,11 @@ public final class LocalCatalog implements Catalog {
   }
 
   @Override
+  public boolean hasWriteWithDeadlineAt(String namespace, String server) {
+    return state().volumes().deadlines(namespace).hasWriteAt(server, System.currentTimeMillis());
+  }
+
+  @Override
   public long shortestDeadlineAt(String server) {
     return index.serverDeadlines.at(server, System.currentTimeMillis());
   }

@@ -42,6 +42,8 @@ class ShortestDeadlineTest {
     assertThat(catalog.shortestDeadlineAt("127.0.0.1:81")).isEqualTo(Long.MAX_VALUE);
     assertThat(catalog.shortestDeadlineAt(NS, "127.0.0.1:80")).isEqualTo(60_000);
     assertThat(catalog.shortestDeadlineAt("other", "127.0.0.1:80")).isEqualTo(Long.MAX_VALUE);
+    assertThat(catalog.hasWriteWithDeadlineAt(NS, "127.0.0.1:80")).isTrue();
+    assertThat(catalog.hasWriteWithDeadlineAt("other", "127.0.0.1:80")).isFalse();
   }
 
   @Test

@@ -213,6 +213,11 @@ public interface CallGate {
       return false;
     }
 
+    /** Whether news of other nodes' calls may yet show that it {@link #wasCrowdedOut}. */
+    default boolean isUnjudged() {
+      return false;
+    }
+
     /** It was crowded out, and has no time to outlast that. Its server gets a rest from guesses. */
     default void blameGuesses(long now) {}
 

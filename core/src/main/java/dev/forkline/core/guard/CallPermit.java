@@ -81,6 +81,11 @@ final class CallPermit implements CallGate.Permit {
   }
 
   @Override
+  public boolean isUnjudged() {
+    return visit != null && visit.isUnjudged();
+  }
+
+  @Override
   public void blameGuesses(long now) {
     if (visit != null) {
       visit.blameGuesses(now);

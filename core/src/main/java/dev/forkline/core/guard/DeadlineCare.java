@@ -33,10 +33,12 @@ record DeadlineCare(Catalog catalog) {
 
   /**
    * Whether a call that this one keeps out of a full server can wait for it to end: within the time
-   * for which its failures are excused, and a small part of its deadline.
+   * for which its failures are excused, and a small part of its deadline. A write with a deadline
+   * waits for nothing.
    */
   boolean canBeWaitedOut(CallGate.Target call, ServerPath route) {
     return call.timeoutMillis() <= ServerGate.AFTERMATH_MILLIS
+        && !catalog.hasWriteWithDeadlineAt(call.namespace(), route.server().name())
         && call.timeoutMillis()
             <= catalog.shortestDeadlineAt(call.namespace(), route.server().name())
                 / PARTS_OF_A_DEADLINE;

@@ -14,12 +14,12 @@ record ServerPath(
     ServerGate server, String path, int serverLimit, LossAtStake care, long patientUntil) {
 
   /** Counts a call from now on. {@code bid} is null unless it is extra. */
-  ServerCall enter(CallGate.@Nullable Bid bid, boolean declared, Runnable onRoom, long now) {
+  ServerCall enter(CallGate.@Nullable Bid bid, Runnable onRoom, long now) {
     if (care != LossAtStake.NONE) {
       return server.enterWrite(path, care, patientUntil, onRoom, now);
     }
     return bid != null && bid.early()
-        ? server.enterEarly(path, declared || serverLimit > 0, now)
+        ? server.enterEarly(path, now)
         : server.enter(path, bid != null, true, now);
   }
 }

@@ -54,6 +54,11 @@ final class StackedPermit implements CallGate.Permit {
   }
 
   @Override
+  public boolean isUnjudged() {
+    return server != null && server.isUnjudged();
+  }
+
+  @Override
   public void blameGuesses(long now) {
     if (server != null) {
       server.blameGuesses(now);

@@ -64,7 +64,12 @@ public interface Catalog {
     return Long.MAX_VALUE;
   }
 
-  /** The same for all the tools, in any namespace, of a server that has a declared limit. */
+  /** Whether one of those runbooks has a deadline, and writes to that server. */
+  default boolean hasWriteWithDeadlineAt(String namespace, String server) {
+    return false;
+  }
+
+  /** The shortest for all the tools, in any namespace, of a server that has a declared limit. */
   default long shortestDeadlineAt(String server) {
     return Long.MAX_VALUE;
   }

@@ -1,11 +1,11 @@
 package dev.forkline.core.guard;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,9 +70,24 @@ class EarlyReadsAtAServerTest {
   }
 
   @Test
-  void butNotBefore() {
+  void beforeThatOnlyUntilALaterCallIsAnswered() {
     failPast(100);
     readEarly(20);
+    CallGate.Permit write = write(1);
+    site.run(1_000);
+    assertThat(write.isGranted()).isFalse();
+
+    site.latency = _ -> 100;
+    site.confirmed(0, "cart");
+    site.run(400);
+
+    assertThat(write.isGranted()).isTrue();
+  }
+
+  @Test
+  void andNotForAFew() {
+    failPast(100);
+    readEarly(3);
     CallGate.Permit write = write(0);
 
     site.run(300);
@@ -108,19 +123,67 @@ class EarlyReadsAtAServerTest {
     assertThat(first.permit).matches(permit -> permit.wasCrowdedOut() == excused);
   }
 
-  @Test
-  @KnownBug("KB6")
-  void theyKeepNoWriteInAQueueForLongerThanItsTimeOut() {
-    int threads = 4;
-    long workMillis = 4_000;
+  @ParameterizedTest
+  @CsvSource({"0, 8, true", "1, 8, true", "2, 8, true", "1, 0, false"})
+  void orFailsBeforeItsNodeHasAView(int shard, int early, boolean excused) {
+    failPast(early);
+    for (int read = 0; read < early; read++) {
+      site.guess(0, CallGate.Bid.EARLY, true);
+    }
+    var first = requireNonNull(site.confirmed(shard, "cart").permit);
+
+    site.run(1);
+    assertThat(site.refused).isOne();
+    assertThat(first.isUnjudged()).isTrue();
+    site.run(400);
+    assertThat(first.isUnjudged()).isFalse();
+    assertThat(first.wasCrowdedOut()).isEqualTo(excused);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4, 100, 4000, 0, 0",
+    "4, 100, 1000, 2000, 1",
+    "4, 40, 4000, 12000, 1",
+    "4, 4, 20000, 300, 1",
+    "1, 10, 4000, 2000, 0",
+    "16, 40, 20000, 6000, 2"
+  })
+  void theyKeepNoWriteInAQueue(int threads, int reads, long workMillis, long dueAfter, int shard) {
     site.queueBeyond(threads, () -> workMillis);
-    readEarly(100);
-    CallGate.Permit write = write(0);
+    readEarly(reads);
+    site.run(dueAfter);
+    CallGate.Permit write = write(shard);
     for (int tick = 0; tick < 2_000 && !write.isGranted(); tick++) {
       site.run(100);
     }
 
-    assertThat(site.open.size() / threads * workMillis).isLessThan(PAGER.timeoutMillis());
+    assertThat(write.isGranted()).isTrue();
+    assertThat(site.open.size()).isLessThanOrEqualTo(threads);
+    assertThat(site.latency.applyAsLong(0) - workMillis).as("its wait").isLessThan(5_000);
+  }
+
+  @Test
+  void thoseThatHaveTimedOutMayStillBeInIt() {
+    site.latency = _ -> -1;
+    site.refusal = new Outcome.Unknown("timed out", 0);
+    site.refusalMillis = 30_000;
+    readEarly(10);
+    site.run(31_000);
+    CallGate.Permit write = write(1);
+
+    site.run(60_000);
+    assertThat(write.isGranted()).isFalse();
+    site.run(30_000);
+    assertThat(write.isGranted()).isTrue();
+  }
+
+  @Test
+  void besideAWriteThatCannotWaitTheyKeepToTheWindow() {
+    site.writesWithADeadline = true;
+    site.latency = _ -> 8_000;
+
+    assertThat(readEarly(40)).isEqualTo(4);
   }
 
   private CallGate.Permit write(int shard) {

@@ -131,6 +131,7 @@ final class Site implements Catalog, LeaseProtocol.Cluster {
   Guessing guessing = Guessing.DEFAULT;
   long now = 1_000_000;
   long deadlineMillis = Long.MAX_VALUE;
+  boolean writesWithADeadline;
   boolean deleted;
   int mostOpen;
   int refused;
@@ -461,6 +462,11 @@ final class Site implements Catalog, LeaseProtocol.Cluster {
   @Override
   public long shortestDeadlineAt(String server) {
     return deadlineMillis;
+  }
+
+  @Override
+  public boolean hasWriteWithDeadlineAt(String namespace, String server) {
+    return writesWithADeadline;
   }
 
   @Override

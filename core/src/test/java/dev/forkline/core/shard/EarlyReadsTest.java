@@ -89,6 +89,25 @@ class EarlyReadsTest {
     assertThat(looksOf("w")).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"8, 2", "0, 1"})
+  void aFailureBeforeTheFirstViewOfItsServerWaitsToHearIfTheyFilledIt(int early, int attempts) {
+    tell("steps: [{id: judge, tool: owners}, {id: look, tool: logs, retry_for: 0s}]");
+    for (int item = 0; item < early; item++) {
+      story.stage.guess(Story.key("x"), "look", Story.json("{'item':" + item + "}"));
+    }
+    story.submit("x");
+    story.submit("w");
+    story.reply("judge", "1");
+    assertThat(looksOf("x")).hasSize(early);
+
+    story.end(looksOf("w").getFirst(), new Outcome.Unknown("503", 0));
+    pass(1_000);
+
+    assertThat(looksOf("w")).hasSize(attempts);
+    assertThat(story.status("w")).isEqualTo(early > 0 ? Status.RUNNING : Status.FAILED);
+  }
+
   @Test
   void aPlaceThatComesFreeGoesToTheCallInItsTurnThoughItIsYounger() {
     limit("max_concurrency", 2);

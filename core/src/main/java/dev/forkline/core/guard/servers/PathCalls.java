@@ -56,10 +56,6 @@ final class PathCalls {
     unplaced.add(visit);
   }
 
-  List<ServerCall> unplaced() {
-    return unplaced;
-  }
-
   /** Completes the loads of the calls that were sent since the last time. */
   void place(int elsewhereOnServer) {
     for (ServerCall visit : unplaced) {

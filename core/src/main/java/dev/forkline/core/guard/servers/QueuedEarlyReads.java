@@ -1,8 +1,10 @@
 package dev.forkline.core.guard.servers;
 
 import dev.forkline.core.guard.servers.ServerMail.Queued;
+import dev.forkline.core.protocol.Outcome;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's early reads that may be waiting in a server's queue, or hold its last place. A server
@@ -18,16 +20,22 @@ final class QueuedEarlyReads {
     reads.add(read);
   }
 
-  void remove(ServerCall read) {
-    reads.remove(read);
+  /** Any call has ended. One that was only given up may still be in the queue. */
+  void ended(ServerCall call, @Nullable Outcome outcome, long tookMillis) {
+    if (outcome instanceof Outcome.Succeeded) {
+      dropSentBefore(call.sentAt - ORDER_MILLIS);
+    }
+    if (call.early && !Swamping.mayLeaveWork(outcome, tookMillis)) {
+      reads.remove(call);
+    }
   }
 
-  /** The server has answered this call. */
-  void overtakenBy(ServerCall answered) {
-    dropSentBefore(answered.sentAt - ORDER_MILLIS);
+  /** Forgets those of which even the longest time-out and its aftermath are over. */
+  void expire(long now) {
+    dropSentBefore(now - 2 * ServerGate.AFTERMATH_MILLIS);
   }
 
-  void dropSentBefore(long time) {
+  private void dropSentBefore(long time) {
     while (!reads.isEmpty() && reads.getFirst().sentAt < time) {
       reads.removeFirst();
     }

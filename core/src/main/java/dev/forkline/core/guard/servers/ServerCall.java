@@ -45,6 +45,12 @@ public final class ServerCall {
   /** Whether it is a needed call that left with no recent news of the other nodes' calls. */
   boolean sentBlind;
 
+  /** The extra calls that its own node had open as it left. */
+  int extraBefore;
+
+  /** Whether it is among the {@link UnjudgedCalls}. */
+  volatile boolean unjudged;
+
   /** Null until it has ended. */
   volatile @Nullable Boolean crowdedOut;
 
@@ -58,7 +64,9 @@ public final class ServerCall {
   /** Whether other calls have filled the server since. */
   boolean overtaken;
 
-  boolean declared;
+  /** Whether it is a write that has had to wait for {@link QueuedEarlyReads}. */
+  boolean behindEarlyReads;
+
   boolean failed;
   boolean late;
   boolean counted;
@@ -91,6 +99,10 @@ public final class ServerCall {
   /** Of an open call, whose step may have given it up, this says what a failure would. */
   public boolean wasCrowdedOut() {
     return requireNonNullElse(crowdedOut, filledByGuesses);
+  }
+
+  public boolean isUnjudged() {
+    return unjudged;
   }
 
   public void blameGuesses(long now) {

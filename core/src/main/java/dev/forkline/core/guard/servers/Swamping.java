@@ -22,12 +22,16 @@ final class Swamping {
   void ended(@Nullable Outcome outcome, long tookMillis, long now) {
     if (outcome instanceof Outcome.Succeeded) {
       share -= share / RECENT_CALLS;
-    } else if (outcome instanceof Outcome.Unknown && tookMillis >= SLOW_MILLIS) {
+    } else if (mayLeaveWork(outcome, tookMillis)) {
       share += (1 - share) / RECENT_CALLS;
       if (share > SHARE) {
         begin(now);
       }
     }
+  }
+
+  static boolean mayLeaveWork(@Nullable Outcome outcome, long tookMillis) {
+    return outcome instanceof Outcome.Unknown && tookMillis >= SLOW_MILLIS;
   }
 
   void begin(long now) {

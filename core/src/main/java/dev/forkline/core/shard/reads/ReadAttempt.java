@@ -93,6 +93,11 @@ final class ReadAttempt {
     return kind == Kind.CONFIRMED && permit != null && permit.wasCrowdedOut();
   }
 
+  /** Whether it may yet turn out that it {@link #wasCrowdedOut}. */
+  boolean isUnjudged() {
+    return kind == Kind.CONFIRMED && permit != null && permit.isUnjudged();
+  }
+
   /** Tells the gate whether speculating paid. */
   void settle(boolean needed, long now) {
     if (permit != null && (kind == Kind.GUESS || kind == Kind.HEDGE)) {

@@ -302,7 +302,7 @@ public final class ReadCall implements Outlook.Call {
   }
 
   /** The time that it gets for being crowded out. The steps after it must still meet a deadline. */
-  private long spareMillis() {
+  long spareMillis() {
     long turnAt = reads.turnAt();
     return isOptional()
         ? Math.clamp(reads.patientUntil(turnAt) - turnAt, 0, ReadRetries.CROWDED_MILLIS)

@@ -182,15 +182,8 @@ final class ReadRetries {
       long now) {
     noteFailure(reason);
     int weight = Backoff.weigh(failures - forgiven, outcome);
-    if (failed.wasCrowdedOut()) {
-      crowdedSince = Math.min(crowdedSince, now);
-      sparedMillis = sparedBy(now);
-      if (sparedMillis < spareMillis) {
-        waitUntil(Backoff.retryAt(failed.id, weight, 0, now, Alarms.NEVER));
-        sparedMillis =
-            sparedBy(Math.max(retryAt, pause == null ? 0 : pause.endsAt(failed.pausedAt)));
-        return true;
-      }
+    if (spares(failed, weight, pause, spareMillis, now)) {
+      return true;
     }
     boolean isRefusal = failed.tookMillis < limits.timeoutMillis();
     refusedUntil = isRefusal ? Alarms.NEVER : Math.min(refusedUntil, failed.sentAt);
@@ -202,6 +195,22 @@ final class ReadRetries {
       pauseUntil(Math.max(dueAt, heldUntil.getAsLong()), now);
     }
     return dueAt != Alarms.NEVER;
+  }
+
+  /** Backs off at no charge, if the attempt was crowded out and there is time left for that. */
+  boolean spares(
+      ReadAttempt failed, int weight, @Nullable Pause pause, long spareMillis, long now) {
+    if (!failed.wasCrowdedOut()) {
+      return false;
+    }
+    crowdedSince = Math.min(crowdedSince, now);
+    sparedMillis = sparedBy(now);
+    if (sparedMillis >= spareMillis) {
+      return false;
+    }
+    waitUntil(Backoff.retryAt(failed.id, weight, 0, now, Alarms.NEVER));
+    sparedMillis = sparedBy(Math.max(retryAt, pause == null ? 0 : pause.endsAt(failed.pausedAt)));
+    return true;
   }
 
   private long sparedBy(long time) {

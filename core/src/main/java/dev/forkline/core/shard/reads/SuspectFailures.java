@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * which copies ran beside its earlier failures is given back.
  */
 final class SuspectFailures {
+  private static final long LOOK_FOR_A_VIEW_MILLIS = 50;
+
   private final WorkflowReads reads;
   private final ReadRetries retries;
   private final CopyInquiry inquiry;
@@ -75,6 +77,10 @@ final class SuspectFailures {
     if (attempt == null) {
       return null;
     }
+    if (!isRejection && now < patientUntil && attempt.isUnjudged()) {
+      reads.wakeAt(Math.min(patientUntil, now + LOOK_FOR_A_VIEW_MILLIS));
+      return null;
+    }
     Verdict verdict = now >= patientUntil ? new Verdict.Stands() : inquiry.judge();
     if (verdict instanceof Verdict.Wait) {
       reads.wakeAt(Math.min(patientUntil, now + Backoff.RECHECK_MILLIS));
@@ -87,6 +93,10 @@ final class SuspectFailures {
       long latest = Math.min(Math.min(by, patientUntil), reads.patientUntil(now));
       retries.metACopy(attempt.id, heldSince, latest, now);
       reads.pauses.excuse(attempt.call.version(), attempt.call.tool());
+      return null;
+    }
+    if (!isRejection && retries.spares(attempt, 1, pause, attempt.call.spareMillis(), now)) {
+      inquiry.noteResend(); // Only now has the gate heard that extra calls had filled its server.
       return null;
     }
     if (pause != null && !attempt.wasCrowdedOut()) {

@@ -26,7 +26,21 @@ class OverstatedLimitTest {
     gate.take(
         "keeper",
         new ServerMail.View(
-            "gateway:80", 0, 2, 500, 0, false, false, 1_000, server, paths, null, null, null, null),
+            "gateway:80",
+            0,
+            2,
+            500,
+            0,
+            false,
+            false,
+            1_000,
+            server,
+            paths,
+            null,
+            null,
+            null,
+            null,
+            null),
         0);
     return gate.room("check", 100, false, 0).places();
   }

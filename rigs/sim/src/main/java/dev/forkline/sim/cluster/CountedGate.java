@@ -167,6 +167,11 @@ final class CountedGate implements CallGate {
     }
 
     @Override
+    public boolean isUnjudged() {
+      return permit.isUnjudged();
+    }
+
+    @Override
     public void blameGuesses(long now) {
       permit.blameGuesses(now);
     }
