@@ -57,7 +57,7 @@ An early read passes the window only if a call that it keeps out can wait for it
 
 ## What is left
 
-- Early reads that fill an undeclared server with no failure can still [leave a write in doubt](bugs/KB6.md) there. Its replies are alike until its first failure.
+- That no write waits for early reads proved unsafe. One now does [while they may be in a queue](bugs/KB6.md).
 - Another namespace's deadlines count only under a server's declared limit. To ask every namespace would read them all from the disk.
 - A replaced version's deadline counts for one more deadline. That misses a later resume of its workflows, and a deleted runbook's, whose deadline the catalog does not keep.
 

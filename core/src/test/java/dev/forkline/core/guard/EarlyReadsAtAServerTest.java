@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -161,6 +162,12 @@ class EarlyReadsAtAServerTest {
     assertThat(write.isGranted()).isTrue();
     assertThat(site.open.size()).isLessThanOrEqualTo(threads);
     assertThat(site.latency.applyAsLong(0) - workMillis).as("its wait").isLessThan(5_000);
+  }
+
+  @Test
+  @KnownBug("KB6")
+  void norAtAServerWithFewerPlacesThanTheFirstWindow() {
+    theyKeepNoWriteInAQueue(1, 3, 20_000, 300, 0);
   }
 
   @Test
