@@ -176,7 +176,7 @@ class ServerTest {
     var patience = new ApiLimits.Patience(never, never, never, Duration.ofMillis(1));
     var open = new ArrayList<Socket>();
     try (Server _ =
-        start(tls, patience, new ApiLimits.Memory(1 << 20, 1 << 20, 1 << 20, 128 << 10))) {
+        start(tls, patience, new ApiLimits.Memory(1 << 20, 1 << 20, 1 << 20, 44 << 10))) {
       for (int i = 0; i < most; i++) {
         assertThat(isServed(sockets, open)).isTrue();
       }

@@ -1,5 +1,8 @@
 package dev.forkline.api.http;
 
+import dev.forkline.coordinator.memory.MemoryPlan;
+import dev.forkline.coordinator.memory.MemoryPlan.Budget;
+import dev.forkline.core.room.MemoryShare;
 import dev.forkline.runbook.Limits;
 import java.time.Duration;
 
@@ -24,18 +27,43 @@ public final class ApiLimits {
   /**
    * How much of the heap clients may fill.
    *
-   * @param unreadBytes with answers that they have not taken
-   * @param openBytes with open requests, and again with long polls and event streams
+   * @param unread with answers that they have not taken
+   * @param open with open requests
+   * @param waiting with long polls and event streams
    * @param treeBytes with the tree of one body
-   * @param connectionBytes the heap by which the connections are bounded
    */
-  public record Memory(long unreadBytes, long openBytes, long treeBytes, long connectionBytes) {
-    private static final long HEAP = Runtime.getRuntime().maxMemory();
+  public record Memory(
+      MemoryShare unread,
+      MemoryShare open,
+      MemoryShare waiting,
+      MemoryShare bodies,
+      MemoryShare connections,
+      long treeBytes) {
+    public static final Memory DEFAULT = in(MemoryPlan.OF_PROCESS);
 
-    public static final Memory DEFAULT = new Memory(HEAP / 8, HEAP / 6, HEAP / 2);
+    private static Memory in(MemoryPlan plan) {
+      return new Memory(
+          plan.share(Budget.UNREAD_ANSWERS),
+          plan.share(Budget.OPEN_REQUESTS),
+          plan.share(Budget.WAITING_REQUESTS),
+          plan.share(Budget.REQUEST_BODIES),
+          plan.share(Budget.CONNECTIONS),
+          plan.mostForOneTree());
+    }
 
+    /** With fixed sizes. {@code openBytes} holds for waiting requests too. */
     public Memory(long unreadBytes, long openBytes, long treeBytes) {
-      this(unreadBytes, openBytes, treeBytes, HEAP);
+      this(unreadBytes, openBytes, treeBytes, DEFAULT.connections.limitBytes());
+    }
+
+    public Memory(long unreadBytes, long openBytes, long treeBytes, long connectionBytes) {
+      this(
+          MemoryShare.fixed(unreadBytes),
+          MemoryShare.fixed(openBytes),
+          MemoryShare.fixed(openBytes),
+          DEFAULT.bodies,
+          MemoryShare.fixed(connectionBytes),
+          treeBytes);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.forkline.api.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.room.MemoryShare;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads bodies within their size and their time, and within one budget for the whole node. */
 final class BodyReader {
@@ -20,11 +20,11 @@ final class BodyReader {
 
   private static final int MIN_PART_BYTES = 1 << 10;
 
-  private final AtomicLong room =
-      new AtomicLong(Runtime.getRuntime().maxMemory() / 16 + ApiLimits.MAX_LARGE_BODY_BYTES);
+  private final MemoryShare memory;
   private final Duration patience;
 
-  BodyReader(Duration patience) {
+  BodyReader(MemoryShare memory, Duration patience) {
+    this.memory = memory;
     this.patience = patience;
   }
 
@@ -38,11 +38,11 @@ final class BodyReader {
     }
 
     void take(int bytes) {
-      long left = room.addAndGet(-bytes);
+      memory.add(bytes);
       if (taken.addAndGet(bytes) > maxBytes) {
         throw tooLarge(maxBytes);
       }
-      if (left < 0) {
+      if (memory.freeBytes() < 0) {
         throw new ProblemException(503, "This node is reading too many bodies. Ask again.");
       }
     }
@@ -52,7 +52,7 @@ final class BodyReader {
     }
 
     void giveBack() {
-      room.addAndGet(taken.getAndSet(0));
+      memory.add(-taken.getAndSet(0));
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.health.Ailment;
+import dev.forkline.coordinator.memory.MemoryPlan;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
@@ -21,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a request from its route to its answer: token, body, handler. */
 final class Dispatcher {
-  private static final int TURNS_AT_ONCE =
-      (int) Math.max(4, Runtime.getRuntime().maxMemory() / (64 << 20));
+  private static final int TURNS_AT_ONCE = MemoryPlan.OF_PROCESS.turnsAtOnce();
   private static final Duration WAIT_FOR_A_TURN = Duration.ofMillis(Coordinator.PATIENCE_MILLIS);
 
   private final Coordinator coordinator;
@@ -45,7 +45,7 @@ final class Dispatcher {
     open = new OpenRequests(settings.memory());
     this.parking = parking;
     this.listener = listener;
-    bodies = new BodyReader(patience.body());
+    bodies = new BodyReader(settings.memory().bodies(), patience.body());
   }
 
   io.vertx.core.Handler<RoutingContext> handlerOf(Route route) {

@@ -1,5 +1,6 @@
 package dev.forkline.api.http;
 
+import dev.forkline.core.room.MemoryShare;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,16 +13,17 @@ final class OpenRequestBudget {
 
   private final String refusal;
   private final Map<String, Long> taken = new HashMap<>();
-  private long free;
+  private final MemoryShare memory;
 
-  OpenRequestBudget(long maxBytes, String refusal) {
-    this.free = maxBytes;
+  OpenRequestBudget(MemoryShare memory, String refusal) {
+    this.memory = memory;
     this.refusal = refusal;
   }
 
   /** Returns what gives the seat back, which must run once at most; or throws a 503. */
   synchronized Runnable take(String holder, long bytes) {
-    if (taken.getOrDefault(holder, 0L) + bytes > MOST_FOR_EACH_FREE * (free - bytes)) {
+    if (taken.getOrDefault(holder, 0L) + bytes
+        > MOST_FOR_EACH_FREE * (memory.freeBytes() - bytes)) {
       throw new ProblemException(503, refusal);
     }
     add(holder, bytes);
@@ -30,6 +32,6 @@ final class OpenRequestBudget {
 
   private synchronized void add(String holder, long bytes) {
     taken.merge(holder, bytes, (before, more) -> before + more == 0 ? null : before + more);
-    free -= bytes;
+    memory.add(bytes);
   }
 }

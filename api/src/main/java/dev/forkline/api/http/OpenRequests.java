@@ -23,13 +23,13 @@ final class OpenRequests {
   private final OpenRequestBudget waiting;
 
   OpenRequests(ApiLimits.Memory memory) {
-    long maxBytes = memory.openBytes();
     maxTreeBytes = memory.treeBytes();
-    mostAtOnce = maxBytes / 2;
-    working = new OpenRequestBudget(maxBytes, "This node has too many open requests. Ask another.");
+    mostAtOnce = memory.open().limitBytes() / 2;
+    working =
+        new OpenRequestBudget(memory.open(), "This node has too many open requests. Ask another.");
     waiting =
         new OpenRequestBudget(
-            maxBytes, "This node has too many long polls and event streams. Ask another.");
+            memory.waiting(), "This node has too many long polls and event streams. Ask another.");
   }
 
   /** One request's place. Any thread may use it. */

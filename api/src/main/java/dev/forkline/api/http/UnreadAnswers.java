@@ -1,5 +1,6 @@
 package dev.forkline.api.http;
 
+import dev.forkline.core.room.MemoryShare;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -19,15 +20,17 @@ final class UnreadAnswers {
   /** A usual request takes less. That much, and one answer, find room even at the bound. */
   private static final int USUAL_BYTES = 8 << 10;
 
-  private final long maxBytes;
-  private final long maxOpenBytes;
+  private final MemoryShare memory;
   private final Set<Account> holders = new HashSet<>();
-  private long total;
   private long ofOpen;
 
-  UnreadAnswers(long maxBytes) {
-    this.maxBytes = maxBytes;
-    maxOpenBytes = maxBytes - maxBytes / 4;
+  UnreadAnswers(MemoryShare memory) {
+    this.memory = memory;
+  }
+
+  private long maxOpenBytes() {
+    long limit = memory.limitBytes();
+    return limit - limit / 4;
   }
 
   /** One connection's part. Any thread may use it. */
@@ -56,7 +59,7 @@ final class UnreadAnswers {
 
     private Runnable take(long bytes, long allowedAtTheBound) {
       // One answer, however large, is no sign of a client that does not read.
-      long counted = Math.min(STREAM_BYTES + bytes, maxOpenBytes / 4);
+      long counted = Math.min(STREAM_BYTES + bytes, maxOpenBytes() / 4);
       Account loser;
       synchronized (UnreadAnswers.this) {
         if (closed) {
@@ -75,10 +78,10 @@ final class UnreadAnswers {
     }
 
     private @Nullable Account loser(long allowedAtTheBound) {
-      if (total > maxBytes && held > allowedAtTheBound) {
+      if (memory.freeBytes() < 0 && held > allowedAtTheBound) {
         return this;
       }
-      return ofOpen > maxOpenBytes
+      return ofOpen > maxOpenBytes()
           ? Collections.max(holders, Comparator.comparingLong(account -> account.held))
           : null;
     }
@@ -114,7 +117,7 @@ final class UnreadAnswers {
           return;
         }
         held += bytes;
-        total += bytes;
+        memory.add(bytes);
         if (closed) {
           return;
         }

@@ -2,6 +2,7 @@ package dev.forkline.api.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.forkline.core.history.AnswerPlan;
+import dev.forkline.core.room.MemoryShare;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -29,11 +30,10 @@ final class WatchedTransport extends NioTransport implements Transport {
           * 3
           / 4;
 
-  /** An idle connection takes about a quarter of this. */
-  private static final long HEAP_FOR_EACH = 16 << 10;
+  /** About what an idle connection takes. */
+  private static final long CONNECTION_BYTES = 5 << 10;
 
-  /** One takes 10 KiB, or 12 KiB with HTTP/2. */
-  private static final long HEAP_FOR_EACH_WITH_TLS = 32 << 10;
+  private static final long TLS_CONNECTION_BYTES = 11 << 10;
 
   private static final Http1ServerConfig HTTP1 =
       new Http1ServerConfig()
@@ -42,13 +42,14 @@ final class WatchedTransport extends NioTransport implements Transport {
 
   private final ApiLimits.Patience patience;
   private final UnreadAnswers backlog;
-  private final long maxConnections;
+  private final MemoryShare memory;
+  private final long bytesEach;
   private final AtomicInteger connections = new AtomicInteger();
 
   WatchedTransport(ApiLimits.Patience patience, ApiLimits.Memory memory, boolean tls) {
-    long each = tls ? HEAP_FOR_EACH_WITH_TLS : HEAP_FOR_EACH;
-    maxConnections = Math.min(MAX_SOCKETS, memory.connectionBytes() / each);
-    backlog = new UnreadAnswers(memory.unreadBytes());
+    bytesEach = tls ? TLS_CONNECTION_BYTES : CONNECTION_BYTES;
+    this.memory = memory.connections();
+    backlog = new UnreadAnswers(memory.unread());
     this.patience = patience;
   }
 
@@ -66,8 +67,7 @@ final class WatchedTransport extends NioTransport implements Transport {
           protected void initChannel(Channel listener) {
             listener
                 .pipeline()
-                .addFirst(
-                    new ConnectionQueue(() -> maxConnections - connections.get()), new Watcher());
+                .addFirst(new ConnectionQueue(WatchedTransport.this::freePlaces), new Watcher());
           }
         });
   }
@@ -87,9 +87,18 @@ final class WatchedTransport extends NioTransport implements Transport {
         return; // A server that is stopping closes it instead.
       }
       watch.start();
-      connections.incrementAndGet();
-      channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+      count(1);
+      channel.closeFuture().addListener(_ -> count(-1));
     }
+  }
+
+  private long freePlaces() {
+    return Math.min(MAX_SOCKETS - connections.get(), memory.freeBytes() / bytesEach);
+  }
+
+  private void count(int change) {
+    connections.addAndGet(change);
+    memory.add(change * bytesEach);
   }
 
   @Override

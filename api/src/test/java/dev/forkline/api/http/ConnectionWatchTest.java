@@ -2,6 +2,7 @@ package dev.forkline.api.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.room.MemoryShare;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -27,7 +28,7 @@ class ConnectionWatchTest {
         ConnectionWatch.attach(
             channel,
             ApiLimits.Patience.DEFAULT,
-            new UnreadAnswers(20 * UnreadAnswers.STREAM_BYTES));
+            new UnreadAnswers(MemoryShare.fixed(20 * UnreadAnswers.STREAM_BYTES)));
     var streams = new AtomicInteger();
     var holder =
         new SimpleChannelInboundHandler<Http2HeadersFrame>() {

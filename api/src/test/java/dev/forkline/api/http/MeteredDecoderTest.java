@@ -3,6 +3,7 @@ package dev.forkline.api.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.room.MemoryShare;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpRequest;
@@ -18,7 +19,7 @@ class MeteredDecoderTest {
   private static final int HEAP_FOR_EACH_HEADER = 128;
   private static final String UNENDED = "GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(HEADERS);
 
-  private final UnreadAnswers backlog = new UnreadAnswers(BOUND);
+  private final UnreadAnswers backlog = new UnreadAnswers(MemoryShare.fixed(BOUND));
 
   @Test
   void connectionsThatAreCutOffButNotYetGoneKeepWithinTheBound() {

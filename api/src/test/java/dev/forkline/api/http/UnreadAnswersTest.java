@@ -2,13 +2,14 @@ package dev.forkline.api.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.room.MemoryShare;
 import org.junit.jupiter.api.Test;
 
 /** Here a connection that is cut off lingers, as it does while its event loop is behind. */
 class UnreadAnswersTest {
   private static final int ANSWER_BYTES = 30_000;
 
-  private final UnreadAnswers backlog = new UnreadAnswers(100 * ANSWER_BYTES);
+  private final UnreadAnswers backlog = new UnreadAnswers(MemoryShare.fixed(100 * ANSWER_BYTES));
 
   @Test
   void answersThatAreDroppedForAGreedyClientTakeNoRoomFromAnother() {

@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.admission;
 
+import dev.forkline.coordinator.memory.MemoryPlan;
 import dev.forkline.core.port.Admission;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Submission;
@@ -48,7 +49,8 @@ public final class AdmissionController implements Admission {
       double leeway,
       double seconds) {}
 
-  public final LeftWrites leftWrites = new LeftWrites(Runtime.getRuntime().maxMemory() / 4);
+  public final LeftWrites leftWrites =
+      new LeftWrites(MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.DOUBTS_AND_NOTICES));
 
   private final LongSupplier clock;
   private final QuotaKeeper quotas;

@@ -1,8 +1,8 @@
 package dev.forkline.coordinator.admission;
 
+import dev.forkline.core.room.MemoryShare;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,19 +18,20 @@ public final class LeftWrites {
   private static final int HELD_PER_FREE = 2;
 
   private final Map<String, Long> held = new ConcurrentHashMap<>();
-  private final AtomicLong free;
+  private final MemoryShare memory;
 
-  LeftWrites(long bytes) {
-    free = new AtomicLong(bytes);
+  LeftWrites(MemoryShare memory) {
+    this.memory = memory;
   }
 
   public void add(String namespace, long bytes) {
     held.merge(namespace, bytes, (before, _) -> before + bytes == 0 ? null : before + bytes);
-    free.addAndGet(-bytes);
+    memory.add(bytes);
   }
 
   @Nullable String refusal(String namespace) {
-    return held.getOrDefault(namespace, 0L) > Math.max(FEW_BYTES, HELD_PER_FREE * free.get())
+    return held.getOrDefault(namespace, 0L)
+            > Math.max(FEW_BYTES, HELD_PER_FREE * memory.freeBytes())
         ? "This namespace has more writes in doubt and unsent notices than the cluster has room for."
             + " Resolve them, or let them go out."
         : null;

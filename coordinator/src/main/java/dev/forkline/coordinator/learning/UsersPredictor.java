@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.learning;
 
+import dev.forkline.coordinator.memory.MemoryPlan;
 import dev.forkline.core.predictor.Answer;
 import dev.forkline.core.predictor.Forecast;
 import dev.forkline.core.predictor.Predictor;
@@ -35,7 +36,7 @@ public final class UsersPredictor implements Predictor {
     return ServiceLoader.load(Predictor.class)
         .findFirst()
         .<Predictor>map(UsersPredictor::new)
-        .orElseGet(() -> TablePredictor.forHeap(Runtime.getRuntime().maxMemory()));
+        .orElseGet(() -> new TablePredictor(MemoryPlan.OF_PROCESS.predictorBytes()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.peers;
 
+import dev.forkline.coordinator.memory.MemoryPlan;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Slice;
 import dev.forkline.transport.Link;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Conversation {
   private static final String FULL = "The link between two coordinators is full.";
   private static final int SMALL_ANSWER_BYTES = 1 << 10;
-  private static final long MAX_WAITING_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final long MAX_WAITING_BYTES = MemoryPlan.OF_PROCESS.answersOfOneLinkBytes();
 
   /** {@code settled} runs once the question is known not to be on its way any more. */
   private record Asked(CompletableFuture<Slice> body, Runnable settled) {}

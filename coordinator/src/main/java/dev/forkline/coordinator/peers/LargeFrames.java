@@ -1,15 +1,16 @@
 package dev.forkline.coordinator.peers;
 
+import dev.forkline.coordinator.memory.MemoryPlan;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
 
 /** Keeps large frames behind beats and small frames, and bounds those that wait at either end. */
 final class LargeFrames {
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-
-  static final ByteBudget ARRIVING = new ByteBudget(HEAP_BYTES / 32);
-  private static final ByteBudget LEAVING = new ByteBudget(HEAP_BYTES / 16);
+  static final ByteBudget ARRIVING =
+      new ByteBudget(MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.PEER_MESSAGES_IN));
+  private static final ByteBudget LEAVING =
+      new ByteBudget(MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.PEER_MESSAGES_OUT));
 
   private LargeFrames() {}
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.forkline.coordinator.catalog.TokenTable;
+import dev.forkline.coordinator.memory.MemoryPlan;
 import dev.forkline.coordinator.peers.LinkedFutures;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.UnavailableException;
@@ -17,6 +18,7 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.room.ByteBudget;
+import dev.forkline.core.room.MemoryShare;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
@@ -46,7 +48,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Gateway implements Link.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long LARGE_REPORT_MILLIS = 30_000;
   private static final int MAX_LISTED = 100_000;
   private static final Pattern INCARNATION = Pattern.compile("\\p{Graph}{1,200}");
@@ -60,7 +61,12 @@ final class Gateway implements Link.Handler {
   private final LongSupplier clock;
 
   /** Apart from that of the cluster's own workers, since a pool may never send what it offers. */
-  private final ByteBudget arriving = new ByteBudget(HEAP_BYTES / 32);
+  private final ByteBudget arriving =
+      new ByteBudget(MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.POOL_MESSAGES_IN));
+
+  private final MemoryShare leaving =
+      MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.POOL_MESSAGES_OUT);
+  private long leavingBytes;
 
   private final Map<Link, PoolLink> byLink = new ConcurrentHashMap<>();
   private final Map<WorkerId, PoolLink> byId = new ConcurrentHashMap<>();
@@ -120,7 +126,9 @@ final class Gateway implements Link.Handler {
       }
     }
     judgedBy = tokens;
-    if (heldBytes > HEAP_BYTES / 8) {
+    leaving.add(heldBytes - leavingBytes);
+    leavingBytes = heldBytes;
+    if (leaving.freeBytes() < 0) {
       byId.values().stream()
           .max(Comparator.comparingLong(PoolLink::heldBytes))
           .ifPresent(worker -> close(worker, "has fallen too far behind"));

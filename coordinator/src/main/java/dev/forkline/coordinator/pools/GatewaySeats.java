@@ -2,6 +2,7 @@ package dev.forkline.coordinator.pools;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.room.MemoryShare;
 import dev.forkline.core.state.PoolId;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,30 +13,29 @@ final class GatewaySeats {
   /** An idle link takes a tenth of this, and one with an unfinished frame all of it. */
   private static final long LINK_BYTES = 160 << 10;
 
-  private final long capacity;
+  private final MemoryShare memory;
   private final LongSupplier clock;
   private final Map<PoolId, PoolAccount> accounts = new HashMap<>();
   private final Map<String, Integer> byNamespace = new HashMap<>();
-  private int taken;
 
-  GatewaySeats(long heapBytes, LongSupplier clock) {
-    capacity = heapBytes / LINK_BYTES;
+  GatewaySeats(MemoryShare memory, LongSupplier clock) {
+    this.memory = memory;
     this.clock = clock;
   }
 
   /** No namespace gets more than four times what is left, so a newcomer finds room. */
   synchronized boolean take(PoolId pool) {
-    if (byNamespace.getOrDefault(pool.namespace(), 0) >= 4 * (capacity - taken)
+    if (byNamespace.getOrDefault(pool.namespace(), 0) >= 4 * (memory.freeBytes() / LINK_BYTES)
         || !accounts.computeIfAbsent(pool, _ -> new PoolAccount(clock)).open()) {
       return false;
     }
-    taken++;
+    memory.add(LINK_BYTES);
     byNamespace.merge(pool.namespace(), 1, Integer::sum);
     return true;
   }
 
   synchronized void leave(PoolId pool) {
-    taken--;
+    memory.add(-LINK_BYTES);
     byNamespace.computeIfPresent(pool.namespace(), (_, links) -> links > 1 ? links - 1 : null);
     accountOf(pool).close();
   }

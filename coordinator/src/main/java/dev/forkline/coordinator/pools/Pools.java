@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.coordinator.memory.MemoryPlan;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.workers.PoolReach;
 import dev.forkline.coordinator.workers.WorkerPool;
@@ -46,7 +47,7 @@ public final class Pools {
     trust = new PoolTrust(catalog);
     roster = new PoolRoster(trust, leaders, clock);
     rolls = new RollReader(peers, trust, roster);
-    seats = new GatewaySeats(Runtime.getRuntime().maxMemory() / 2, clock);
+    seats = new GatewaySeats(MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.POOL_LINKS), clock);
     gateway = new Gateway(peers, trust, tokens, seats, leaders::clusterId, clock);
     relay = new GatewayRelay(peers, trust, roster, leaders);
   }

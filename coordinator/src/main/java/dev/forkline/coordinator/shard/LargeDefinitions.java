@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.shard;
 
 import dev.forkline.core.port.ProgramRoom;
+import dev.forkline.core.room.MemoryShare;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.TreeCost;
@@ -23,15 +24,14 @@ final class LargeDefinitions {
 
   private record Definition(String digest, long bytes) {}
 
-  private final long maxBytes;
+  private final MemoryShare memory;
   private final Map<String, Definition> weighed = new ConcurrentHashMap<>();
   private final Map<String, List<Definition>> largeByProgram = new ConcurrentHashMap<>();
   private final Map<Definition, Integer> holdsOfDefinition = new HashMap<>();
   private final Map<String, Integer> holdsOfNamespace = new HashMap<>();
-  private long bytes;
 
-  LargeDefinitions(long heapBytes) {
-    maxBytes = heapBytes / 4;
+  LargeDefinitions(MemoryShare memory) {
+    this.memory = memory;
   }
 
   /** What one leader holds. */
@@ -94,15 +94,15 @@ final class LargeDefinitions {
             .filter(definition -> !holdsOfDefinition.containsKey(definition))
             .mapToLong(Definition::bytes)
             .sum();
-    return more == 0
-        || bytes + more <= (holdsOfNamespace.containsKey(namespace) ? maxBytes / 5 * 4 : maxBytes);
+    long reserved = holdsOfNamespace.containsKey(namespace) ? memory.limitBytes() / 5 : 0;
+    return more == 0 || more <= memory.freeBytes() - reserved;
   }
 
   private synchronized void count(String namespace, List<Definition> definitions, int change) {
     add(holdsOfNamespace, namespace, change);
     for (Definition definition : definitions) {
       if (add(holdsOfDefinition, definition, change)) {
-        bytes += change * definition.bytes();
+        memory.add(change * definition.bytes());
       }
     }
   }

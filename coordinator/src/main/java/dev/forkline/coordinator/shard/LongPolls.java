@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.room.MemoryShare;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /**
@@ -13,13 +13,12 @@ import java.util.function.Function;
  * them may be for one workflow.
  */
 final class LongPolls {
-  /** A waiting poll takes an eighth of this. */
-  private static final int HEAP_FOR_EACH = 4 << 10;
+  private static final int POLL_BYTES = 512;
 
-  private final Semaphore places;
+  private final MemoryShare memory;
 
-  LongPolls(long heapBytes) {
-    places = new Semaphore((int) (heapBytes / HEAP_FOR_EACH));
+  LongPolls(MemoryShare memory) {
+    this.memory = memory;
   }
 
   CompletableFuture<Reply> ask(
@@ -27,12 +26,13 @@ final class LongPolls {
     if (!(request instanceof Request.Get get) || get.waitMillis() == 0) {
       return leader.apply(request);
     }
-    if (!places.tryAcquire()) {
+    if (memory.freeBytes() < POLL_BYTES) {
       return completedFuture(
           new Reply.Refused(Reply.Cause.OVERLOADED, "Its leader has too many long polls."));
     }
     CompletableFuture<Reply> reply = leader.apply(request);
-    reply.whenComplete((_, _) -> places.release());
+    memory.add(POLL_BYTES);
+    reply.whenComplete((_, _) -> memory.add(-POLL_BYTES));
     return reply;
   }
 }

@@ -3,6 +3,7 @@ package dev.forkline.coordinator.shard;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.memory.MemoryPlan;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.peers.LinkedFutures;
 import dev.forkline.coordinator.peers.PeerQuestion;
@@ -71,9 +72,10 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private final StoreReaders readers = new StoreReaders();
   private final OlderKeysAtHand olderKeys =
       new OlderKeysAtHand(this::caughtUp, readers.forPieces(""));
-  private final LongPolls polls = new LongPolls(Runtime.getRuntime().maxMemory());
+  private final LongPolls polls =
+      new LongPolls(MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.POLLS_AT_LEADERS));
   private final LargeDefinitions definitions =
-      new LargeDefinitions(Runtime.getRuntime().maxMemory());
+      new LargeDefinitions(MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.LARGE_DEFINITIONS));
   private volatile int named = 1;
   private volatile long lagMillis;
   private volatile long commitDelayMillis;

@@ -1,6 +1,8 @@
 package dev.forkline.coordinator.shard;
 
+import dev.forkline.coordinator.memory.MemoryPlan;
 import dev.forkline.coordinator.process.Halt;
+import dev.forkline.core.room.MemoryShare;
 import dev.forkline.runbook.expression.EvaluationRoom;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,7 +37,7 @@ final class SideThreads implements AutoCloseable {
   }
 
   /** Leaders take room here too, for the dear evaluations that they cannot put aside. */
-  final EvaluationRoom room = EvaluationRoom.ofHeap(Runtime.getRuntime().maxMemory());
+  final EvaluationRoom room = roomIn(MemoryPlan.OF_PROCESS);
 
   private final ObjLongConsumer<String> used;
   private final int usual;
@@ -52,6 +54,12 @@ final class SideThreads implements AutoCloseable {
   SideThreads(int usual, ObjLongConsumer<String> used) {
     this.used = used;
     this.usual = usual;
+  }
+
+  private static EvaluationRoom roomIn(MemoryPlan plan) {
+    MemoryShare share = plan.share(MemoryPlan.Budget.EVALUATIONS);
+    return new EvaluationRoom(
+        new EvaluationRoom.Heap(share::limitBytes, plan::mostForOneValue, share::add));
   }
 
   synchronized void run(String namespace, Runnable work) {

@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.workers;
 
+import dev.forkline.coordinator.memory.MemoryPlan;
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.ReadRoom;
@@ -9,26 +10,28 @@ import java.util.Map;
 
 /** How much this node asks of its workers, and how fast it takes their large replies. */
 public final class ReplyIntake {
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-
-  static final long MESSAGE_BYTES = HEAP_BYTES / 4;
-
-  /** Enough to keep the logs busy. Any more would only stand in their queues. */
-  private static final long ARRIVING_BYTES = 8 << 20;
-
   /** A step with more calls is bulk work, and so is what a reply has over this size. */
   private static final int UNPACED_CALLS = 32;
 
   private static final int UNPACED_BYTES = 256 << 10;
 
-  final ReadRoom reads = new ReadRoom(HEAP_BYTES / 4, ByteBudget.SMALL_BYTES, UNPACED_CALLS);
-  final ArgsRoom args = new ArgsRoom(HEAP_BYTES / 16, ArgsRoom.SMALL_BYTES);
-  final ByteBudget arriving = new ByteBudget(ARRIVING_BYTES);
+  final ReadRoom reads =
+      new ReadRoom(
+          new ByteBudget(MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.READS)),
+          ByteBudget.SMALL_BYTES,
+          UNPACED_CALLS);
+  final ArgsRoom args =
+      new ArgsRoom(
+          new ByteBudget(MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.STEP_ARGUMENTS)),
+          new ByteBudget(MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.WRITE_ARGUMENTS)),
+          ArgsRoom.SMALL_BYTES);
+  final ByteBudget arriving = new ByteBudget(MemoryPlan.ARRIVING_REPLY_BYTES);
   private volatile Map<String, Long> queues = Map.of();
 
   /** So much time has passed, in which small work has waited so long on this node. */
   public void advance(long millis, long delayMillis) {
     reads.pace().advance(millis, delayMillis);
+    MemoryPlan.OF_PROCESS.remind();
     var next = new HashMap<String, Long>();
     for (String namespace : reads.namespacesWaiting()) {
       next.put(namespace, queuedMillis(namespace) + millis);

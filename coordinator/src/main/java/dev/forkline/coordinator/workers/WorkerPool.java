@@ -3,6 +3,7 @@ package dev.forkline.coordinator.workers;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.memory.MemoryPlan;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
@@ -18,6 +19,7 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.ReadRoom;
+import dev.forkline.core.room.ShardShare;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
@@ -86,6 +88,7 @@ public final class WorkerPool implements Workers, Link.Handler {
           .thenComparing(worker -> worker.id.incarnation());
 
   private final ReplyIntake intake = new ReplyIntake();
+  private volatile int replicas = 1;
   private final List<SealKey> sealKeys;
 
   private final String self;
@@ -251,8 +254,10 @@ public final class WorkerPool implements Workers, Link.Handler {
   }
 
   @Override
-  public long messageBytes() {
-    return ReplyIntake.MESSAGE_BYTES;
+  public ByteBudget messageBudget(int shards) {
+    return new ByteBudget(
+        new ShardShare(
+            MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.APPROVAL_MESSAGES), shards, replicas));
   }
 
   @Override
@@ -327,6 +332,7 @@ public final class WorkerPool implements Workers, Link.Handler {
   /** Tells every worker, now and when it connects, which coordinators to dial. */
   public synchronized void advertise(
       long revision, List<String> addresses, Topology topology, int format) {
+    replicas = topology.replicas();
     Contact contact = topology.coordinators().get(self);
     if (contact != null && !contact.region().equals(region)) {
       region = contact.region();

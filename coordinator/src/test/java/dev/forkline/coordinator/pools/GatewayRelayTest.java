@@ -16,6 +16,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.protocol.Version;
+import dev.forkline.core.room.MemoryShare;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
@@ -55,7 +56,7 @@ class GatewayRelayTest {
   private final Leaders leaders = new Leaders();
   private final Pools leader =
       new Pools(patient(trio.mesh("a")), catalog, tokens, leaders, () -> 0);
-  private final GatewaySeats seats = new GatewaySeats(1 << 30, () -> 0);
+  private final GatewaySeats seats = new GatewaySeats(MemoryShare.fixed(1 << 30), () -> 0);
   private final Gateway gateway =
       new Gateway(trio.mesh("b"), new PoolTrust(catalog), tokens, seats, () -> "test", () -> 0);
   private final SlowLine line = new SlowLine();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.core.room.MemoryShare;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
 import java.util.Map;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class LargeDefinitionsTest {
   /** Room for three of {@link #large}, of which a namespace gets two. */
-  private final LargeDefinitions node = new LargeDefinitions(13 << 20);
+  private final LargeDefinitions node = new LargeDefinitions(MemoryShare.fixed((13 << 20) / 4));
 
   private final LargeDefinitions.Account leader = node.open();
 

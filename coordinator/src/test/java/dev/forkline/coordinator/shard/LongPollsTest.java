@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.room.MemoryShare;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class LongPollsTest {
-  private final LongPolls roomForOne = new LongPolls(4 << 10);
+  private final LongPolls roomForOne = new LongPolls(MemoryShare.fixed(512));
 
   @Test
   void pastTheBoundOnlyLongPollsAreRefusedUntilOneEnds() {

@@ -56,9 +56,9 @@ public interface Workers extends WorkerGroup {
     return ArgsRoom.unlimited();
   }
 
-  /** What the long messages of all shards' open approvals may take together. */
-  default long messageBytes() {
-    return ByteBudget.unlimited().capacityBytes();
+  /** For the long messages of the open approvals of one of so many shards. */
+  default ByteBudget messageBudget(int shards) {
+    return ByteBudget.unlimited();
   }
 
   /**

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 public final class TablePredictor implements Predictor {
   public static final long DEFAULT_MAX_BYTES = 48 << 20;
 
-  private static final long MOST_BYTES = 1 << 30;
-  private static final int PARTS_OF_HEAP = 16;
-
   private record Saved(Topic topic, TopicTables tables) {}
 
   /** A topic's place in memory. Its monitor guards the tables. */
@@ -43,11 +40,6 @@ public final class TablePredictor implements Predictor {
 
   public TablePredictor(long maxBytes) {
     this.maxBytes = maxBytes;
-  }
-
-  /** A busy namespace takes some 10 MiB, so a node that has the heap makes room for many. */
-  public static TablePredictor forHeap(long heapBytes) {
-    return new TablePredictor(Math.clamp(heapBytes / PARTS_OF_HEAP, DEFAULT_MAX_BYTES, MOST_BYTES));
   }
 
   @Override

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * one line gets two thirds at most, busy ones tend to equal shares, and a newcomer finds room.
  *
  * <p>Portions that grow could all wait for each other. So one in each line may overdraw, until it
- * is empty. The room never holds more than twice its capacity and one portion.
+ * is empty. The budget never holds more than its memory's limit and one portion.
  */
 public final class ByteBudget {
   /** A reply or a message of up to this size is not worth asking room for. */
@@ -58,7 +58,8 @@ public final class ByteBudget {
     PRESSING
   }
 
-  private final long capacityBytes;
+  private final MemoryShare memory;
+  private final Runnable retry = this::retry;
   private final Map<String, Tenant> tenants = new HashMap<>();
   private final SequencedSet<Queue> queuesThatWait = new LinkedHashSet<>();
   private final SequencedSet<Reservation> overdrawing = new LinkedHashSet<>();
@@ -70,7 +71,11 @@ public final class ByteBudget {
   private final AtomicLong portions = new AtomicLong();
 
   public ByteBudget(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+    this(MemoryShare.fixed(capacityBytes, 2 * capacityBytes));
+  }
+
+  public ByteBudget(MemoryShare memory) {
+    this.memory = memory;
   }
 
   /** One in which nothing waits. */
@@ -79,7 +84,7 @@ public final class ByteBudget {
   }
 
   public long capacityBytes() {
-    return capacityBytes;
+    return memory.capacityBytes();
   }
 
   public synchronized long heldBytes() {
@@ -99,6 +104,18 @@ public final class ByteBudget {
   /** An empty portion. In its line, it comes after those that were made before it. */
   public Reservation portion(Line line) {
     return new Reservation(line);
+  }
+
+  /** Other budgets may have freed memory, which nothing in this one would notice. */
+  private void retry() {
+    List<Runnable> served;
+    synchronized (this) {
+      served = serve();
+      if (!queuesThatWait.isEmpty()) {
+        memory.remind(retry);
+      }
+    }
+    served.forEach(Runnable::run);
   }
 
   /** Serves each line that waits in turn, and returns whom to tell. */
@@ -127,6 +144,7 @@ public final class ByteBudget {
   private static final class Tenant {
     final Map<String, Queue> queues = new HashMap<>(4);
     long heldBytes;
+    long countedBytes;
     int waiting;
   }
 
@@ -165,7 +183,7 @@ public final class ByteBudget {
     public boolean isWithinShare() {
       synchronized (ByteBudget.this) {
         if (closed || !tenants.containsKey(line.tenant())) {
-          return closed || countedBytes < capacityBytes;
+          return closed || countedBytes < capacityBytes();
         }
         join();
         boolean within = fits(bytes, 4);
@@ -191,6 +209,7 @@ public final class ByteBudget {
           if (own.waiting.add(this)) {
             own.tenant.waiting++;
             queuesThatWait.add(own);
+            memory.remind(retry);
           }
           return false;
         }
@@ -285,13 +304,13 @@ public final class ByteBudget {
     private boolean fits(long wanted, int timesWhatIsFree) {
       Queue own = requireNonNull(queue);
       long more = wanted - bytes;
-      long free = capacityBytes - countedBytes - more;
+      long free = capacityBytes() - countedBytes - more;
       return own.tenant.heldBytes + own.heldBytes + 2 * more <= timesWhatIsFree * free;
     }
 
     private boolean hasCredit() {
-      return requireNonNull(queue).tenant.heldBytes < capacityBytes
-          && heldBytes < 2 * capacityBytes;
+      return requireNonNull(queue).tenant.heldBytes < capacityBytes()
+          && heldBytes < memory.limitBytes();
     }
 
     /** The first to overdraw always goes on, and so does each namespace's while the bound holds. */
@@ -300,7 +319,7 @@ public final class ByteBudget {
         return true;
       }
       for (Reservation elder : overdrawing) {
-        if (heldBytes >= 2 * capacityBytes || elder.line.tenant().equals(line.tenant())) {
+        if (heldBytes >= memory.limitBytes() || elder.line.tenant().equals(line.tenant())) {
           return equals(elder);
         }
       }
@@ -309,11 +328,13 @@ public final class ByteBudget {
 
     private void hold(long next) {
       Queue own = requireNonNull(queue);
-      long most = capacityBytes - capacityBytes / 5;
+      long capacity = capacityBytes();
       long more = next - bytes;
-      countedBytes -= Math.min(own.tenant.heldBytes, most);
+      memory.add(more);
+      countedBytes -= own.tenant.countedBytes;
       own.tenant.heldBytes += more;
-      countedBytes += Math.min(own.tenant.heldBytes, most);
+      own.tenant.countedBytes = Math.min(own.tenant.heldBytes, capacity - capacity / 5);
+      countedBytes += own.tenant.countedBytes;
       own.heldBytes += more;
       heldBytes += more;
       bytes = next;

@@ -27,10 +27,14 @@ public final class ReadRoom {
    * @param smallBytes the least that an open read counts for
    * @param unpacedCalls how many calls a step may make before it is bulk work
    */
-  public ReadRoom(long capacityBytes, int smallBytes, int unpacedCalls) {
+  public ReadRoom(ByteBudget room, int smallBytes, int unpacedCalls) {
     this.unpacedCalls = unpacedCalls;
-    room = new ByteBudget(capacityBytes);
+    this.room = room;
     this.smallBytes = smallBytes;
+  }
+
+  public ReadRoom(long capacityBytes, int smallBytes, int unpacedCalls) {
+    this(new ByteBudget(capacityBytes), smallBytes, unpacedCalls);
   }
 
   /** One in which no read waits. */

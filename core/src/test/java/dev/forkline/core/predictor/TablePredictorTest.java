@@ -218,7 +218,7 @@ class TablePredictorTest {
 
   @Test
   void aLargeHeapHoldsManyBusyNamespacesAndSavesWhatASmallOneCould() {
-    predictor = TablePredictor.forHeap(8L << 30);
+    predictor = new TablePredictor(512 << 20);
     Clue[] inputs =
         IntStream.range(0, 10).mapToObj(i -> clue("input." + i, i)).toArray(Clue[]::new);
     Question question = about("cart", inputs);

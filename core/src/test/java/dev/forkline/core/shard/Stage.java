@@ -12,6 +12,7 @@ import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.port.SealKey;
 import dev.forkline.core.port.WorkerLosses;
 import dev.forkline.core.port.Workers;
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
@@ -315,8 +316,8 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   }
 
   @Override
-  public long messageBytes() {
-    return messageBytes;
+  public ByteBudget messageBudget(int shards) {
+    return new ByteBudget(messageBytes / shards);
   }
 
   @Override

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,18 +51,25 @@ public final class EvaluationRoom {
   private final Condition changed = lock.newCondition();
   private final Map<String, Share> shares = new HashMap<>();
   private final List<Claim> waiting = new ArrayList<>();
-  private final long mostForOneValue;
-  private long free;
+  private final Heap heap;
+  private long heldBytes;
   private long turns;
   private boolean overdrawn;
 
-  private EvaluationRoom(long bytes, long mostForOneValue) {
-    free = bytes;
-    this.mostForOneValue = mostForOneValue;
+  /**
+   * What the room has of its node's heap.
+   *
+   * @param onTaken hears of all that evaluations take, beyond the room too, and give back
+   */
+  public record Heap(LongSupplier roomBytes, LongSupplier mostForOneValue, LongConsumer onTaken) {}
+
+  public EvaluationRoom(Heap heap) {
+    this.heap = heap;
   }
 
+  /** One that shares its heap with nothing. */
   public static EvaluationRoom ofHeap(long heapBytes) {
-    return new EvaluationRoom(heapBytes / 8, heapBytes / 2);
+    return new EvaluationRoom(new Heap(() -> heapBytes / 8, () -> heapBytes / 2, _ -> {}));
   }
 
   /** Has all that {@code work} evaluates take its room here, which may block this thread. */
@@ -111,6 +120,7 @@ public final class EvaluationRoom {
     private long spareBytes = FREE_BYTES;
     private long largestValue;
     private long held;
+    private long takenBytes;
     private boolean overdraws;
 
     private Claim(String namespace, Share share) {
@@ -127,16 +137,23 @@ public final class EvaluationRoom {
 
     /** The same, for a value that may be too large for any room. Only within a run of CEL. */
     void buildIfPossible(long bytes) {
-      if (bytes > mostForOneValue) {
-        throw new NodeFailure(new HeapTooSmall(bytes, mostForOneValue));
+      long most = bytes > largestValue ? heap.mostForOneValue().getAsLong() : bytes;
+      if (bytes > most) {
+        throw new NodeFailure(new HeapTooSmall(bytes, most));
       }
       build(bytes);
     }
 
     void take(long bytes) {
       spareBytes -= bytes;
-      if (spareBytes < 0 && !overdraws) {
-        await(Math.ceilDiv(-spareBytes, BLOCK_BYTES) * BLOCK_BYTES);
+      if (spareBytes < 0) {
+        long wanted = Math.ceilDiv(-spareBytes, BLOCK_BYTES) * BLOCK_BYTES;
+        if (!overdraws) {
+          await(wanted);
+        }
+        spareBytes += wanted;
+        takenBytes += wanted;
+        heap.onTaken().accept(wanted);
       }
     }
 
@@ -150,7 +167,6 @@ public final class EvaluationRoom {
         waiting.remove(this);
         if (fits(wanted)) {
           hold(wanted);
-          spareBytes += wanted;
         } else {
           overdraws = true;
           overdrawn = true;
@@ -163,7 +179,8 @@ public final class EvaluationRoom {
     }
 
     private boolean fits(long wanted) {
-      return LEFT_PER_HELD * (share.held + wanted) <= free - wanted;
+      return LEFT_PER_HELD * (share.held + wanted)
+          <= heap.roomBytes().getAsLong() - heldBytes - wanted;
     }
 
     private boolean mayOverdraw() {
@@ -177,10 +194,11 @@ public final class EvaluationRoom {
     private void hold(long more) {
       held += more;
       share.held += more;
-      free -= more;
+      heldBytes += more;
     }
 
     private void leave() {
+      heap.onTaken().accept(-takenBytes);
       lock.lock();
       try {
         hold(-held);

@@ -29,7 +29,7 @@ public final class ArgsPortions {
   public ArgsPortions(Context context) {
     this.context = context;
     room = context.node.workers().argsRoom();
-    messages = new ByteBudget(context.node.workers().messageBytes() / context.seat.shards());
+    messages = context.node.workers().messageBudget(context.seat.shards());
   }
 
   public boolean isLarge(long bytes) {
