@@ -40,6 +40,9 @@ public record GroupStatus(
   /** What a replica waits for while it is one of a majority that has lost its data. */
   public static final String CONSENT = "consent to a loss, since most of its replicas are empty";
 
+  /** What a shard waits for before it can choose a new {@link Era}. */
+  public static final String METADATA = "the metadata group";
+
   /** {@link #waitingFor}, with what to do if the group may be unable to go on by itself. */
   public String waitWithAdvice() {
     if (CONSENT.equals(waitingFor)) {

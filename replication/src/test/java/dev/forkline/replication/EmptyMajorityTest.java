@@ -153,18 +153,7 @@ class EmptyMajorityTest extends ClusterStory {
   }
 
   @Test
-  void replicasThatOnlyCrashedStayInTheirEra() throws Exception {
-    found("a", "b", "c");
-    cluster.kill("a", "b", "c");
-    cluster.start("a", "b");
-
-    goOnWithoutC("a");
-
-    assertThat(era("b")).isZero();
-  }
-
-  @Test
-  void soDoesAGroupThatHasNeverServed() throws Exception {
+  void aGroupThatHasNeverServedStaysInItsEra() throws Exception {
     found("a", "b", "c");
     cluster.holdsNothingYet = true;
     cluster.kill("b", "c");

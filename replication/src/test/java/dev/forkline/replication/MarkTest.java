@@ -16,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One replica is dead, and another crashes. */
@@ -102,6 +103,45 @@ class MarkTest extends ClusterStory {
 
     cluster.assertNothingLost("a", "b");
     assertThat(Era.of(cluster.status("a").term())).isOne();
+  }
+
+  @Test
+  void soDoesAMarkThatNobodyIsLeftToConfirm() throws Exception {
+    awaitAStepThatOnlyCShares("c");
+    cluster.kill("a", "b");
+    cluster.start("a", "b");
+    cluster.awaitWaiting("a", "an answer from c");
+    cluster.awaitWaiting("b", "an answer from c");
+    cluster.history.forgetFrom("step");
+    cluster.acknowledged.remove("step");
+
+    cluster.await("the order", () -> Cluster.succeeds(cluster.ledger("a").log.forceResume()));
+
+    cluster.assertNothingLost("a", "b");
+    assertThat(Era.of(cluster.status("a").term())).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, true, 0", "a, false, 1", "b, false, 1"})
+  void afterACrashOfAllOnlyMarksShowThatNoDiskIsOld(String asked, boolean bKeepsIts, long era)
+      throws Exception {
+    cluster.found("a", "b", "c");
+    awaitKnown("a", "b");
+    awaitKnown("b", "a");
+    cluster.commit("step");
+    cluster.assertNothingLost("a", "b", "c");
+    cluster.kill("a", "b", "c");
+    if (!bKeepsIts) {
+      Files.delete(cluster.marks("b"));
+    }
+    cluster.start("a", "b");
+    cluster.awaitWaiting("a", "an answer from c");
+    cluster.awaitWaiting("b", "an answer from c");
+
+    cluster.await("the order", () -> Cluster.succeeds(cluster.ledger(asked).log.forceResume()));
+
+    cluster.assertNothingLost("a", "b");
+    assertThat(Era.of(cluster.status("a").term())).isEqualTo(era);
   }
 
   private void loseAStepThatOnlyCShares(String leader) throws Exception {

@@ -37,6 +37,10 @@ public final class ForcedRecovery {
       new PeerQuestion<>("go-on", GoOn.class, Outcomes.class);
   private static final long TIMEOUT_MILLIS = 15_000;
   private static final long JOIN_MILLIS = 8_000;
+
+  /** Within the minute for which a client waits. */
+  private static final long METADATA_MILLIS = 40_000;
+
   private static final long PAUSE_MILLIS = 1_000;
   private static final String RESUMED = "resumed";
 
@@ -66,16 +70,18 @@ public final class ForcedRecovery {
   }
 
   CompletableFuture<Map<Integer, String>> resume(Map<Integer, String> soFar) {
-    return resume(soFar, ClusterClock.monotonicMillis() + JOIN_MILLIS);
+    long now = ClusterClock.monotonicMillis();
+    return resume(soFar, now + JOIN_MILLIS, now + METADATA_MILLIS);
   }
 
   /**
    * One round may be too few. An empty node makes its replicas only once it has this word, and a
    * restarted one knows the shards only once the metadata group has resumed. A group that has lost
    * a majority has a leader only once the cluster is treated as restored, and the operator's next
-   * steps must follow that.
+   * steps must follow that. So the shards' time runs only once the metadata group serves.
    */
-  private CompletableFuture<Map<Integer, String>> resume(Map<Integer, String> soFar, long until) {
+  private CompletableFuture<Map<Integer, String>> resume(
+      Map<Integer, String> soFar, long until, long metadataDue) {
     boolean knowsAll = topology.get() != null;
     int resumedBefore = Collections.frequency(soFar.values(), RESUMED);
     return askAll(soFar)
@@ -83,13 +89,20 @@ public final class ForcedRecovery {
             all -> {
               long now = ClusterClock.monotonicMillis();
               int resumed = Collections.frequency(all.values(), RESUMED);
-              long due = resumed > resumedBefore ? now + JOIN_MILLIS : until;
+              boolean awaitsMetadata =
+                  RESUMED.equals(all.get(Topology.METADATA))
+                      && now < metadataDue
+                      && (!knowsAll
+                          || all.values().stream()
+                              .anyMatch(it -> it.contains(GroupStatus.METADATA)));
+              long due = resumed > resumedBefore || awaitsMetadata ? now + JOIN_MILLIS : until;
               boolean led = all.keySet().stream().allMatch(group -> peers.leader(group) != null);
               return (knowsAll && resumed == all.size() && led) || now > due
                   ? completedFuture(all)
                   : completedFuture(all)
                       .thenComposeAsync(
-                          _ -> resume(all, due), delayedExecutor(PAUSE_MILLIS, MILLISECONDS));
+                          _ -> resume(all, due, metadataDue),
+                          delayedExecutor(PAUSE_MILLIS, MILLISECONDS));
             });
   }
 

@@ -203,7 +203,7 @@ final class ReplicaRecovery {
       return; // The group is not waiting, so nothing needs to be written off.
     }
     checkMayForce(found);
-    Trust.Bound bound = lost || knowsOfMoreThan(found) ? afterALoss(found, poll) : found;
+    Trust.Bound bound = lost || mayGiveUpEntries(found, poll) ? afterALoss(found, poll) : found;
     for (Standing answer : poll.answers().subList(1, poll.answers().size())) {
       Member member = heardOf.get(answer.id());
       if (member != null && !answer.whole()) {
@@ -213,8 +213,24 @@ final class ReplicaRecovery {
     polled(bound);
   }
 
-  private boolean knowsOfMoreThan(Trust.Bound bound) {
-    return !bound.owed().reaches(lastKnown());
+  /** An old disk looks like a sound one, so a suspect replica's is taken for old without proof. */
+  private boolean mayGiveUpEntries(Trust.Bound bound, RecoveryPoll poll) {
+    boolean writesNobodyOff =
+        poll.bound().filter(it -> bound.owed().reaches(it.owed())).isPresent();
+    return !bound.owed().reaches(lastKnown())
+        || (suspect() && !writesNobodyOff && !markVouchesFor(bound, poll));
+  }
+
+  /**
+   * Whether this machine's memory shows no promise beyond the bound. A peer that has run on would
+   * have confirmed a sound mark, so it counts only if there is none.
+   */
+  private boolean markVouchesFor(Trust.Bound bound, RecoveryPoll poll) {
+    Trust.Bound left = mark.bound();
+    return mark.lastStamp(0).isPresent()
+        && bound.owed().reaches(left.owed())
+        && Era.of(bound.term()) >= Era.of(left.term())
+        && poll.answers().stream().noneMatch(Standing::whole);
   }
 
   /** The latest entry that this replica knows to have existed, apart from those in its log. */
@@ -238,7 +254,7 @@ final class ReplicaRecovery {
     long last =
         witnesses
             .lastEra(peers.group())
-            .orElseThrow(() -> new IOException("it waits for the metadata group"));
+            .orElseThrow(() -> new IOException("it waits for " + GroupStatus.METADATA));
     long latestTerm = Math.max(poll.term(), lastKnown().term());
     long first = Era.firstTerm(Math.max(last, Era.of(latestTerm)) + 1);
     return new Trust.Bound(Math.max(first, bound.term()), bound.owed());
@@ -252,7 +268,7 @@ final class ReplicaRecovery {
     if (order.incarnation() == incarnation) {
       Trust.Bound bound = order.bound();
       checkMayForce(bound);
-      polled(knowsOfMoreThan(bound) ? afterALoss(bound, lastPoll) : bound);
+      polled(mayGiveUpEntries(bound, lastPoll) ? afterALoss(bound, lastPoll) : bound);
     }
   }
 
