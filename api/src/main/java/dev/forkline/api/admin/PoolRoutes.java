@@ -87,7 +87,7 @@ public final class PoolRoutes {
     return ApiAnswer.NO_CONTENT;
   }
 
-  /** Refuses a tool that names no existing pool. */
+  /** Refuses a tool that names no existing pool, or that its pool's workers are too old for. */
   static Change.Define requirePools(Change.Define change, ApiRequest apiRequest) {
     TokenTable tokens = apiRequest.catalog().tokenTable();
     for (Change.PutTool put : change.tools()) {
@@ -96,6 +96,15 @@ public final class PoolRoutes {
         throw ProblemException.invalid(
             "Tool %s names pool %s, which this namespace does not have. Make it with `forkline pool create %s`."
                 .formatted(put.name(), pool.name(), pool.name()));
+      }
+      String newer = Tool.of(put.source()).newerSyntax();
+      if (pool != null
+          && newer != null
+          && apiRequest.coordinator().pools().roster().awaitsUpgrade(pool)) {
+        throw new ProblemException(
+            409,
+            "Tool %s uses \"%s\", which no worker of pool %s can evaluate. Upgrade them first."
+                .formatted(put.name(), newer, pool.name()));
       }
     }
     return change;

@@ -9,6 +9,7 @@ import dev.forkline.coordinator.catalog.TokenTable;
 import dev.forkline.coordinator.pools.GatewayMail.Member;
 import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.port.UpgradedWorkers;
 import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
@@ -87,6 +88,11 @@ public final class PoolRoster {
   /** The pools that have no worker for a call of this node's leaders. */
   public Set<PoolId> awaited() {
     return Set.copyOf(wantedUntil.keySet());
+  }
+
+  /** Whether it has workers, and none that could load a tool with this release's syntax. */
+  public boolean awaitsUpgrade(PoolId pool) {
+    return new UpgradedWorkers(group(pool)).areAwaited();
   }
 
   WorkerGroup group(PoolId pool) {
@@ -213,9 +219,14 @@ public final class PoolRoster {
     public boolean hasTaker() {
       boolean found = pick() != null;
       if (!found) {
-        wantedUntil.put(pool, clock.getAsLong() + WANTED_MILLIS);
+        noteAwaited();
       }
       return found;
+    }
+
+    @Override
+    public void noteAwaited() {
+      wantedUntil.put(pool, clock.getAsLong() + WANTED_MILLIS);
     }
 
     @Override

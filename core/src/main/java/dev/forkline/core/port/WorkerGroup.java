@@ -25,6 +25,9 @@ public interface WorkerGroup {
     return all().stream().anyMatch(this::takesCalls);
   }
 
+  /** Tells operators that a call which is due has no worker. */
+  default void noteAwaited() {}
+
   /** The last reading of the worker's own monotonic clock that reached this node. */
   long clockMillis(WorkerId worker);
 

@@ -17,7 +17,10 @@ public interface Workers extends WorkerGroup {
   /** The only workers that may be sent this tool's calls. */
   default WorkerGroup groupFor(String namespace, Tool tool) {
     PoolId pool = PoolId.of(namespace, tool);
-    return pool == null ? this : pool(pool);
+    if (pool == null) {
+      return this;
+    }
+    return tool.newerSyntax() == null ? pool(pool) : new UpgradedWorkers(pool(pool));
   }
 
   default WorkerGroup groupOf(WorkerId worker) {

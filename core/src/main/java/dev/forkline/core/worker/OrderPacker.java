@@ -1,9 +1,9 @@
 package dev.forkline.core.worker;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -40,12 +40,9 @@ public final class OrderPacker {
     return new Downlink.Packed(withoutCopyOfArgs(withoutSettle(order)), slot);
   }
 
-  /** Only a leader reads that field, and a pool's worker of 0.3 would refuse the tool for it. */
   private static ToWorker withoutSettle(ToWorker order) {
     Json tool = order.definition();
-    return tool != null && tool.view().has("settle")
-        ? order.withDefinition(Json.inOrder(((ObjectNode) tool.tree()).without("settle")))
-        : order;
+    return tool == null ? order : order.withDefinition(Tool.forWorkers(tool));
   }
 
   private static ToWorker withoutCopyOfArgs(ToWorker order) {

@@ -15,6 +15,7 @@ import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Status;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,6 +76,27 @@ class PoolsTest {
 
     story.pass(2_000);
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {READ, WRITE})
+  void norWhileItsWorkersAreTooOldForItsTool(String runbook) {
+    Story story = story(runbook);
+    List.of("logs", "page")
+        .forEach(tool -> story.stage.redefine(tool, "body", "${{ hash.sha256('key') }}"));
+    story.submit("a");
+
+    story.pass(60_000);
+    assertThat(story.get("a").remarks().next())
+        .extracting(NextStep::obstacle)
+        .isEqualTo(NextStep.Obstacle.NO_WORKER);
+    assertThat(story.reads.size() + story.writes.size()).isZero();
+
+    story.stage.pool(EAST).stages = true;
+    story.pass(500);
+    assertThat(Stream.concat(story.reads.stream(), story.otherOrders.stream()))
+        .filteredOn(order -> order.definition() != null && !(order instanceof ToWorker.Warm))
+        .hasSize(1);
   }
 
   @ParameterizedTest
