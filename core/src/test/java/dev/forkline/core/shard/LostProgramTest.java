@@ -8,6 +8,7 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Status;
+import dev.forkline.runbook.Json;
 import org.junit.jupiter.api.Test;
 
 /** A growth under an earlier release has moved a workflow without its program. */
@@ -20,13 +21,17 @@ class LostProgramTest {
   }
 
   private static void moveWithoutProgram(Story story) {
+    loseProgram(story);
+    story.failOver();
+  }
+
+  private static void loseProgram(Story story) {
     var batches = story.batches.stream().map(Batch::facts).toList();
     story.log(new Fact.Emptied());
     for (var facts : batches) {
       story.log(
           facts.stream().filter(it -> !(it instanceof Fact.ProgramLogged)).toArray(Fact[]::new));
     }
-    story.failOver();
   }
 
   @Test
@@ -38,6 +43,27 @@ class LostProgramTest {
     String digest = requireNonNull(story.store().submission(Story.key("a"))).program();
     assertThat(story.store().program(digest)).isNotNull();
     story.pass(120_000);
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  private static Request.Signal signal(String step) {
+    return new Request.Signal(Story.key("a"), step, Json.NULL, "digest", null);
+  }
+
+  @Test
+  void oneThatIsSetAsideKeepsASignalThatComesBeforeItsProgramIsStoredAgain() {
+    Story story = submitted("steps: [{id: built, signal: {timeout: 1h}}]");
+    story.quarantine.note(Story.bugOf("a"), story.get("a").submission(), 0);
+    loseProgram(story);
+    story.elect(false);
+
+    long asked = story.send(signal("built"));
+    story.replicating = true;
+    story.pass(1000);
+
+    assertThat(story.answers.get(asked)).isInstanceOf(Reply.Signalled.class);
+    story.quarantine = Quarantine.none();
+    story.failOver();
     assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
   }
 
