@@ -13,10 +13,10 @@ public sealed interface LockMessage {
    * To the line: the workflow wants the lock.
    *
    * @param skips whether it would rather end than wait
-   * @param won whether it holds the lock by its own log, after a loss that may have taken the award
+   * @param wonAt set if it won the lock before a lost majority, so that the line may not know
    */
   @Since(Formats.SIXTH)
-  record Wants(LockBid bid, boolean skips, boolean won) implements LockMessage {}
+  record Wants(LockBid bid, boolean skips, @Nullable Long wonAt) implements LockMessage {}
 
   /** To the line: the workflow has ended. Nothing else frees a lock. */
   @Since(Formats.SIXTH)
@@ -37,4 +37,8 @@ public sealed interface LockMessage {
   /** To a workflow that skips: this other one held the lock after it had asked. */
   @Since(Formats.SIXTH)
   record Busy(LockBid bid, String holder) implements LockMessage {}
+
+  /** To a winner from before a lost majority: this other one has had the lock since. */
+  @Since(Formats.SIXTH)
+  record Superseded(LockBid bid, String successor) implements LockMessage {}
 }

@@ -60,6 +60,12 @@ public record Doubt(
     return new Doubt(write, attempt, senderStopped, reason, args, true, mayRepeat);
   }
 
+  /** The same doubt, with more for a person to check. */
+  public Doubt adding(String question) {
+    return new Doubt(
+        write, attempt, senderStopped, reason + "; " + question, args, restored, mayRepeat);
+  }
+
   /** The number that resolves it once its step has carried on, maybe with other items in doubt. */
   public int attemptOnceCarriedOn() {
     return numberOf(write.item(), attempt);

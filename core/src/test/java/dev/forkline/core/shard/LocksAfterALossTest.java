@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.LockMessage;
+import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.LockBid;
 import dev.forkline.core.state.LockStanding;
 import dev.forkline.core.state.LockTicket;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Status;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +45,7 @@ class LocksAfterALossTest {
 
   /** As from a shard that resumes before the winner's. */
   private void wishFirst(String id, boolean skips) {
-    story.on(new Event.Told(new KeyMessage.OfLock(new LockMessage.Wants(bid(id), skips, false))));
+    story.on(new Event.Told(new KeyMessage.OfLock(new LockMessage.Wants(bid(id), skips, null))));
   }
 
   private void release() {
@@ -80,7 +83,7 @@ class LocksAfterALossTest {
   }
 
   @Test
-  void aWinnerWhoseEndIsLostKeepsAllOthersOutBesideItsSuccessor() {
+  void aWinnerWhoseEndIsLostGivesWayToItsSuccessor() {
     story.submit("a");
     story.submit("b");
     story.submit("c");
@@ -90,12 +93,49 @@ class LocksAfterALossTest {
     release();
     story.submit("d");
     story.failOver();
-    cancel("b");
 
+    assertThat(story.status("a")).isEqualTo(Status.CANCELLED);
     assertThat(lookers()).containsExactly("a", "b");
-    cancel("a");
+    cancel("b");
+    assertThat(lookers()).containsExactly("a", "b", "c");
     cancel("c");
     assertThat(lookers()).containsExactly("a", "b", "c", "d");
+  }
+
+  /** Both have won by their own logs, and the line is back at the first. */
+  private void loseTheFirstWinnersEnd() {
+    story.submit("a");
+    story.submit("b");
+    Progress b = story.get("b").progress();
+    story.pass(1000);
+    Progress won = b.withLock(new LockStanding("k", story.now(), null)).withPhase(Phase.RUNNING);
+    lose(new Fact.Advanced(Story.key("b"), "story", story.get("b").submission().startedAt(), won));
+  }
+
+  @Test
+  void andSoItDoesIfTheLineHasLostThatToo() {
+    loseTheFirstWinnersEnd();
+
+    release();
+
+    assertThat(story.status("a")).isEqualTo(Status.CANCELLED);
+    assertThat(((Phase.Ended) story.get("a").progress().phase()).error()).contains("passed to b");
+    assertThat(story.status("b")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
+  void noWinnersWriteIsSentUntilItsLineHasSpoken() {
+    loseTheFirstWinnersEnd();
+    story.stage.holding = false;
+    story.reply("look", "{}");
+    assertThat(story.readsOf("look").getLast().call().workflow().id()).isEqualTo("b");
+
+    assertThat(story.resolve("b", "fix", 1, null, true)).isInstanceOf(Reply.Refused.class);
+    assertThat(story.writes).isEmpty();
+
+    release();
+    story.resolve("b", "fix", 1, null, true);
+    assertThat(story.writes).hasSize(1);
   }
 
   @Test

@@ -169,6 +169,25 @@ class LostMajorityStoriesTest {
     assertThat(story.writes).hasSize(1);
   }
 
+  @Test
+  void oneThatIsSetAsideCannotSayThatItsKeyWasNeverUsed() {
+    var story = new Story(KEYED.formatted(""));
+    story.quarantine = new Quarantine(_ -> false, _ -> {});
+    story.deliveringKeyMail = false;
+    story.submit("a");
+    story.on(new Event.Told(story.keyMail.remove()));
+    story.quarantine.note(Story.bugOf("a"), story.get("a").submission(), 0);
+    story.deliveringKeyMail = true;
+    story.keyMail.clear();
+    story.loseAllBut(story.batches.size());
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+
+    story.submit("b");
+
+    assertThat(story.writes).isEmpty();
+    assertThat(story.doubt("b").mayRepeat()).isTrue();
+  }
+
   private static SharedKey grantOf(Story story) {
     return story.batches.stream()
         .map(Batch::facts)

@@ -1,6 +1,7 @@
 package dev.forkline.core.shard.keys;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.protocol.LockMessage;
 import dev.forkline.core.protocol.Reply;
@@ -8,8 +9,10 @@ import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.LockBid;
 import dev.forkline.core.state.LockTicket;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +26,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After a lost majority, a workflow may have won the lock although the line does not know. It
  * goes to the head, so the lock passes to no other while it runs. Such winners speak up when their
- * shards resume, so nobody else is awarded the lock until the restore's hold is released.
+ * shards resume, so nobody else is awarded the lock until the restore's hold is released. Of
+ * several winners only the last goes on, since a lock passes only from one that has ended.
  */
 final class LockLine {
   private static final int MAX_SHOWN = 100;
+
+  /** For a win since the loss, which follows all before it whatever the clocks say. */
+  private static final long SINCE_THE_LOSS = Long.MAX_VALUE;
 
   private final Context context;
   private final LockMail mail;
@@ -39,6 +46,9 @@ final class LockLine {
    * Those who have asked since it was put. Neither set is logged, since they ask each new leader.
    */
   private SequencedSet<LockBid> later = new LinkedHashSet<>();
+
+  /** After a lost majority, when each has won that is known to be live. It is not logged either. */
+  private final Map<LockBid, Long> winners = new LinkedHashMap<>();
 
   private @Nullable LockBid holder;
   private @Nullable String question;
@@ -65,10 +75,13 @@ final class LockLine {
     return holder == null && waiting.isEmpty() && later.isEmpty();
   }
 
-  void onWants(LockBid bid, boolean skips, boolean won) {
+  void onWants(LockBid bid, boolean skips, @Nullable Long wonAt) {
+    if (wonAt != null || bid.equals(holder)) {
+      noteWinner(bid, requireNonNullElse(wonAt, SINCE_THE_LOSS));
+    }
     if (bid.equals(holder)) {
       askHolder();
-    } else if (won) {
+    } else if (wonAt != null) {
       putFirst(bid);
     } else if (isUnused() && !awaitsWinners()) {
       award(bid);
@@ -87,6 +100,16 @@ final class LockLine {
     fill();
   }
 
+  private void noteWinner(LockBid winner, long wonAt) {
+    if (context.hasLostAMajority()) {
+      winners.merge(winner, wonAt, Math::min);
+      LockBid last = Collections.max(winners.entrySet(), Map.Entry.comparingByValue()).getKey();
+      winners.keySet().stream()
+          .filter(bid -> !bid.equals(last))
+          .forEach(bid -> mail.toWorkflow(new LockMessage.Superseded(bid, last.workflow().id())));
+    }
+  }
+
   private void putFirst(LockBid winner) {
     waiting.putFirst(winner, log(new LockTicket(winner, Math.min(firstNumber(), 0) - 1, false)));
   }
@@ -100,6 +123,7 @@ final class LockLine {
   }
 
   void onLeaves(LockBid bid) {
+    winners.remove(bid);
     covered.remove(bid);
     later.remove(bid);
     if (waiting.remove(bid) != null || bid.equals(holder)) {
@@ -135,6 +159,7 @@ final class LockLine {
   private void award(LockBid bid) {
     holder = bid;
     later.remove(bid);
+    noteWinner(bid, SINCE_THE_LOSS);
     log(new LockTicket(bid, 0, true));
     askHolder();
   }

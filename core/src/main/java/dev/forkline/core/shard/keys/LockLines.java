@@ -53,7 +53,7 @@ public final class LockLines {
 
   public void on(LockMessage.Wants wish) {
     LockLine line = lineOf(wish.bid());
-    line.onWants(wish.bid(), wish.skips(), wish.won());
+    line.onWants(wish.bid(), wish.skips(), wish.wonAt());
     recheckIfFree(line);
   }
 

@@ -286,6 +286,7 @@ public final class Leader {
       case LockMessage.Awarded award -> runs.bids.on(award);
       case LockMessage.InLine place -> runs.bids.on(place);
       case LockMessage.Busy refusal -> runs.bids.on(refusal);
+      case LockMessage.Superseded news -> runs.bids.on(news);
     }
   }
 

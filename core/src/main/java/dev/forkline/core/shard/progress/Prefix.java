@@ -33,6 +33,7 @@ import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.WriteGroup;
 import dev.forkline.runbook.expression.Dialect;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
@@ -59,7 +60,11 @@ public final class Prefix {
   private boolean turnDidAny;
   private boolean turnFellShort;
 
-  private boolean mayHaveUndos;
+  /** The confirmed steps that may have applied a write that has an undo. */
+  private final List<String> undoable = new ArrayList<>(0);
+
+  /** When a person last resolved one of its own confirmed writes. */
+  private long resolvedAt = Long.MIN_VALUE;
 
   /** By step, the tools that have been looked up in this edition of the catalog. */
   private @Nullable Tool[] tools = {};
@@ -207,7 +212,12 @@ public final class Prefix {
     if (record.result() != StepRecord.Result.SKIPPED && (!isRead(step) || step.poll() != null)) {
       barriers.add(step);
     }
-    mayHaveUndos |= step.undo() != null && record.output() != null;
+    if (step.undo() != null && record.output() != null) {
+      undoable.add(step.id());
+    }
+    if (record.resolved() != null && record.sharedFrom() == null) {
+      resolvedAt = Math.max(resolvedAt, record.resolved().at());
+    }
     stopwatch.add(step, record, isRead(step));
     confirmedAt = Math.max(confirmedAt, record.timing().confirmedAt());
     bytes += record.bytes();
@@ -410,7 +420,17 @@ public final class Prefix {
 
   /** False if no confirmed step can have applied a write that has an undo. */
   public boolean mayHaveUndos() {
-    return mayHaveUndos;
+    return !undoable.isEmpty();
+  }
+
+  /** The ids of the steps that can have. */
+  public List<String> undoable() {
+    return Collections.unmodifiableList(undoable);
+  }
+
+  /** Whether a person has resolved one of its own confirmed writes after this time. */
+  public boolean wasResolvedAfter(long time) {
+    return resolvedAt > time;
   }
 
   /** Whether no step is left to run. */

@@ -320,7 +320,12 @@ public final class ProgressLog {
   public void winLock() {
     progress =
         progress.withLock(
-            new LockStanding(requireNonNull(progress.lock()).key(), context.now(), null));
+            new LockStanding(
+                requireNonNull(progress.lock()).key(),
+                context.now(),
+                null,
+                context.restoreId(),
+                null));
     update(progress.committed(), Phase.RUNNING, progress.items(), progress.stop());
   }
 
@@ -328,6 +333,20 @@ public final class ProgressLog {
   public void skipFor(String holder) {
     progress =
         progress.withLock(new LockStanding(requireNonNull(progress.lock()).key(), null, holder));
+  }
+
+  /** It is logged with the stop that follows. */
+  public void passLockTo(String successor) {
+    progress = progress.withLock(requireNonNull(progress.lock()).passingTo(successor));
+  }
+
+  /** Null unless it is cancelled for that. */
+  public @Nullable String whyLockWasLost() {
+    LockStanding lock = progress.lock();
+    return lock == null || lock.passedTo() == null
+        ? null
+        : "its lock had passed to %s, so it had probably ended before a majority was lost"
+            .formatted(lock.passedTo());
   }
 
   public void beginUndoing(Undoing.@Nullable Failure cause) {

@@ -46,6 +46,10 @@ final class Resolving {
   /** Never sent. The word is judged afresh once another thread has checked its output. */
   private static final Reply CHECKING = conflict("Its output is being checked.");
 
+  private static final Reply LOCK_UNCONFIRMED =
+      conflict(
+          "Since the loss, another workflow may hold its lock. Wait until every shard has a leader, and resolve that one's doubts first.");
+
   private record Finding(@Nullable String flaw) {}
 
   private final Context context;
@@ -112,6 +116,9 @@ final class Resolving {
     }
     if (shown.doubt().attempt() != word.attempt()) {
       return wrongAttempt(shown.doubt().attempt(), word);
+    }
+    if (word.sendRest() != null && runs.bids.mayHaveLostItsLock(key)) {
+      return LOCK_UNCONFIRMED;
     }
     Doubt doubt = shown.ofWrite();
     if (!doubt.write().workflow().equals(key)) {
@@ -223,6 +230,11 @@ final class Resolving {
     }
     if (doubt.attempt() != word.attempt()) {
       return wrongAttempt(doubt.attempt(), word);
+    }
+    if (word.output() == null
+        && !write.state().detached()
+        && runs.bids.mayHaveLostItsLock(doubt.write().workflow())) {
+      return LOCK_UNCONFIRMED;
     }
     if (mustAwaitSender(doubt, word)) {
       return conflict(

@@ -162,7 +162,12 @@ public final class StepWrite {
     }
     claim.ask();
     retrying = claim.awaitsUpgrade() ? new Reply.Retrying(step.id(), 0, AWAITS_UPGRADE) : null;
-    return doubt == null ? Standing.RUNNING : new Standing.Doubted(doubt);
+    return doubt == null ? Standing.RUNNING : doubted(doubt);
+  }
+
+  private Standing doubted(Doubt doubt) {
+    String question = RestoreQuestion.about(parts.context(), host);
+    return new Standing.Doubted(question == null ? doubt : doubt.adding(question));
   }
 
   private Tool currentTool() {
@@ -186,7 +191,7 @@ public final class StepWrite {
       case Write.Stage.InDoubt _
           when host.progress().wasCancelledPlainly() && delivery.isInDoubtForItsKeyAlone() ->
           new Standing.Stopped();
-      case Write.Stage.InDoubt _ -> new Standing.Doubted(requireNonNull(delivery.doubt()));
+      case Write.Stage.InDoubt _ -> doubted(requireNonNull(delivery.doubt()));
       case Write.Stage.Withdrawn _ -> new Standing.Stopped();
       case Write.Stage.Failed(String error) ->
           new Standing.Settled(

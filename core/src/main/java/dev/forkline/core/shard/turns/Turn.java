@@ -105,6 +105,9 @@ public interface Turn {
      */
     record Undone(@Nullable String shortfall) implements Verdict {}
 
+    /** A person has said whether a restored workflow's writes still stand. */
+    record Answered(Request.Decide word) implements Verdict {}
+
     /** Given up, and it changed nothing. */
     record Abandoned() implements Verdict {}
   }

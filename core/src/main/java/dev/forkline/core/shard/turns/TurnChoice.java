@@ -50,6 +50,11 @@ public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMai
     return new UndoTurn(new TurnParts(context, host, writes, mail), room);
   }
 
+  /** Null unless a person must say whether its writes still stand, after its last step. */
+  public @Nullable Turn afterARestore() {
+    return RestoreQuestion.beforeTheEnd(context, host);
+  }
+
   /** {@code kept} has the calls of a read, and is null for any other step. */
   public Turn turnFor(Demand demand, @Nullable KeptCalls kept) {
     Prefix prefix = host.prefix();

@@ -1,5 +1,7 @@
 package dev.forkline.core.shard.workflow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.protocol.LockMessage;
 import dev.forkline.core.shard.keys.LockMail;
 import dev.forkline.core.shard.progress.ProgressLog;
@@ -10,9 +12,11 @@ import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.RunbookLock;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,9 @@ public final class LockBids {
 
   /** Of each workflow with a lock, until its end is committed. */
   private final Map<WorkflowKey, LockMessage.Wants> wishes = new LinkedHashMap<>();
+
+  /** The winners from before a lost majority whose line has yet to say that they hold the lock. */
+  private final Set<WorkflowKey> unconfirmed = new HashSet<>();
 
   LockBids(LockMail mail, Runs runs) {
     this.mail = mail;
@@ -39,8 +46,11 @@ public final class LockBids {
         standing.wonAt() == null
             && workflow.resumedFrom() == null
             && (lock == null || lock.skips());
-    boolean won = standing.wonAt() != null && context.hasLostAMajority();
-    var wish = new LockMessage.Wants(bid, skips, won);
+    boolean beforeALoss = context.hasLostAMajority() && !context.isCleared(standing.wonAfter());
+    var wish = new LockMessage.Wants(bid, skips, beforeALoss ? standing.wonAt() : null);
+    if (wish.wonAt() != null) {
+      unconfirmed.add(workflow.key());
+    }
     wishes.put(workflow.key(), wish);
     mail.toLine(wish);
   }
@@ -48,6 +58,7 @@ public final class LockBids {
   void onEndCommitted(WorkflowKey workflow) {
     LockMessage.Wants wish = wishes.isEmpty() ? null : wishes.remove(workflow);
     if (wish != null) {
+      unconfirmed.remove(workflow);
       mail.toLineAtOnce(new LockMessage.Leaves(wish.bid()));
     }
   }
@@ -59,6 +70,7 @@ public final class LockBids {
       mail.toLine(new LockMessage.Leaves(bid));
       return;
     }
+    unconfirmed.remove(bid.workflow());
     if (log.progress().awaitsLock()) {
       log.winLock();
       // Until then, a later leader could take an older Busy, and skip a workflow that had made
@@ -85,6 +97,27 @@ public final class LockBids {
     if (log != null && run != null && log.progress().awaitsPlace()) {
       run.skipFor(refusal.holder());
     }
+  }
+
+  /** Only its end was lost, or it has missed its time. So it must send nothing more. */
+  public void on(LockMessage.Superseded news) {
+    WorkflowKey key = news.bid().workflow();
+    ProgressLog log = unended(news.bid());
+    if (log == null
+        || log.progress().wasCancelledPlainly()
+        || requireNonNull(wishes.get(key)).wonAt() == null) {
+      return;
+    }
+    log.passLockTo(news.successor());
+    String by = "recovery";
+    Optional.ofNullable(runs.get(key)).ifPresent(run -> run.stop(by, false));
+    Optional.ofNullable(runs.parked(key)).ifPresent(parked -> parked.cancel(by, false));
+  }
+
+  /** Whether another workflow may hold the lock under which this one would write. */
+  public boolean mayHaveLostItsLock(WorkflowKey key) {
+    ProgressLog log = unconfirmed.contains(key) ? runs.progressLog(key) : null;
+    return log != null && !log.isCleared() && !log.progress().wasCancelledPlainly();
   }
 
   private @Nullable ProgressLog unended(LockBid bid) {

@@ -20,6 +20,7 @@ import dev.forkline.core.state.OlderTexts;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Progress.OwedNotice;
+import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
@@ -336,8 +337,13 @@ public final class ParkedRun {
 
   private void onEnded() {
     alarm.clear();
+    // The history that a restore has lost may have used them.
+    SharedKey.Receipt receipt =
+        progressLog.isCleared() || !context.hasFormat(Formats.SIXTH)
+            ? null
+            : SharedKey.Receipt.ofALostWrite(context.now());
     for (KeyMessage.Granted grant : grants) {
-      mail.tellKeyShard(grant.key(), new KeyMessage.Settled(grant.key(), grant.holder(), null));
+      mail.tellKeyShard(grant.key(), new KeyMessage.Settled(grant.key(), grant.holder(), receipt));
     }
     context.pendingFacts.eventually(key.namespace(), onEndCommitted);
   }

@@ -110,6 +110,9 @@ public final class Run implements ReadsOwner, TurnHost {
   private boolean over;
   private @Nullable Step stoppedAt;
 
+  /** By a person's word after a restore. Until its end is logged, a later leader asks again. */
+  private boolean writesStand;
+
   /** Until the log says that it has won its lock. */
   private boolean awaitsLock;
 
@@ -208,6 +211,8 @@ public final class Run implements ReadsOwner, TurnHost {
   void catchUp() {
     if (!begun && takesSteps() && !prefix.isWhole()) {
       blamed(this::beginNow);
+    } else if (takesSteps() && prefix.isWhole() && progress().phase() instanceof Phase.Approving) {
+      var _ = asksAboutUndos();
     }
   }
 
@@ -408,7 +413,7 @@ public final class Run implements ReadsOwner, TurnHost {
     } else if (awaitsLock) {
       awaitLock();
       return false;
-    } else if (prefix.isWhole()) {
+    } else if (prefix.isWhole() && !asksAboutUndos()) {
       finish();
       return false;
     }
@@ -419,6 +424,10 @@ public final class Run implements ReadsOwner, TurnHost {
     switch (progress().stop() == null ? current.poll() : current.stop()) {
       case Turn.Verdict.Pending(Phase phase) -> progressLog.enter(phase);
       case Turn.Verdict.Abandoned() -> endStopped();
+      case Turn.Verdict.Answered(Request.Decide word) -> {
+        heed(word);
+        return true;
+      }
       case Turn.Verdict.Undone(var shortfall) -> endUndone(shortfall);
       case Turn.Verdict.WouldWrite(Step step, Json args) -> endDryRun(step, args);
       case Turn.Verdict.BlockFailed(var failure) -> failOnceReady(failure);
@@ -468,6 +477,23 @@ public final class Run implements ReadsOwner, TurnHost {
       endFailed(owed.step(), owed.reason());
     }
     return !isOver();
+  }
+
+  /** Returns whether its turn is that question. */
+  private boolean asksAboutUndos() {
+    if (turn == null && !writesStand) {
+      turn = turns.afterARestore();
+    }
+    return turn != null;
+  }
+
+  private void heed(Request.Decide word) {
+    endTurn();
+    progressLog.enter(Phase.RUNNING);
+    writesStand = word.approved();
+    if (!writesStand) {
+      stop(word.by(), true);
+    }
   }
 
   private void awaitLock() {
@@ -750,7 +776,7 @@ public final class Run implements ReadsOwner, TurnHost {
 
   private void endCancelled() {
     if (!progress().asksUndo() || !beginsUndoing(null)) {
-      end(Status.CANCELLED, null, null);
+      end(Status.CANCELLED, null, progressLog.whyLockWasLost());
     }
   }
 

@@ -1,0 +1,91 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Status;
+import org.junit.jupiter.api.Test;
+
+/** The old cluster may have undone a write that the backup shows as applied. */
+class RestoredUndosTest {
+  private static final String DRAIN = "{id: drain, tool: page, undo: {tool: chat}}";
+  private static final String QUESTION = "may have undone drain";
+
+  private static Story restoredAtItsRead(String laterSteps) {
+    var story = new Story("steps: [%s, {id: look, tool: logs}%s]".formatted(DRAIN, laterSteps));
+    story.submit("a");
+    story.endWrite(Story.success("{}"));
+    story.restore(story.batches.size());
+    story.pass(1);
+    story.reply("look", "{}");
+    return story;
+  }
+
+  private static Reply decide(Story story, boolean approved) {
+    return story.ask(new Request.Decide(Story.key("a"), "drain", approved, "", "test"));
+  }
+
+  @Test
+  void withNoWriteLeftItAsksBeforeItCompletes() {
+    Story story = restoredAtItsRead("");
+    story.pass(3_600_000);
+    story.failOver();
+    assertThat(story.get("a").progress().phase())
+        .isInstanceOfSatisfying(
+            Phase.Approving.class, it -> assertThat(it.message()).contains(QUESTION));
+
+    decide(story, true);
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+    assertThat(story.writes).hasSize(1);
+  }
+
+  @Test
+  void aRefusalLeadsToItsUndosWhichAskToo() {
+    Story story = restoredAtItsRead("");
+
+    decide(story, false);
+    story.resolve("a", "undo:drain", 1, "{}", false);
+
+    assertThat(story.status("a")).isEqualTo(Status.CANCELLED);
+    assertThat(story.get("a").progress().undone()).hasSize(1);
+    assertThat(story.writes).hasSize(1);
+  }
+
+  @Test
+  void aCancelEndsTheQuestion() {
+    Story story = restoredAtItsRead("");
+
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+
+    assertThat(story.status("a")).isEqualTo(Status.CANCELLED);
+    assertThat(decide(story, true)).isInstanceOf(Reply.Refused.class);
+  }
+
+  @Test
+  void otherwiseItsNextWriteAsksAndOnlyThatOne() {
+    Story story = restoredAtItsRead(", {id: restart, tool: page}, {id: tell, tool: page}");
+    assertThat(story.doubt("a").reason()).contains(QUESTION);
+
+    story.resolve("a", "restart", 1, null, false);
+    story.endWrite(Story.success("{}"));
+    assertThat(story.doubt("a").reason()).doesNotContain(QUESTION);
+    story.resolve("a", "tell", 1, "{}", false);
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void soDoesTheNextItemOfAList() {
+    var story =
+        new Story("steps: [{id: drain, tool: page, for_each: '[1, 2]', undo: {tool: chat}}]");
+    story.submit("a");
+    story.endWrite(Story.success("{}"));
+
+    story.restore(story.batches.size());
+
+    assertThat(story.doubt("a").reason()).contains(QUESTION);
+  }
+}
