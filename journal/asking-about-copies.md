@@ -19,7 +19,7 @@ Each leader notes a hash of every attempt's request: the open ones in a map, and
 | Question | Answer | Why |
 | --- | --- | --- |
 | Which failures? | Any rejection, and the last failure of its retries, unless that is a time-out. | Tools answer 429 and 503 to copies too. |
-| And the failures before it? | The same question asks for how long copies ran beside them, and that time is given back. | Otherwise one true failure after a copy's 503s is the last ([KB7](bugs/KB7.md)). |
+| And the failures before it? | [They are asked about too](#the-refusals-before-the-last), and given back. | Otherwise one true failure after a copy's 503s is the last ([KB7](bugs/KB7.md)). |
 | Which attempts count? | Extra and lost ones, resends, and the workflow's own. For a resend, all. | A resend is later than the serial run's call, so it can meet a call that that would have missed. Such excuses end after `timeout` plus `retry_for`, since other workflows never cease. |
 | When was a copy not running? | When it failed in the same way. | Extra calls must match word for word, and be no older than the read's barrier ([VC2](bugs/VC2.md)). Others need only the same status, or two would excuse each other for ever ([RC1](bugs/RC1.md)). |
 | How does the waiting end? | A question bars extra calls with that request for 3 s, and is renewed. Only attempts from before the first question are awaited. | A bar that lapses needs no message to lift it, and survives no leader. |
@@ -31,10 +31,24 @@ Each leader notes a hash of every attempt's request: the open ones in a map, and
 
 A worker hands over a dropped read as one that was rejected, with its sealed version. That needed no new field, and older leaders drop it.
 
+## The refusals before the last
+
+| Option | Result |
+| --- | --- |
+| With the last failure, ask for how long copies ran beside the earlier ones (up to 01ed59a2) | A shard that had forgotten gave nothing back. |
+| That, and count all that it has forgotten | Not built. At 14 calls a second a shard forgets within the default `retry_for`, so every true outage would take up to twice as long to fail its step, as it would after any election. |
+| **Ask 0.2 to 0.4 s after a refusal, while the retries go on** | Chosen. It is the same question as for a last failure, so the spans and their arithmetic went. |
+
+A verdict covers the refusals since the last one, and gives back all of them or none. So "cannot tell" is worth an attempt or two, and the first question already bars new copies.
+The log holds a read's time as if its open refusals had been given back, since a new leader could not tell. That needed no new field.
+A refusal that is over within 0.2 s sends no message. The others share five messages a second between each two shards.
+
+A new leader used to fail a step on a long `Retry-After` that an early read had got. It now sends the read once more, inside that pause, since a copy may have caused it. One call too many is the smaller harm.
+
 ## What failed
 
 - We expected to delete `EarlierLeaders`. Workers cannot name what died with them, so its reasoning lives on in `InheritedReads`, and applies only after a worker's loss.
-- The simulator's seed 1424 showed a new leader failing a step, unsent, on an inherited `Retry-After` that a copy had caused. Doubting inherited pauses mended only that case: in seed 18575 one item failed on an equal item's pause. Now every pause has a minute of grace until its own failure stands.
+- The simulator's seed 1424 showed a new leader failing a step, unsent, on an inherited `Retry-After` that a copy had caused. Doubting inherited pauses mended only that case: in seed 18575 one item failed on an equal item's pause. Now every pause has a minute of grace until its own failure stands, and a new leader doubts the longer ones.
 - To ask again after any two rejections of a hedged pair would cost each slow, true rejection a third call. So only a 409 does that, which is the one place where a status still matters.
 
 ## What it costs
@@ -46,4 +60,4 @@ A failing step takes one message to each shard, and a round of each shard's log.
 - A copy from another namespace. Comparing those would let one tenant watch or hold up another.
 - A copy that outlives its tool's `timeout` or its connection.
 - A copy that was lost with both its worker and its leader, if its workflow had ended or was only prepared.
-- Other shards' copies, until every node has format 6.
+- Other shards' copies, until every node has format 6. A leader of 0.3 keeps no record of them.

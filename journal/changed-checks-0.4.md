@@ -6,7 +6,7 @@ A changed test must be replaced by one as strict, and read by someone who did no
 
 | Check | What goes unchecked |
 | --- | --- |
-| Oracle, `RetryRules` | A read may go on past `retry_for` beside any equal request, even another workflow's call in its turn, and for the longest time-out of any tool after a leader or worker is lost. The rule for [copies](../docs/speculation.md) needs that only for extra and lost ones. In seeds 0 to 1999 of 6b989b10, 50 of the 77 judged retries of reads had such an excuse, and none needed it. Writes get none. |
+| Oracle, `RetryRules` | Mended. An attempt is now free only beside an extra or lost copy, or within 2 s of a change of leader. In seeds that crash a coordinator, that lasts for its own tool's `timeout`. |
 | `SimulationTest`, the six rarest seeds | They tell other stories now, so nothing repeats their [six cases](bugs/eight-seeds-in-a-million.md). |
 | The simulator's pooled seeds | Only a quarter take the path of a 0.3 worker, and another quarter have no fault but a slow line. |
 | Job tools in `JobStories`, `Story`, the simulator, the fault runs and the checker | All say `uncached`. Only unit tests have a job with the default, and none asks whether it starts early when it needs no guess. |
@@ -53,4 +53,4 @@ A changed test must be replaced by one as strict, and read by someone who did no
 
 `ConflictTest`, `EarlyReadsTest`, `LateReportTest`, `GatewayRelayTest` and `BulkTest` have their missing cases, and `LostMajorityTest` also runs without the restarts. `CachedGuessesTest` has the job that needs no guess. The new cases of `ConflictTest`, `EarlyReadsTest` and `CachedGuessesTest` were seen to fail with the code broken. `LabTest`'s bound is 1.16.
 
-Still weaker are `RetryRules`, the six seeds, the pooled seeds, jobs with the default on real processes, VW1 during an upgrade, `LabTest` against its first bound, and the second namespace of `LostMajorityTest`.
+Still weaker are the six seeds, the pooled seeds, jobs with the default on real processes, VW1 during an upgrade, `LabTest` against its first bound, and the second namespace of `LostMajorityTest`.

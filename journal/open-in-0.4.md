@@ -6,7 +6,6 @@ The README's known issues and [the testers' leads](testing-0.4.md) are not repea
 
 | What | Next |
 | --- | --- |
-| [KB7](bugs/KB7.md)'s rest: retries that a copy cost stay charged after some changes of leader. | It has no marked test. |
 | A majority of old disks with no marks [looks like a power cut](lost-majority.md), so `recover` treats nothing as restored. | It is documented, and has no marked test. |
 | After a lost majority, two holders of a lock from before it [can coexist](bugs/KA8.md). Their writes ask a person. | Shown in stories of one shard only. |
 | A restored workflow shows as applied a write that the old cluster has undone. | It is only documented. |

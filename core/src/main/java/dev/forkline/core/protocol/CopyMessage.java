@@ -36,15 +36,6 @@ public sealed interface CopyMessage {
     EXTRA
   }
 
-  /** The stretch of time in which a read's failures have used up its retries. */
-  @Since(Formats.SIXTH)
-  record Span(long from, long to) {
-    /** How much of it a call can have taken, whose times are by a clock that may be so far off. */
-    public long overlap(long sentAt, long endedAt, long skewMillis) {
-      return Math.max(0, Math.min(endedAt, to + skewMillis) - Math.max(sentAt, from - skewMillis));
-    }
-  }
-
   /**
    * A read's failed attempt. Requests, workflows and endings go by hashes, since a false match only
    * costs a try.
@@ -54,8 +45,7 @@ public sealed interface CopyMessage {
    * @param freshFrom a copy from before this may have been asked of another state of the world
    * @param least other workflows' attempts count from this reason on
    * @param resent whether the shards have answered for an earlier attempt at this read
-   * @param charged null if nothing has been charged since they last did
-   * @param isOwn whether no copy can have caused this one, so that only that span is asked about
+   * @param extraOnly whether only extra and lost attempts count, even of its own workflow
    */
   @Since(Formats.SIXTH)
   record Failure(
@@ -69,8 +59,7 @@ public sealed interface CopyMessage {
       long freshFrom,
       Reason least,
       boolean resent,
-      @Nullable Span charged,
-      boolean isOwn) {}
+      boolean extraOnly) {}
 
   /** How many attempts one leader had opened, and seen end. It needs no common clock. */
   @Since(Formats.SIXTH)
@@ -107,7 +96,6 @@ public sealed interface CopyMessage {
    * @param unsureUntil the same, if it rests only on its node being too young to know its workers
    * @param workers names the set of the tool's workers that its node hears
    * @param hasAllWorkers whether its node knows that no other worker can have left a copy
-   * @param copyMillis for how much of the charged span it knows extra or lost copies to have run
    */
   @Since(Formats.SIXTH)
   record Answer(
@@ -117,6 +105,5 @@ public sealed interface CopyMessage {
       long lostUntil,
       long unsureUntil,
       int workers,
-      boolean hasAllWorkers,
-      long copyMillis) {}
+      boolean hasAllWorkers) {}
 }

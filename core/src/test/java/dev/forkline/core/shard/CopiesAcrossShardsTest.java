@@ -510,7 +510,62 @@ class CopiesAcrossShardsTest {
   }
 
   @Test
-  void aNewLeaderThatCannotTellGivesNoTimeBack() {
+  void soDoesOneAfterACopyThatItsShardHasForgotten() {
+    lookFor("retry_for: 10s");
+    ToWorker.Read guess = guess("b");
+    failFor(6_000, REFUSED);
+    other.end(guess, Story.success("1"));
+    other.failOver();
+
+    assertThat(failFor(60_000, DOWN)).isBetween(9_900L, 10_600L);
+  }
+
+  @Test
+  void orAfterOneThatOnlyItsLastLeaderHadHeardOf() {
+    lookFor("retry_for: 10s");
+    ToWorker.Read guess = guess("b");
+    failFor(6_000, REFUSED);
+    other.end(guess, Story.success("1"));
+    other.failOver();
+    asker.failOver();
+
+    assertThat(failFor(60_000, DOWN)).isBetween(9_900L, 10_600L);
+  }
+
+  @Test
+  void aLongPauseForAShortCopyIsNotCharged() {
+    lookFor("retry_for: 10s");
+    ToWorker.Read guess = guess("b");
+    asker.end(asker.reads.getLast(), new Outcome.NotApplied("HTTP 429", 9_000, true));
+    other.end(guess, Story.success("1"));
+    awaitRetry();
+
+    assertThat(failFor(60_000, DOWN)).isBetween(9_900L, 10_600L);
+  }
+
+  @Test
+  void norDoesItFailTheStepUnderANewLeader() {
+    ToWorker.Read guess = guess("b");
+    getALongPause(false);
+    asker.failOver();
+    other.end(guess, Story.success("1"));
+    pass(1_000);
+
+    assertItIsSentAgainAndCompletes(2);
+  }
+
+  @Test
+  void aPassingRefusalSendsNoMessage() {
+    lookAndGet(DOWN);
+    asker.pass(199);
+    asker.reply("look", "1");
+    asker.pass(5_000);
+
+    assertThat(asker.copyMail).isEmpty();
+  }
+
+  @Test
+  void aNewLeaderGivesNoTimeBackThatTheLastHasAnsweredFor() {
     lookFor("retry_for: 10s");
     failFor(9_900, DOWN);
     other.failOver();

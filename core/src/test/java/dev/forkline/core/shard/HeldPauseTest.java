@@ -315,15 +315,17 @@ class HeldPauseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, FAILED, 1", "false, RUNNING, 2"})
-  void underANewLeaderTooOnlyAGuessesIsPassedOver(boolean sure, Status status, int reads) {
+  @ValueSource(booleans = {true, false})
+  void aNewLeaderCannotTellWhatCausedItAndAsksOnceMore(boolean sure) {
     refuseAnEarlyRead(sure, 3_600_000);
 
     story.failOver();
     story.reply("slow", "1");
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    story.end(story.readsOf("look").getLast(), new Outcome.NotApplied("HTTP 429", 3_600_000, true));
 
-    assertThat(story.status("a")).isEqualTo(status);
-    assertThat(story.readsOf("look")).hasSize(reads);
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(story.readsOf("look")).hasSize(2);
   }
 
   @Test

@@ -39,9 +39,10 @@ public final class Copy {
     reason = Reason.EXTRA;
   }
 
-  /** A serial run never has two of its own attempts open, so those always count. */
+  /** A serial run never has two of its own attempts open, so those count. */
   static boolean counts(int workflow, int distance, Failure failure) {
-    return workflow == failure.workflow() || distance >= distanceOf(failure.least());
+    boolean own = workflow == failure.workflow() && !failure.extraOnly();
+    return own || distance >= distanceOf(failure.least());
   }
 
   /** From the serial run. */

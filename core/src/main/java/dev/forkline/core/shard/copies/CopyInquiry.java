@@ -8,7 +8,6 @@ import dev.forkline.core.protocol.CopyMessage.Finding;
 import dev.forkline.core.protocol.CopyMessage.Mark;
 import dev.forkline.core.protocol.CopyMessage.Question;
 import dev.forkline.core.protocol.CopyMessage.Reason;
-import dev.forkline.core.protocol.CopyMessage.Span;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.shard.term.Context;
@@ -68,6 +67,7 @@ public final class CopyInquiry {
   private boolean excused;
   private long excusedAt;
   private boolean hasGivenOneUp;
+  private boolean hasSeenOneOpen;
 
   /** When its mail is next due. */
   long dueAt;
@@ -93,8 +93,6 @@ public final class CopyInquiry {
    *
    * @param copy null if it had ended before this leader came
    * @param freshFrom an extra call from before this may have been asked of another world
-   * @param charged when the failures up to this one were charged, if they were
-   * @param isOwn whether this one is sure to stand, and only that time is in question
    */
   public void ask(
       @Nullable Copy copy,
@@ -102,9 +100,32 @@ public final class CopyInquiry {
       Outcome outcome,
       Version version,
       CallLimits limits,
+      long freshFrom) {
+    ask(copy, sentAt, outcome, version, limits, freshFrom, false);
+  }
+
+  /**
+   * The same for an attempt and all that follow it until the verdict. Only extra and lost copies
+   * count, since other calls in their turns would cost the serial run its retries too.
+   */
+  public void askFrom(
+      @Nullable Copy copy,
+      long sentAt,
+      Outcome outcome,
+      Version version,
+      CallLimits limits,
+      long freshFrom) {
+    ask(copy, sentAt, outcome, version, limits, freshFrom, true);
+  }
+
+  private void ask(
+      @Nullable Copy copy,
+      long sentAt,
+      Outcome outcome,
+      Version version,
+      CallLimits limits,
       long freshFrom,
-      @Nullable Span charged,
-      boolean isOwn) {
+      boolean extraOnly) {
     long now = context.now();
     Tool tool = limits.tool();
     boolean follows = excused && sentAt >= excusedAt;
@@ -116,6 +137,7 @@ public final class CopyInquiry {
     }
     own.before = copy == null ? null : ledger.markBefore(copy);
     hasGivenOneUp = false;
+    hasSeenOneOpen = false;
     failure =
         new Failure(
             Hashes.ofRequest(tool, version),
@@ -126,10 +148,9 @@ public final class CopyInquiry {
             Hashes.ofStatus(outcome),
             Hashes.ofWords(outcome),
             freshFrom,
-            least(copy, sentAt, limits),
+            extraOnly ? Reason.EXTRA : least(copy, sentAt, limits),
             follows,
-            charged,
-            isOwn);
+            extraOnly);
     long earlier = number;
     number = context.nextTicket();
     mail.asks(this, earlier, number);
@@ -156,9 +177,6 @@ public final class CopyInquiry {
     if (!isSettled()) {
       return new Verdict.Wait();
     }
-    if (failed.isOwn()) {
-      return new Verdict.Stands();
-    }
     long lostUntil = lostUntil();
     boolean met = hasGivenOneUp || answers().stream().anyMatch(it -> it.finding() == Finding.MET);
     if (!met && lostUntil <= failed.sentAt()) {
@@ -178,9 +196,14 @@ public final class CopyInquiry {
     excusedAt = context.now();
   }
 
-  /** For how much of the charged span the shards know of copies. "Cannot tell" adds nothing. */
-  public long copyMillis() {
-    return answers().stream().mapToLong(Answer::copyMillis).sum();
+  /** Whether some shard has had a copy open since the latest question. */
+  public boolean hasSeenOneOpen() {
+    return hasSeenOneOpen;
+  }
+
+  /** Whether a copy that nobody can follow may still be running. */
+  public boolean mayHaveOneRunning() {
+    return lostUntil() > context.now();
   }
 
   private boolean isSettled() {
@@ -254,6 +277,7 @@ public final class CopyInquiry {
     if (witness.after == null || witness.after.term() < answer.mark().term()) {
       witness.after = answer.mark();
     }
+    hasSeenOneOpen |= answer.finding() == Finding.OPEN;
     witness.answer = answer.finding() == Finding.OPEN ? null : answer;
   }
 

@@ -8,7 +8,6 @@ import dev.forkline.core.protocol.CopyMessage.Finding;
 import dev.forkline.core.protocol.CopyMessage.Mark;
 import dev.forkline.core.protocol.CopyMessage.Question;
 import dev.forkline.core.protocol.CopyMessage.Reason;
-import dev.forkline.core.protocol.CopyMessage.Span;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.shard.progress.Prefix;
@@ -136,9 +135,7 @@ public final class CopyLedger {
             .toList();
     PoolId pool = failure.pool();
     Finding finding;
-    if (failure.isOwn()) {
-      finding = Finding.NONE;
-    } else if (beside.stream().anyMatch(copy -> copy.lostUntil == 0)
+    if (beside.stream().anyMatch(copy -> copy.lostUntil == 0)
         || handOvers.get(pool) == HandOver.AWAITED) {
       finding = Finding.OPEN;
     } else {
@@ -156,19 +153,6 @@ public final class CopyLedger {
     boolean hasLost = hasLostAWorker(pool, reach - failure.sentAt());
     boolean wouldKnow = losses.reachesBack(reach - failure.sentAt());
 
-    long copyMillis = 0;
-    Span charged = failure.charged();
-    if (charged != null && finding != Finding.OPEN) {
-      copyMillis = ended.extraMillis(failure, charged, skewMillis);
-      for (Copy copy : beside) {
-        long until = copy.lostUntil == 0 ? context.now() : copy.lostUntil;
-        copyMillis +=
-            copy.reason == Reason.EXTRA ? charged.overlap(copy.sentAt, until, skewMillis) : 0;
-      }
-      if (hasLostAWorker(pool, reach - charged.from())) {
-        copyMillis += charged.overlap(0, inheritedUntil, 0);
-      }
-    }
     return new Answer(
         question.number(),
         finding,
@@ -176,8 +160,7 @@ public final class CopyLedger {
         Math.max(lostUntil, hasLost ? inheritedUntil : 0),
         wouldKnow ? 0 : inheritedUntil,
         hashOf((pool == null ? workers : workers.pool(pool)).all()),
-        wouldKnow && !hasLost,
-        copyMillis);
+        wouldKnow && !hasLost);
   }
 
   private boolean hasLostAWorker(@Nullable PoolId pool, long withinMillis) {

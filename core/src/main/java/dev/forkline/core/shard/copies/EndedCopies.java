@@ -2,7 +2,6 @@ package dev.forkline.core.shard.copies;
 
 import dev.forkline.core.protocol.CopyMessage.Failure;
 import dev.forkline.core.protocol.CopyMessage.Reason;
-import dev.forkline.core.protocol.CopyMessage.Span;
 import dev.forkline.core.protocol.Outcome;
 import java.util.Arrays;
 
@@ -67,21 +66,6 @@ final class EndedCopies {
       }
     }
     return false;
-  }
-
-  /** The time within a span for which extra copies may have been running, added up. */
-  long extraMillis(Failure failure, Span span, long skewMillis) {
-    long millis = 0;
-    for (long number = count - 1; number >= Math.max(0, count - MOST); number--) {
-      int at = indexOf(number);
-      if (ring[at + ENDED_AT] < span.from() - skewMillis) {
-        break;
-      }
-      if (isCopy(at, failure) && isExtra(at) && mayHaveCaused(at, failure, skewMillis)) {
-        millis += span.overlap(ring[at + SENT_AT], ring[at + ENDED_AT], skewMillis);
-      }
-    }
-    return millis;
   }
 
   private boolean isCopy(int at, Failure failure) {

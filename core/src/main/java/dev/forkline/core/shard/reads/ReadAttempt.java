@@ -89,6 +89,11 @@ final class ReadAttempt {
     return guessed || kind == Kind.EARLY;
   }
 
+  /** An extra call from before this may have been asked of another state of the world. */
+  long freshFrom() {
+    return Math.min(call.followsFrom(), sentAt); // An early attempt is no copy of itself.
+  }
+
   boolean wasCrowdedOut() {
     return kind == Kind.CONFIRMED && permit != null && permit.wasCrowdedOut();
   }

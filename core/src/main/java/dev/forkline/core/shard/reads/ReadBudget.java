@@ -1,9 +1,7 @@
 package dev.forkline.core.shard.reads;
 
-import dev.forkline.core.protocol.CopyMessage.Span;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.state.Progress;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What is left of one read's {@code retry_for}, and of its poll's {@code for}.
@@ -28,11 +26,6 @@ final class ReadBudget {
 
   /** Whether {@code retry_for} runs, as it does once an attempt of the serial run's has failed. */
   private boolean started;
-
-  /** What its retries have been charged that is not {@linkplain #settle settled}, and from when. */
-  private long unsettledMillis;
-
-  private long unsettledFrom = Alarms.NEVER;
 
   ReadBudget(long retryForMillis) {
     this.retryForMillis = retryForMillis;
@@ -77,29 +70,21 @@ final class ReadBudget {
     long millis = Math.max(0, to - Math.max(from, chargedTo));
     pollMillis -= millis;
     chargedTo = millis > 0 ? to : chargedTo;
-    if (started && millis > 0) {
-      unsettledMillis += millis;
-      unsettledFrom = Math.min(unsettledFrom, to - millis);
-    }
     return millis;
   }
 
-  /** When the unsettled charges were made, up to this time. Null if none were. */
-  @Nullable Span unsettledBefore(long time) {
-    long to = Math.min(time, chargedTo);
-    return unsettledFrom < to ? new Span(unsettledFrom, to) : null;
-  }
-
-  /**
-   * Gives back up to so much of the unsettled charges, and returns how much. The rest are final.
-   */
-  long settle(long copyMillis) {
-    long millis = Math.clamp(copyMillis, 0, unsettledMillis);
+  void giveBack(long millis) {
     retryMillis += millis;
     pollMillis += millis;
-    unsettledMillis = 0;
-    unsettledFrom = Alarms.NEVER;
-    return millis;
+  }
+
+  /** The rest of a pause is not waited out. */
+  void endPause(long now) {
+    chargedTo = Math.min(chargedTo, now);
+  }
+
+  long retryMillis() {
+    return retryMillis;
   }
 
   /** When it would run out, if it were started by {@code from}, and all later time were charged. */
@@ -116,9 +101,6 @@ final class ReadBudget {
       retryMillis = logged.until() + skew - chargedTo;
       pollMillis = ENDLESS;
       skewMillis = skew;
-      // The log does not say when the rest was spent, so it is taken for the time just before.
-      unsettledMillis = Math.max(0, retryForMillis - (retryMillis - skew));
-      unsettledFrom = chargedTo - unsettledMillis;
       start();
     }
   }

@@ -14,6 +14,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.shard.permits.GateQueue;
+import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.Pause;
@@ -228,6 +229,7 @@ public final class ReadCall implements Outlook.Call {
    */
   void require() {
     judgeSuspect();
+    retries.judgeCharges(context.now());
     // It keeps no permit that it cannot use now, since nothing else might ever free that.
     if (retired
         || holdsAFailure()
@@ -558,12 +560,24 @@ public final class ReadCall implements Outlook.Call {
    */
   private void suspect(ReadAttempt failed, Outcome outcome, String error, boolean isOwn) {
     if (suspects == null) {
-      suspects = new SuspectFailures(reads, retries, reads.inquiry(), isOptional(), context.now());
+      suspects = new SuspectFailures(reads, retries, reads.inquiry(), patientUntil(context.now()));
     }
     unasked = unasked != null && unasked.attempt().equals(failed) ? null : unasked;
     suspects.hold(failed, outcome, error, limits, isOwn, context.now());
     displaced = true;
     judgeSuspect();
+  }
+
+  /** The end of its waits for copies' sake, of which it may have had some already. */
+  long patientUntil(long now) {
+    return isOptional() && reads.hasDeadline()
+        ? reads.patientUntil(now) - retries.givenBackMillis()
+        : Alarms.NEVER;
+  }
+
+  /** When its barrier was committed is not kept, and its turn came no sooner. */
+  long followsFrom() {
+    return version.after() < 0 ? freshFrom() : reads.turnAt();
   }
 
   private void closeSuspects() {
@@ -608,11 +622,7 @@ public final class ReadCall implements Outlook.Call {
       // No reply is no refusal, and a step's own overdue attempt excuses nothing.
       boolean isOwn =
           failed.tookMillis >= limits.timeoutMillis() || retries.hasAbandonedASerialOne();
-      if (isOwn && retries.unsettled() == null) {
-        end(ReadResult.of(failed, null, error));
-      } else {
-        suspect(failed, outcome, error, isOwn);
-      }
+      suspect(failed, outcome, error, isOwn);
     }
   }
 
@@ -682,6 +692,7 @@ public final class ReadCall implements Outlook.Call {
   private void stopSeeking() {
     leaveQueue();
     closeSuspects();
+    retries.close();
     if (sharer != null) {
       sharer.close();
     }

@@ -52,9 +52,12 @@ public final class ReadPauses {
 
   private boolean changed;
 
-  /** Takes over what an earlier leader logged, by a clock that may be this far off. */
+  /**
+   * Takes over what an earlier leader logged, by a clock that may be this far off. Nobody can now
+   * tell whether a copy caused a pause whose failure had not stood.
+   */
   public void inherit(List<RequestPause> logged, long skewMillis) {
-    logged.forEach(pause -> add(pause.widenedBy(skewMillis)));
+    logged.forEach(pause -> add(excused(pause.widenedBy(skewMillis))));
     changed = false;
   }
 
@@ -84,8 +87,12 @@ public final class ReadPauses {
     List<RequestPause> known =
         byRequest.isEmpty() ? null : byRequest.remove(request(version, tool));
     for (RequestPause pause : known == null ? List.<RequestPause>of() : known) {
-      add(pause.origin() == Origin.UNSURE ? pause.following(UNKNOWN_BARRIER) : pause);
+      add(excused(pause));
     }
+  }
+
+  private static RequestPause excused(RequestPause pause) {
+    return pause.origin() == Origin.UNSURE ? pause.following(UNKNOWN_BARRIER) : pause;
   }
 
   private void add(RequestPause pause) {

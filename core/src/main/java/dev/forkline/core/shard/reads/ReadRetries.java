@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.guard.servers.ServerGate;
-import dev.forkline.core.protocol.CopyMessage.Span;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.shard.term.Alarms;
@@ -57,8 +56,8 @@ final class ReadRetries {
   /** Those of them that no longer lengthen its backoff, since copies may have caused them. */
   private int forgiven;
 
-  /** Since then it has only timed out, which is no copy's doing. */
-  private long refusedUntil;
+  /** Null until a refusal has been charged. */
+  private @Nullable SuspectCharges charges;
 
   private @Nullable String setback;
 
@@ -132,18 +131,43 @@ final class ReadRetries {
     excuse(heldSince, Math.max(now, retryAt));
   }
 
-  /** When the charges were made that a copy may yet turn out to have caused. Null if none were. */
-  @Nullable Span unsettled() {
-    return budget.unsettledBefore(refusedUntil);
+  /** Settles what it can of the charges that a copy may have caused. */
+  void judgeCharges(long now) {
+    if (charges != null) {
+      charges.advance(false, now);
+    }
   }
 
-  /** Copies ran for so much of that span, which is not charged. Returns whether it gains by it. */
-  boolean settle(long copyMillis) {
-    long millis = budget.settle(copyMillis);
+  /** Its time is over. Returns whether it may yet get some back, and is then woken. */
+  boolean awaitsCharges(long now) {
+    if (charges != null) {
+      charges.advance(true, now);
+    }
+    return charges != null && charges.millis() > 0;
+  }
+
+  long givenBackMillis() {
+    return charges == null ? 0 : charges.givenMillis();
+  }
+
+  /** A copy may have cost it so much. If that {@code isOver}, its backoff begins anew. */
+  void giveBack(long millis, boolean isOver, long now) {
+    budget.giveBack(millis);
     excusedMillis += millis;
-    refusedUntil = 0;
-    forgiven = millis > 0 ? failures : forgiven;
-    return millis > 0;
+    if (isOver) {
+      forgiven = failures;
+      retryAt = Math.min(retryAt, now);
+      budget.endPause(now);
+    }
+  }
+
+  /** It has its result, or is no longer wanted. */
+  void close() {
+    if (charges != null) {
+      excusedMillis += charges.likelyMillis();
+      charges.close();
+      charges = null;
+    }
   }
 
   /** Backs off after a failure that was held since then, if it now has the time for a retry. */
@@ -185,14 +209,19 @@ final class ReadRetries {
     if (spares(failed, weight, pause, spareMillis, now)) {
       return true;
     }
-    boolean isRefusal = failed.tookMillis < limits.timeoutMillis();
-    refusedUntil = isRefusal ? Alarms.NEVER : Math.min(refusedUntil, failed.sentAt);
+    long leftMillis = budget.retryMillis();
     budget.start();
     budget.chargeCall(
         Math.max(now - failed.tookMillis, Math.max(failed.sentAt, reads.turnAt())), now);
     long dueAt = backOff(failed, weight, pause, now);
     if (dueAt != Alarms.NEVER) {
       pauseUntil(Math.max(dueAt, heldUntil.getAsLong()), now);
+    }
+    if (failed.tookMillis < limits.timeoutMillis()) { // No reply is no refusal.
+      if (charges == null) {
+        charges = new SuspectCharges(reads, this, limits, failed.call.patientUntil(now) - now);
+      }
+      charges.add(failed, outcome, leftMillis - budget.retryMillis(), now);
     }
     return dueAt != Alarms.NEVER;
   }
@@ -250,7 +279,9 @@ final class ReadRetries {
   boolean awaitPool(long now) {
     budget.start();
     poolEmptyAt = Math.min(poolEmptyAt, now);
-    long endsAt = budget.endsAt(poolEmptyAt);
+    boolean awaits =
+        now >= budget.endsAt(poolEmptyAt) && hasTime.getAsBoolean() && awaitsCharges(now);
+    long endsAt = awaits ? Alarms.NEVER : budget.endsAt(poolEmptyAt);
     waitUntil(Math.min(endsAt, now + Backoff.POOL_RECHECK_MILLIS));
     return now < endsAt;
   }
@@ -348,8 +379,13 @@ final class ReadRetries {
       budget.startWithAtLeast(limits.timeoutMillis());
       budget.chargeCall(overdue.repliedAt - limits.timeoutMillis(), overdue.repliedAt);
     }
+    boolean awaits =
+        now >= budget.endsAt(queuedAt)
+            && isBehindItself()
+            && hasTime.getAsBoolean()
+            && awaitsCharges(now);
     long endsAt = budget.endsAt(queuedAt);
-    if (now >= endsAt && isBehindItself()) {
+    if (now >= endsAt && isBehindItself() && !awaits) {
       return true;
     }
     if (mayAwaitAToken() || isBehindAnExtraCall()) {
@@ -397,12 +433,19 @@ final class ReadRetries {
     // A wait behind its own attempt, or for its pool, is the tool's time with or without a leader.
     long waitsSince = isBehindItself() ? queuedAt : poolEmptyAt;
     boolean runsOn = waitsSince != Alarms.NEVER;
+    // A new leader could not tell what caused those refusals.
+    long suspectMillis = charges == null ? 0 : charges.millis();
+    // It gives back the rest of a pause by itself.
+    long pauseMillis =
+        charges == null || runsOn
+            ? 0
+            : Math.clamp(budget.chargedTo() - charges.addedAt(), 0, suspectMillis);
     return new Progress.Retry(
         item,
         tool,
-        budget.endToLog(runsOn ? waitsSince : 0),
+        budget.endToLog(runsOn ? waitsSince : 0) + suspectMillis - pauseMillis,
         notBefore,
-        runsOn ? 0 : budget.chargedTo(),
+        runsOn ? 0 : budget.chargedTo() - pauseMillis,
         abandoned == null || !budget.hasStarted() ? null : abandoned.id,
         tries,
         spared);

@@ -3,7 +3,6 @@ package dev.forkline.core.shard.reads;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.shard.copies.CopyInquiry;
 import dev.forkline.core.shard.copies.CopyInquiry.Verdict;
-import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.shard.term.Pause;
 import dev.forkline.core.state.RequestPause.Origin;
@@ -12,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The failures that would end one read, which its tool may have given only for a copy of its
- * request. Nothing is sent while one is judged, and none of that time is charged. The time for
- * which copies ran beside its earlier failures is given back.
+ * request. Nothing is sent while one is judged, and none of that time is charged. Nor does one
+ * stand before the {@link SuspectCharges} for earlier ones do.
  */
 final class SuspectFailures {
   private static final long LOOK_FOR_A_VIEW_MILLIS = 50;
@@ -29,17 +28,19 @@ final class SuspectFailures {
   private @Nullable Pause pause;
   private String error = "";
   private boolean isRejection;
+  private boolean isOwn;
   private long heldSince;
+  private long givenBackBefore;
 
   SuspectFailures(
-      WorkflowReads reads, ReadRetries retries, CopyInquiry inquiry, boolean optional, long now) {
+      WorkflowReads reads, ReadRetries retries, CopyInquiry inquiry, long patientUntil) {
     this.reads = reads;
     this.retries = retries;
     this.inquiry = inquiry;
-    patientUntil = optional ? reads.patientUntil(now) : Alarms.NEVER;
+    this.patientUntil = patientUntil;
   }
 
-  /** See {@link CopyInquiry#ask} for {@code isOwn}. */
+  /** With {@code isOwn} no copy can have caused it, and only the earlier ones are in question. */
   void hold(
       ReadAttempt attempt,
       Outcome outcome,
@@ -47,24 +48,17 @@ final class SuspectFailures {
       CallLimits limits,
       boolean isOwn,
       long now) {
+    givenBackBefore = isHolding() ? givenBackBefore : retries.givenBackMillis();
+    this.isOwn = isOwn;
     heldSince = isHolding() ? heldSince : now;
     failed = attempt;
     error = asError;
     pause = Pause.in(outcome);
     isRejection = !isOwn && outcome instanceof Outcome.Rejected;
-    var version = attempt.call.version();
-    // When its barrier was committed is not kept, and its turn came no sooner.
-    long freshFrom = version.after() < 0 ? attempt.call.freshFrom() : reads.turnAt();
-    freshFrom = Math.min(freshFrom, attempt.sentAt); // An early attempt is no copy of itself.
-    inquiry.ask(
-        attempt.copy,
-        attempt.sentAt,
-        outcome,
-        version,
-        limits,
-        freshFrom,
-        retries.unsettled(),
-        isOwn);
+    if (!isOwn) {
+      var version = attempt.call.version();
+      inquiry.ask(attempt.copy, attempt.sentAt, outcome, version, limits, attempt.freshFrom());
+    }
   }
 
   boolean isHolding() {
@@ -81,13 +75,13 @@ final class SuspectFailures {
       reads.wakeAt(Math.min(patientUntil, now + LOOK_FOR_A_VIEW_MILLIS));
       return null;
     }
-    Verdict verdict = now >= patientUntil ? new Verdict.Stands() : inquiry.judge();
+    Verdict verdict = verdict(now);
     if (verdict instanceof Verdict.Wait) {
       reads.wakeAt(Math.min(patientUntil, now + Backoff.RECHECK_MILLIS));
       return null;
     }
     failed = null;
-    boolean hasMoreTime = retries.settle(Math.min(inquiry.copyMillis(), patientUntil - now));
+    boolean hasMoreTime = retries.givenBackMillis() > givenBackBefore;
     if (verdict instanceof Verdict.SendAgain(long by)) {
       // A lost copy may end at any moment, so no pause takes much of the time to a deadline.
       long latest = Math.min(Math.min(by, patientUntil), reads.patientUntil(now));
@@ -107,6 +101,16 @@ final class SuspectFailures {
       return null;
     }
     return ReadResult.of(attempt, null, error);
+  }
+
+  private Verdict verdict(long now) {
+    if (now >= patientUntil) {
+      return new Verdict.Stands();
+    }
+    if (!isRejection && retries.awaitsCharges(now)) {
+      return new Verdict.Wait();
+    }
+    return isOwn ? new Verdict.Stands() : inquiry.judge();
   }
 
   void close() {

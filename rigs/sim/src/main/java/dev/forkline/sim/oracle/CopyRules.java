@@ -85,16 +85,19 @@ record CopyRules(World world, History history) {
     }
   }
 
-  /** Whether its leader may rightly have sent it again at no charge. */
+  /** Whether its leader may rightly have left this failure uncharged. */
   boolean mayHaveMetACopy(Exchange failed, Exchange retry) {
-    long longest =
-        history.exchanges.stream().mapToLong(it -> it.tool.timeoutMillis()).max().orElse(0);
-    long unsureSince = failed.sentAt - longest - world.maxSkewMillis() - SLACK_MILLIS;
+    long slack = world.maxSkewMillis() + SLACK_MILLIS;
+    // A node that has just started does not know whether a worker was lost with an open read.
+    long lostMillis = world.mix().has(Fault.COORDINATOR_CRASH) ? failed.tool.timeoutMillis() : 0;
+    Long unsettledAt = history.unsettledAt.ceiling(failed.sentAt - lostMillis - slack);
     boolean shardWasSilent =
         world.mix().has(Fault.LOG_STALL)
             && retry.sentAt - failed.endedAt >= failed.tool.timeoutMillis();
-    return copiesBeside(failed).anyMatch(it -> !it.equals(retry))
-        || history.lastUnsettledAt >= unsureSince
+    return copiesBeside(failed)
+            .filter(it -> it.sentAt <= failed.endedAt + slack)
+            .anyMatch(it -> !it.equals(retry) && isExtraOrLost(it, failed))
+        || (unsettledAt != null && unsettledAt <= failed.endedAt + slack)
         || shardWasSilent;
   }
 

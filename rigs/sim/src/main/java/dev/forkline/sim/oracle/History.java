@@ -19,7 +19,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** All that the oracle has seen. */
@@ -51,8 +53,8 @@ final class History {
   /** When each leader lost its majority, by its shard and term. */
   final Map<List<Long>, Long> depositions = new HashMap<>();
 
-  /** When a leader last came, went or heard what a worker holds, or a worker was lost. */
-  long lastUnsettledAt = Long.MIN_VALUE;
+  /** When a leader came, went or heard what a worker holds, or a worker was lost. */
+  final NavigableSet<Long> unsettledAt = new TreeSet<>();
 
   long firstSpeculatedAt = Long.MAX_VALUE;
   long lastThrownAt = Long.MIN_VALUE;

@@ -305,7 +305,7 @@ public final class Oracle {
 
   /** Some leader cannot tell just now which reads are open. */
   public void unsettled() {
-    history.lastUnsettledAt = world.now();
+    history.unsettledAt.add(world.now());
   }
 
   public boolean hasGuessesOpen() {

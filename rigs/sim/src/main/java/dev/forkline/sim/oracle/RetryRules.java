@@ -60,16 +60,16 @@ record RetryRules(World world, History history) {
         pause = SHORTEST_PAUSE_MILLIS;
       } else if (!sameLeader) {
         pause = SHORTEST_PAUSE_MILLIS; // A new leader always makes one attempt.
+      } else if (failed.call.idempotencyKey() == null
+          && new CopyRules(world, history).mayHaveMetACopy(failed, next)) {
+        pause = SHORTEST_PAUSE_MILLIS;
       } else if (failed.call.idempotencyKey() != null || !mayBeCrowdedOut(failed)) {
         spared = mayBeCrowdedOut(failed) ? SPARED_MILLIS : spared;
         spent += Math.min(failed.endedAt - failed.sentAt, patienceMillis(failed, next, course));
         world.reachedIf(true, Race.RETRY_JUDGED);
         require(
             spent - spared
-                    < failed.tool.retryForMillis() + world.maxSkewMillis() + SHORTEST_PAUSE_MILLIS
-                || (failed.call.idempotencyKey() == null
-                    && (i + 2 < attempts.size()
-                        || new CopyRules(world, history).mayHaveMetACopy(failed, next))),
+                < failed.tool.retryForMillis() + world.maxSkewMillis() + SHORTEST_PAUSE_MILLIS,
             "retries end with retry_for",
             next);
         spent += Math.min(pause, next.sentAt - failed.endedAt);
