@@ -74,6 +74,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} gives its shards away, because of {{ $labels.cause }}."
           action: "The others carry its work. Its log has the readings. Mend the machine, or replace it."
+      # The best view counts, since a coordinator that is cut off hears nobody. One region alone is no finding.
+      - alert: ForklineRegionIndispensable
+        expr: |
+          max by (of_region) (forkline_survives_loss) == 0
+          and on () max(count without (of_region) (forkline_survives_loss)) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The cluster would not survive the loss of region {{ $labels.of_region }}."
+          action: "`forkline status` says why. Start the coordinators that are down, or add some in other regions."
       - alert: ForklineCoordinatorNotReady
         expr: forkline_ready == 0
         for: 10m

@@ -1243,6 +1243,31 @@ paths:
           description: It cannot be readmitted.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/cluster/placement:
+    get:
+      operationId: getPlacement
+      summary: Read where shards are led, and how many replicas each has
+      tags: [cluster]
+      x-role: cluster read
+      responses:
+        "200":
+          description: The placement.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    put:
+      operationId: setPlacement
+      summary: Set where shards are led, or raise their replicas
+      tags: [cluster]
+      x-role: cluster admin
+      description: |
+        A field that is left out stays. The moves follow by themselves, and have ended once the cluster is `balanced`.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
+      responses:
+        "200":
+          description: The placement.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/cluster/growth:
     put:
       operationId: grow
@@ -2258,6 +2283,8 @@ components:
         growth: {$ref: "#/components/schemas/Growth"}
         growth_due: {type: string, description: "Why more shards would help, and the command."}
         balanced: {type: boolean, description: "Every shard has a leader, and no leader or replica is due to move."}
+        survives_loss_of: {type: array, items: {type: string}, description: "In order, the regions that may each be lost now, with every group keeping a majority that is up."}
+        placement_warnings: {type: array, items: {type: string}, description: "Of several regions or zones, each whose loss would stop the cluster, in words."}
         coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
         removed: {type: array, items: {type: string}, description: "A coordinator has left once it is named here, and not under coordinators."}
         metadata: {$ref: "#/components/schemas/Group"}
@@ -2269,6 +2296,7 @@ components:
             required: [id, token_name, open_calls, draining]
             properties:
               id: {type: string}
+              region: {type: string}
               token_name: {type: string, description: "Of the token that it holds; root for the cluster's."}
               open_calls: {type: integer}
               draining: {type: boolean}
@@ -2286,7 +2314,9 @@ components:
       required: [id, zone, address, state, leaving]
       properties:
         id: {type: string}
+        region: {type: string}
         zone: {type: string}
+        witness: {type: boolean}
         address: {type: string}
         state: {enum: [ready, not_ready, unreachable]}
         leaving: {type: boolean}
@@ -2317,6 +2347,16 @@ components:
         lag: {type: integer, description: The most log entries that a replica on a coordinator that answers lacks.}
         live_workflows: {type: integer}
         waiting_for: {type: string}
+    Placement:
+      type: object
+      additionalProperties: false
+      properties:
+        lead_in:
+          type: array
+          maxItems: 256
+          items: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
+          description: "The regions to lead in. While it is empty, or none there can lead, any coordinator but a witness leads."
+        replicas: {type: integer, minimum: 1, maximum: 5, description: "It may rise from 3 to 5, given five coordinators. Any other change gets 400."}
     Grow:
       type: object
       required: [shards]

@@ -29,6 +29,7 @@ export function clusterPage(visit) {
       body,
       h("div", "notice", warning(cluster)),
       h("div", "notice", growing(cluster)),
+      h("div", "notice", exposure(cluster)),
       totals(cluster),
       coordinators(cluster),
       h("div", "columns", shards(cluster), workers(cluster)),
@@ -46,6 +47,17 @@ function growing({ growth, growth_due }) {
   return callout("warn", `Growing from ${growth.from} to ${growth.to} shards`, [
     h("p", {}, growth.waiting_for ? `${copied} Waiting for ${growth.waiting_for}.` : copied),
   ]);
+}
+
+/** @param {Cluster} cluster */
+function exposure({ placement_warnings: warnings }) {
+  const lines = warnings.map((line) => h("p", {}, line));
+  return lines.length > 0 && callout("warn", "The placement needs attention", lines);
+}
+
+/** @param {Coordinator[]} coordinators */
+function regionCount(coordinators) {
+  return new Set(coordinators.map(({ region }) => region)).size;
 }
 
 /** @param {Cluster} cluster */
@@ -94,7 +106,8 @@ function warning({ coordinators, metadata, shards, workers, pools }) {
 }
 
 /** @param {Cluster} cluster */
-function totals({ coordinators, shards, workers }) {
+function totals({ coordinators, shards, workers, survives_loss_of: spare }) {
+  const regions = regionCount(coordinators);
   /** @param {string} label @param {number} well @param {number} all */
   const outOf = (label, well, all) => figure(label, `${well} of ${all}`, null, well === all ? "good" : "bad");
   return h(
@@ -102,6 +115,13 @@ function totals({ coordinators, shards, workers }) {
     "card figures",
     outOf("Coordinators ready", coordinators.filter(({ state }) => state === "ready").length, coordinators.length),
     outOf("Shards with a leader", shards.filter(({ leader }) => leader).length, shards.length),
+    regions > 1 &&
+      figure(
+        "Regions that may be lost",
+        `${spare.length} of ${regions}`,
+        spare.join(" or "),
+        spare.length === regions ? "good" : "bad",
+      ),
     figure("Workers", count(workers.length)),
     shards.every(({ leader }) => leader)
       ? figure("Live workflows", count(shards.reduce((sum, shard) => sum + shard.live_workflows, 0)))
@@ -111,16 +131,28 @@ function totals({ coordinators, shards, workers }) {
 
 /** @param {Cluster} cluster */
 function coordinators({ coordinators }) {
+  const spread = regionCount(coordinators) > 1;
   const rows = table(coordinators, ({ id }) => id, [
     [
       "Node",
       (node) => [
         node.id,
-        note([node.api ? `console at ${node.api}` : `links at ${node.address}`, node.zone].filter(Boolean).join(", ")),
+        note(
+          [node.api ? `console at ${node.api}` : `links at ${node.address}`, spread && node.region, node.zone]
+            .filter(Boolean)
+            .join(", "),
+        ),
       ],
       "name",
     ],
-    ["State", (node) => [badge(...STATES[node.state]), node.leaving && badge("plain", "Leaving")]],
+    [
+      "State",
+      (node) => [
+        badge(...STATES[node.state]),
+        node.witness && badge("plain", "Witness"),
+        node.leaving && badge("plain", "Leaving"),
+      ],
+    ],
     ["Leads", (node) => count(node.leads), "number"],
     ["Replicas", (node) => count(node.replicas), "number"],
     ["Up for", (node) => duration(node.uptime_ms), "number"],
@@ -155,9 +187,10 @@ function shards({ metadata, shards }) {
 }
 
 /** @param {Cluster} cluster */
-function workers({ workers }) {
+function workers({ coordinators, workers }) {
+  const spread = regionCount(coordinators) > 1;
   const rows = table(workers, ({ id }) => id, [
-    ["Node", ({ id }) => id, "name"],
+    ["Node", ({ id, region }) => [id, spread && note(region)], "name"],
     ["State", ({ draining }) => (draining ? badge("warn", "Draining") : badge("good", "Connected"))],
     ["Open calls", ({ open_calls }) => count(open_calls), "number"],
   ]);

@@ -299,7 +299,9 @@ interface Statistics {
 
 interface Coordinator {
   id: string;
+  region: string;
   zone: string;
+  witness: boolean;
   address: string;
   api?: string;
   state: "ready" | "not_ready" | "unreachable";
@@ -328,6 +330,7 @@ interface Group {
 }
 interface WorkerNode {
   id: string;
+  region?: string;
   open_calls: number;
   draining: boolean;
 }
@@ -337,6 +340,8 @@ interface Pool {
   workers: { id: string; draining: boolean }[];
 }
 interface Cluster {
+  survives_loss_of: string[];
+  placement_warnings: string[];
   coordinators: Coordinator[];
   metadata?: Group;
   shards: Group[];

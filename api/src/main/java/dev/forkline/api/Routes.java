@@ -22,6 +22,7 @@ import dev.forkline.api.admin.AuditRoutes;
 import dev.forkline.api.admin.ClusterRoutes;
 import dev.forkline.api.admin.ControlRoutes;
 import dev.forkline.api.admin.NamespaceRoutes;
+import dev.forkline.api.admin.PlacementRoutes;
 import dev.forkline.api.admin.PoolRoutes;
 import dev.forkline.api.admin.QuotaRoutes;
 import dev.forkline.api.admin.RunbookRoutes;
@@ -183,6 +184,8 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
             blocking(ClusterRoutes::remove)),
         Route.of(
             PUT, CLUSTER + "/coordinators/{node}", CLUSTER_ADMIN, blocking(ClusterRoutes::readmit)),
+        Route.of(GET, CLUSTER + "/placement", CLUSTER_READ, blocking(PlacementRoutes::get)),
+        Route.of(PUT, CLUSTER + "/placement", CLUSTER_ADMIN, blocking(PlacementRoutes::put)),
         Route.of(PUT, CLUSTER + "/growth", CLUSTER_ADMIN, blocking(ClusterRoutes::grow)),
         Route.of(DELETE, CLUSTER + "/growth", CLUSTER_ADMIN, blocking(ClusterRoutes::cancelGrowth)),
         Route.of(GET, CLUSTER + "/backup", CLUSTER_ADMIN, blocking(ClusterRoutes::backUp)),

@@ -137,6 +137,9 @@ class AdminTest {
     assertThat(cluster.at("/workers/0/id").asText()).isEqualTo("w0");
     RIG.root.with(null).get("/readyz").expect(200);
     RIG.root.delete("/v1/cluster/coordinators/c0").expect(409);
+    assertThat(cluster.at("/coordinators/0/region").asText()).isEqualTo("default");
+    assertThat(cluster.get("survives_loss_of")).isEmpty();
+    assertThat(cluster.get("placement_warnings")).isEmpty();
     RIG.root.put("/v1/cluster/growth", "{'shards': 1024}").expect(400);
     RIG.root.put("/v1/cluster/growth", "{'shards': 3}").expect(409);
     assertThat(RIG.root.put("/v1/cluster/growth", "{'shards': 2}").expect(202).has("growth"))
@@ -160,5 +163,28 @@ class AdminTest {
       }
     }
     assertThat(entries).isGreaterThan(2);
+  }
+
+  @Test
+  void aPlacementKeepsWhatIsLeftOutAndChangesNothingIfAPartIsRefused() {
+    String path = "/v1/cluster/placement";
+    JsonNode before = RIG.root.get(path).expect(200);
+    int replicas = before.get("replicas").asInt();
+
+    assertThat(RIG.root.put(path, "{'lead_in': ['default']}").expect(200).get("replicas").asInt())
+        .isEqualTo(replicas);
+    for (String wrong :
+        List.of(
+            "{'lead_in': [], 'replicas': 5}",
+            "{'replicas': 2}",
+            "{'lead_in': 'a'}",
+            "{'lead_in': ['a b']}",
+            "{'lead_in': [1]}",
+            "{'leadin': []}")) {
+      RIG.root.put(path, wrong).expect(400);
+    }
+    assertThat(RIG.root.put(path, "{'replicas': " + replicas + "}").expect(200).get("lead_in"))
+        .hasToString("[\"default\"]");
+    assertThat(RIG.root.put(path, "{'lead_in': []}").expect(200)).isEqualTo(before);
   }
 }

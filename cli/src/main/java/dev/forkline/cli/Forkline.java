@@ -9,6 +9,7 @@ import dev.forkline.cli.access.TokenCommand;
 import dev.forkline.cli.cluster.BackupCommand;
 import dev.forkline.cli.cluster.GrowCommand;
 import dev.forkline.cli.cluster.MembersCommand;
+import dev.forkline.cli.cluster.PlacementCommand;
 import dev.forkline.cli.cluster.RecoverCommand;
 import dev.forkline.cli.cluster.StatusCommand;
 import dev.forkline.cli.control.GuessingCommand;
@@ -130,6 +131,7 @@ public final class Forkline {
               NodeCommand.class,
               MembersCommand.class,
               GrowCommand.class,
+              PlacementCommand.class,
               RecoverCommand.class,
               BackupCommand.class,
               RestoreCommand.class),

@@ -10,6 +10,7 @@ import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.RollCall;
 import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.PlacementPolicy;
 import dev.forkline.coordinator.pools.Pools;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.status.ClusterStatus;
@@ -195,6 +196,16 @@ public interface Coordinator extends AutoCloseable {
 
   /** Undoes {@link #removeCoordinator}. A coordinator with a new id joins without this. */
   CompletableFuture<Verdict> readmitCoordinator(String id, String command);
+
+  /** By this node's copy. Throws {@code UnavailableException} unless that is current. */
+  PlacementPolicy placement();
+
+  /** Sets the parts of that policy which are not null. The moves follow by themselves. */
+  CompletableFuture<Verdict> place(
+      @Nullable List<String> leadIn, @Nullable Integer replicas, String command);
+
+  /** Whether each region may be lost, by the coordinators that this one hears. */
+  Map<String, Boolean> survivesLossOf();
 
   /** Starts multiplying the shards. Nothing is done if there are, or soon will be, so many. */
   CompletableFuture<Verdict> grow(int shards, String command);

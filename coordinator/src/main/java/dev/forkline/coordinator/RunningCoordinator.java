@@ -10,11 +10,13 @@ import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.metadata.Proposal;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.placement.PlacementPolicy;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.pools.Pools;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.status.Survey;
+import dev.forkline.coordinator.status.Survival;
 import dev.forkline.coordinator.workers.ReplyIntake;
 import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.protocol.Reply;
@@ -167,6 +169,29 @@ final class RunningCoordinator implements Coordinator {
   @Override
   public CompletableFuture<Verdict> readmitCoordinator(String id, String command) {
     return parts.metadata.propose(new Proposal.Readmit(id, command));
+  }
+
+  @Override
+  public PlacementPolicy placement() {
+    if (!parts.metadata.isCurrent()) {
+      throw new UnavailableException(
+          "This node cannot be sure that it knows the latest placement.");
+    }
+    return parts.metadata.requireTopology().policy();
+  }
+
+  @Override
+  public CompletableFuture<Verdict> place(
+      @Nullable List<String> leadIn, @Nullable Integer replicas, String command) {
+    return parts.metadata.propose(new Proposal.Place(leadIn, replicas, command));
+  }
+
+  @Override
+  public Map<String, Boolean> survivesLossOf() {
+    Topology topology = parts.metadata.topology();
+    return topology == null
+        ? Map.of()
+        : Survival.of(topology, Set.copyOf(parts.mesh.live())).regions();
   }
 
   @Override

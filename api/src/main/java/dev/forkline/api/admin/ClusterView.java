@@ -24,6 +24,8 @@ record ClusterView(
     @Nullable String upgradeWaitsFor,
     @Nullable String restoreWaitsFor,
     boolean balanced,
+    List<String> survivesLossOf,
+    List<String> placementWarnings,
     @Nullable GrowthReport growth,
     @Nullable String growthDue,
     List<Node> coordinators,
@@ -41,7 +43,9 @@ record ClusterView(
 
   record Node(
       String id,
+      String region,
       String zone,
+      boolean witness,
       String address,
       State state,
       boolean leaving,
@@ -53,7 +57,9 @@ record ClusterView(
           status == null || status.waitingFor() != null ? State.NOT_READY : State.READY;
       return new Node(
           node.contact().id(),
+          node.contact().region(),
           node.contact().zone(),
+          node.contact().isWitness(),
           node.contact().linkAddress(),
           status == null ? State.UNREACHABLE : answering,
           node.leaving(),
@@ -99,10 +105,12 @@ record ClusterView(
     }
   }
 
-  record WorkerView(String id, String tokenName, int openCalls, boolean draining) {
+  record WorkerView(
+      String id, @Nullable String region, String tokenName, int openCalls, boolean draining) {
     static WorkerView of(NodeStatus.Worker worker) {
       String token = requireNonNullElse(worker.id().token(), Token.ROOT);
-      return new WorkerView(worker.id().name(), token, worker.openCalls(), worker.draining());
+      return new WorkerView(
+          worker.id().name(), worker.region(), token, worker.openCalls(), worker.draining());
     }
   }
 
@@ -116,6 +124,8 @@ record ClusterView(
         node.whyNotUpgraded(),
         Restoration.nextSteps(node.catalog().state()),
         status.balanced(),
+        status.survival().regionsThatMayBeLost(),
+        status.survival().warnings(),
         node.growth().join().orElse(null),
         GrowthAdvice.on(status),
         status.coordinators().stream().map(Node::of).toList(),

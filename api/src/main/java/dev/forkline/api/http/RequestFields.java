@@ -178,6 +178,18 @@ public final class RequestFields {
     return texts;
   }
 
+  /** A list of strings of this form. */
+  public List<String> names(String name, Pattern form, int maxItems) {
+    JsonNode list = required(name);
+    if (!list.isArray()
+        || list.size() > maxItems
+        || !list.valueStream()
+            .allMatch(it -> it.isTextual() && form.matcher(it.asText()).matches())) {
+      throw wrong(name, "must be a list of at most " + maxItems + " names that match " + form);
+    }
+    return list.valueStream().map(JsonNode::asText).toList();
+  }
+
   public RequestFields object(String name) {
     return inner(name, required(name));
   }

@@ -12,6 +12,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -33,6 +34,7 @@ final class NodeGauges implements MultiCollector {
         node.replicas().stream().map(NodeStatus.Replica::work).filter(Objects::nonNull).toList();
     Optional<HealthMonitor.Finding> health = Optional.ofNullable(node.health());
     return MetricSnapshots.of(
+        survival(coordinator.survivesLossOf()),
         sickness(health.map(HealthMonitor.Finding::ailment).orElse(null)),
         gauge(
             "sync_seconds",
@@ -117,6 +119,20 @@ final class NodeGauges implements MultiCollector {
           new GaugeDataPointSnapshot(
               ailment == found ? 1 : 0, Labels.of("cause", ApiJson.word(ailment)), null));
     }
+    return gauge.build();
+  }
+
+  /** Its label is not {@code region}, which a scraper often gives to each target. */
+  private static GaugeSnapshot survival(Map<String, Boolean> regions) {
+    var gauge =
+        GaugeSnapshot.builder()
+            .name("forkline_survives_loss")
+            .help("1 if every group would keep a majority that is up without that region.");
+    regions.forEach(
+        (region, survives) ->
+            gauge.dataPoint(
+                new GaugeDataPointSnapshot(
+                    survives ? 1 : 0, Labels.of("of_region", region), null)));
     return gauge.build();
   }
 

@@ -8,7 +8,9 @@ import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.PoolRows;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Request;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -67,6 +69,9 @@ public final class StatusCommand extends ClientCommand {
       terminal.line("An upgrade is under way. " + status.path("upgrade_waits_for").asText());
     }
     restoreNote(status).ifPresent(terminal::line);
+    boolean spansRegions =
+        Set.copyOf(status.path("coordinators").findValuesAsText("region")).size() > 1;
+    describeSurvival(status, spansRegions);
     if (status.findValuesAsText("waiting_for").stream()
         .anyMatch(it -> it.contains("--accept-loss"))) {
       terminal.line(
@@ -81,18 +86,21 @@ public final class StatusCommand extends ClientCommand {
     terminal.line("");
     ArrayNode coordinators = object().arrayNode();
     status.path("coordinators").forEach(node -> coordinators.add(row((ObjectNode) node)));
-    terminal.table(
-        coordinators,
-        "id",
-        "zone",
-        "address",
-        "state",
-        "replicas",
-        "leads",
-        "heap",
-        "store",
-        "disk_free",
-        "note");
+    Stream<String> columns =
+        Stream.of(
+                "id",
+                "region",
+                "zone",
+                "address",
+                "state",
+                "replicas",
+                "leads",
+                "heap",
+                "store",
+                "disk_free",
+                "note")
+            .filter(column -> spansRegions || !column.equals("region"));
+    terminal.table(coordinators, columns.toArray(String[]::new));
     ArrayNode groups = object().arrayNode();
     if (status.path("metadata") instanceof ObjectNode metadata && isListed(metadata)) {
       groups.add(metadata.deepCopy().put("group", "metadata"));
@@ -114,6 +122,18 @@ public final class StatusCommand extends ClientCommand {
     if (!status.path("pools").isEmpty()) {
       describePools(status.path("pools"));
     }
+  }
+
+  private void describeSurvival(JsonNode status, boolean spansRegions) {
+    List<String> regions =
+        status.path("survives_loss_of").valueStream().map(JsonNode::asText).toList();
+    if (spansRegions) {
+      terminal.line(
+          regions.isEmpty()
+              ? "It survives the loss of no region."
+              : "It survives the loss of region %s.".formatted(String.join(" or ", regions)));
+    }
+    status.path("placement_warnings").forEach(it -> terminal.line("Warning: " + it.asText()));
   }
 
   /** For any answer that may have {@code restore_waits_for}. */
@@ -146,6 +166,7 @@ public final class StatusCommand extends ClientCommand {
   private static ObjectNode row(ObjectNode node) {
     String note =
         Stream.of(
+                node.path("witness").asBoolean() ? "witness" : "",
                 node.path("leaving").asBoolean() ? "leaving" : "",
                 node.path("waiting_for").asText(""),
                 node.hasNonNull("sick") ? "Sick: " + node.path("sick").asText() : "",

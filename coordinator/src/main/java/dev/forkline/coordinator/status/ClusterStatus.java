@@ -18,7 +18,8 @@ public record ClusterStatus(
     List<String> removed,
     @Nullable Group metadata,
     List<Group> shards,
-    List<NodeStatus.Worker> workers) {
+    List<NodeStatus.Worker> workers,
+    Survival survival) {
 
   /**
    * A coordinator.

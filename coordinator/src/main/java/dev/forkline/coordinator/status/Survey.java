@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -58,6 +59,7 @@ public final class Survey {
       described.tailMap(topology.shards()).clear(); // They are not in use yet.
     }
     List<ClusterStatus.Group> shards = List.copyOf(described.values());
+    List<NodeStatus.Worker> workers = workers(accounts.values());
     return new ClusterStatus(
         topology == null ? null : topology.clusterId(),
         copy != null && Balance.isReached(copy.topology(), shards, accounts),
@@ -67,7 +69,43 @@ public final class Survey {
         removed,
         metadata,
         shards,
-        workers(accounts.values()));
+        workers,
+        topology == null
+            ? Survival.UNKNOWN
+            : Survival.of(topology, voters(topology, groups), workers));
+  }
+
+  /** While a group moves, only its leader knows who its members are. */
+  private static List<Survival.Voters> voters(
+      Topology topology, Map<Integer, Map<String, NodeStatus.Replica>> groups) {
+    var all = new ArrayList<Survival.Voters>();
+    groups.forEach(
+        (group, replicas) -> {
+          if (topology.isInUse(group)) {
+            List<Member> members =
+                leaderAmong(replicas)
+                    .map(it -> it.getValue().log().members())
+                    .orElse(topology.members(group));
+            all.add(
+                new Survival.Voters(
+                    members.stream().map(Member::id).toList(),
+                    replicas.keySet().stream().filter(id -> votes(replicas.get(id))).toList()));
+          }
+        });
+    return all;
+  }
+
+  private static boolean votes(NodeStatus.@Nullable Replica replica) {
+    return replica != null
+        && !isRecovering(replica)
+        && replica.log().role() != GroupStatus.Role.STOPPED;
+  }
+
+  private static Optional<Map.Entry<String, NodeStatus.Replica>> leaderAmong(
+      Map<String, NodeStatus.Replica> replicas) {
+    return replicas.entrySet().stream()
+        .filter(replica -> replica.getValue().log().role() == GroupStatus.Role.LEADER)
+        .max(Comparator.comparingLong(replica -> replica.getValue().log().term()));
   }
 
   private static List<NodeStatus.Replica> replicas(NodeStatus node) {
@@ -91,10 +129,7 @@ public final class Survey {
                 .distinct()
                 .toList();
     boolean moving = topology != null && topology.group(group).moving();
-    var leader =
-        replicas.entrySet().stream()
-            .filter(replica -> replica.getValue().log().role() == GroupStatus.Role.LEADER)
-            .max(Comparator.comparingLong(replica -> replica.getValue().log().term()));
+    var leader = leaderAmong(replicas);
     return new ClusterStatus.Group(
         group,
         leader.map(Map.Entry::getKey).orElse(null),

@@ -59,6 +59,10 @@ class ShippedRulesTest {
               - {expr: ALERTS, eval_time: 50m, exp_samples: []}
         """
             .formatted(RULES, starts, counts, counts.replaceAll("\\b1x", "0x"), firing);
+    expectSuccess(story, test);
+  }
+
+  private void expectSuccess(String story, String test) throws IOException {
     Path file = Files.writeString(directory.resolve("story.yml"), test);
 
     Process promtool =
@@ -67,6 +71,34 @@ class ShippedRulesTest {
             .start();
 
     assertThat(promtool.getInputStream()).as(story).asString(UTF_8).contains("SUCCESS");
+  }
+
+  /** Two coordinators' views of region a, and the first's of b, for half an hour. */
+  @ParameterizedTest
+  @CsvSource({
+    "both see it,            0x30,      0x30,      1x30, 1",
+    "one is cut off,         0x30,      1x30,      1x30, 0",
+    "a machine has rebooted, 1x24 0x5,  1x24 0x5,  1x30, 0",
+    "there is no other,      0x30,      0x30,      _x30, 0"
+  })
+  void aRegionThatMustNotBeLostIsAlerted(
+      String story, String first, String second, String other, int firing) throws IOException {
+    expectSuccess(
+        story,
+        """
+        rule_files: ['%s']
+        tests:
+          - interval: 1m
+            input_series:
+              - {series: 'forkline_survives_loss{instance="c0", of_region="a"}', values: '%s'}
+              - {series: 'forkline_survives_loss{instance="c1", of_region="a"}', values: '%s'}
+              - {series: 'forkline_survives_loss{instance="c0", of_region="b"}', values: '%s'}
+            promql_expr_test:
+              - expr: count(ALERTS{alertstate="firing"}) or vector(0)
+                eval_time: 30m
+                exp_samples: [{labels: '{}', value: %d}]
+        """
+            .formatted(RULES, first, second, other, firing));
   }
 
   @Test
