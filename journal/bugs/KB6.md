@@ -1,10 +1,11 @@
-# KB6. Early reads fill a server that has never been seen full (open)
+# KB6. Early reads filled a server that had never been seen full
 
 - **Showed.** On real processes, 100 early reads of 1 s queued at an undeclared server with four threads. Another workflow's write, with a `timeout` of 10 s, went in doubt behind them. In `serial` mode it took 0.4 s.
   At a server that answers 503 instead, a read with `retry_for: 0s` failed if the 503 came before its node's first view of that server.
-- **Cause.** Early reads pass the window until the server is seen full, and no write waits for them.
-- **Why it is open.** Until then the server answers as a roomy one does, and each design that protects the write lengthens a cold start.
-- **Test.** `EarlyReadsAtAServerTest.theyKeepNoWriteInAQueueForLongerThanItsTimeOut`, which is marked.
+- **Cause.** Early reads pass the window until the server is seen full, and no write waited for them. A failure was judged at once, by a view that might not exist.
+- **Fix, for the read.** `UnjudgedCalls` judges each needed call by the views of the next 200 ms, also after it has failed. A read's last failure waits for that. This replaces the rule for calls that left with no view and were still open.
+- **Fix, for the write.** It waits while `QueuedEarlyReads` may be ahead of it, and the load is at least what the server has answered in its usual time. A write with a deadline waits for nothing, so early reads keep to the window at its server.
+- **Tests.** `EarlyReadsAtAServerTest`, and `EarlyReadsTest.aFailureBeforeTheFirstViewOfItsServerWaitsToHearIfTheyFilledIt`. On real processes the write now waits 20 s and is applied, and the three reads get their replies.
 
 ## Two histories that look alike
 
@@ -12,27 +13,44 @@ A hundred early reads leave for a new server. Two seconds later a write is due t
 
 | | The server | Right |
 | --- | --- | --- |
-| One | Has room, and takes 4 s for each read. | Send the reads at once, and the write too. |
-| The other | Has four threads, and takes 4 s for each read. The write would queue for 98 s. | Send four reads, or hold the write. |
+| One | Has room, and takes 4 s for each read. | Send the write. |
+| The other | Has four threads, and takes 4 s for each read. The write would queue for 98 s. | Hold the write. |
 
-The definitions are the same, and so is all that has crossed the wire. So whatever protects the write in the second history delays a read or the write in the first.
-From the first replies on, the two can be told apart by likelihood. That can narrow the bug, but not end it, since a read may take all of its `timeout`.
+So whatever protects the write in the second history delays it in the first. But one reply can tell them apart: a server that answers a later call has taken up the earlier ones, and had a place to spare.
+At a busy server such replies come all the time, so a write need wait only for the early reads that none has overtaken.
 
 ## Designs tried
 
-The figures are p50/p99 in seconds, at 49e82299, by [the same method](../extra-calls.md#at-a-server-that-declares-nothing), at servers that have room. The first two are means of seeds 7 and 8, and `storm` is seed 7.
-Each design is a change of one to three lines, in `Guard` or `ServerGate`.
+*Late* counts the writes that queued for 10 s or more, of 760 at the real gate in virtual time: 1, 4 or 16 threads; 10 to 100 reads of 1 to 20 s; a write 0.3 to 12 s later, on the same node or another; and five histories of the server, from none to an equal burst.
+The waits are p50/p99 in seconds from a cold start, in `parallel` mode with seed 7, by [the same method](../extra-calls.md#at-a-server-that-declares-nothing). Commits 522765ba and 6a23a203 have the designs, behind the property `writes`.
 
-| Until the server is seen full | The marked test's write | `incident` | `remedy` | `storm`, limits declared |
+| Until the server is seen full, a write waits for | Late | `incident` | `remedy` | `storm`, limits declared |
 | --- | --- | --- | --- | --- |
-| **Early reads pass the window, and no write waits for them** | Queues too long | 12.4/24.9 | 11.9/32.1 | 21.8/44.0 |
-| They keep to the window | Safe | 14.2/28.2 | 12.0/32.1 | 21.9/43.9 |
-| Writes wait for them, as for guesses | Safe | 12.9/26.0 | 13.1/33.2 | 26.1/47.3 |
-| The same, for 10 s at most | Safe, but not behind slower reads | 12.9/25.0 | 12.6/32.2 | 24.5/45.3 |
+| No early read | 211 | 12.4/24.4 | 11.8/31.1 | 21.8/44.0 |
+| All, as for guesses (measured earlier) | 183 | 12.9/26.0 | 13.1/33.2 | 26.1/47.3 |
+| The same, at tools that declare no limit | 183 | 12.7/25.9 | 13.0/33.0 | 21.8/44.0 |
+| Those not overtaken, above the proved load | 176 | 12.7/24.3 | 12.5/31.1 | 23.3/44.4 |
+| Those, at any load | 0 | 14.5/26.8 | 14.3/32.0 | 23.8/50.4 |
+| Those, if they alone are as many as it has answered in its usual time | 18 | 12.4/24.6 | 11.8/31.1 | 21.8/44.0 |
+| Those, if all open calls are as many | 18 | 13.0/25.7 | 13.0/31.1 | 23.5/44.6 |
+| The same, or if four are overdue, but never under four calls | 22 | 13.0/25.7 | 13.0/31.1 | 23.5/44.6 |
+| **The same, and under four too once it has begun to wait** | 2 | 13.0/25.7 | 13.0/31.1 | 23.5/44.6 |
 
-Each costs some workload 12% to 19% at the median. That is far less than the 1.3 to 3 times that were measured before waiting writes could leave on a streak of answers.
-The slower reads of the last row are reasoned, not run.
+Counting the reads alone costs nothing, but lets three overtaken reads and one queued read hold four threads for 20 s. So all calls count, for 5% to 10% of a cold median.
+With guesses, seeds 7 and 8, the medians rose by 3% to 5% on `incident`, 6% to 8% on `remedy` and 1% to 6% on `storm`, which is 0.98 and 1.04 times `parallel`'s.
 
-- Not built: the window only beside a write whose `timeout` is shorter than the reads'. In the marked test both have the default, so it would change nothing there.
-- Worth trying next: writes wait for early reads only at tools that declare no limit. That should spare `storm`, and leave 4% to 11% on the others.
-- The read that fails before its node's first view is another matter. That view would tell the histories apart, so its failure could wait for it. That is untried.
+The floor of four is the first window. Without it, a new runbook's write would wait for the one read that `affects` lets pass it.
+
+## Wrong guesses
+
+- We took "writes wait for them, as for guesses" for safe, since the one marked test passed. A server that queues answers everything in the end, so its proved load rises to meet the write. Only latency shows room.
+- With the floor alone, a waiting write left as soon as three reads remained, which is 12 s at one thread.
+
+## What is left
+
+[The promises](../../docs/promises.md#what-forkline-cannot-tell-apart) list these.
+
+- A server with fewer than four places, and up to three slow early reads.
+- The two late writes: a burst of quick reads had taught a size of 100 at one thread, and the write came 0.3 s after a slow burst, before any read was overdue.
+- A write with a deadline, behind early reads within the window, or those of another namespace.
+- Reasoned, not run: a gateway whose quick path overtakes reads that queue for the write's own threads.
