@@ -56,5 +56,5 @@ These were tried later, on six shared cores. "Many" is 24 shards, with threads f
 
 ## What stays
 
-- The rooms are separate, and their sum is more than the heap. No fix was tried. `ReplyIntakeTest` is marked: it adds up three of them, overdrawn, and starts no node. One budget for all would let stages wait for each other, and smaller shares would slow every large node.
+- The rooms were separate, and their sum was more than the heap. They now have [one plan](one-plan-of-memory.md).
 - Under 1 GiB, a very large value [sets its workflow aside](bugs/HE1.md#one-evaluation-by-itself), where the promise is that its step fails. The node lives, as the first row of all shows. To fail the step would make its result depend on which node leads.

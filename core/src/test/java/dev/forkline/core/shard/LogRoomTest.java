@@ -130,6 +130,32 @@ class LogRoomTest {
     assertThatAllAre(story, Status.COMPLETED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theOutputOfACommittedEndStepWhileItsWorkflowWaitsToEnd(boolean newLeader) {
+    Story story = crowd("steps: [{id: nap, wait: 1s}, {id: done, end: completed, output: LARGE}]");
+    story.replicating = false;
+    story.pass(1000);
+    story.workAside();
+    // It comes after every end step, and before most workflows' ends.
+    var others = story.stage.args.attempts().portion(new ByteBudget.Line("default", "NORMAL"));
+    assertThat(others.growTo(2 * ROOM_BYTES, () -> {})).isFalse();
+    story.replicating = true;
+    for (int round = 0; round < WORKFLOWS; round++) {
+      story.pass(1);
+      story.workAside();
+    }
+    if (newLeader) {
+      story.failOver();
+    }
+
+    assertThat(story.get("w" + (WORKFLOWS - 1)).progress().committed()).isEqualTo(2);
+    assertThat(story.jsonBytesHeld()).isLessThan(3 * ROOM_BYTES);
+    others.close();
+    drain(story);
+    assertThatAllAre(story, Status.COMPLETED);
+  }
+
   @Test
   void aCancelGivesUpItsPlace() {
     Story story = crowd("steps: [{id: act, tool: page}]\non_doubt: {tool: chat, args: LARGE}");

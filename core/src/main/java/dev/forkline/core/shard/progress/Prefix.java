@@ -71,7 +71,9 @@ public final class Prefix {
 
   private long toolsEdition = Catalog.NO_EDITION;
 
-  /** The workflow's output, once an {@code end} step has completed it. */
+  private boolean endedEarly;
+
+  /** The output of the {@code end} step that has completed the workflow, until the store has it. */
   private @Nullable Json earlyOutput;
 
   /** Of a workflow that the store does not have yet, with the steps that it inherits. */
@@ -147,6 +149,10 @@ public final class Prefix {
       afterCommit(() -> values.onCommitted(index));
     }
     count(record);
+    if (endedEarly) {
+      earlyOutput = Objects.requireNonNullElse(record.output(), Json.NULL);
+      afterCommit(() -> earlyOutput = null);
+    }
   }
 
   /** Steps that lie before a logged step or item, and have no entry, did not run. */
@@ -206,9 +212,7 @@ public final class Prefix {
 
   private void count(StepRecord record) {
     Step step = next();
-    if (record.result() == StepRecord.Result.COMPLETED && step.isEnd()) {
-      earlyOutput = values.stored.load(Objects.requireNonNullElse(record.output(), Json.NULL));
-    }
+    endedEarly |= record.result() == StepRecord.Result.COMPLETED && step.isEnd();
     if (record.result() != StepRecord.Result.SKIPPED && (!isRead(step) || step.poll() != null)) {
       barriers.add(step);
     }
@@ -435,13 +439,13 @@ public final class Prefix {
 
   /** Whether no step is left to run. */
   public boolean isWhole() {
-    return earlyOutput != null || length == runbook.steps().size();
+    return endedEarly || length == runbook.steps().size();
   }
 
   /** See {@link Runbook#afterLastStep}. Null while it is being worked out. */
   public @Nullable Demand afterLastStep(OffThreadEvals offThreadEvals) {
     Scope whole = scope();
-    return earlyOutput != null
+    return endedEarly
         ? new Demand.Pass(length)
         : offThreadEvals.get(
             length, Demand.class, Demand.class, () -> runbook.afterLastStep(whole));
@@ -450,8 +454,9 @@ public final class Prefix {
   /** The workflow's output, once it is whole; null while it is being worked out. */
   public @Nullable Evaluated output(OffThreadEvals offThreadEvals) {
     Scope whole = scope();
-    return earlyOutput != null
-        ? Evaluated.of(earlyOutput)
+    return endedEarly
+        ? Evaluated.of(
+            earlyOutput != null ? earlyOutput : values.stored.output(entryOf(length - 1)))
         : offThreadEvals.get(length, runbook, Evaluated.class, () -> runbook.output(whole));
   }
 

@@ -1,0 +1,27 @@
+# One plan of memory
+
+A coordinator's budgets were each a share of the heap, chosen alone. The six largest added up to 1.5 heaps. With the API's, the pools' and the overdrafts, all eighteen came to over four.
+[Several extreme loads at once](memory-of-coordinators.md) had ended a node of 256 MiB.
+
+## Options
+
+None of the first three was built. Their figures are worked out from the shares.
+
+| Design | Why not |
+| --- | --- |
+| One budget for all | Stages whose work depends on each other could all wait. |
+| Scale every share down until the sum fits | Each would fall to a sixth. An open read counts for 32 KiB, so the peak's 15,000 on a node would need a heap of 12 GiB, where 2 do now. The documented bounds would fall as far. |
+| Shrink the budgets by the measured heap | The reading comes after a collection, and a burst fills the heap between two. |
+| **A small part of its own, and a common part to borrow from** | Chosen. |
+
+Own parts add up to 23% of the heap, and keep every stage moving. Common is what is left of 70%, after the predictor's tables: 41% from 768 MiB up, and 28% at 256 MiB.
+A budget that is busy alone keeps its old size from 768 MiB up, with two exceptions: pools' links get 42% for 50%, and a budget that is overdrawn reaches 42% to 47% for 50%.
+
+Approvals' messages are on every replica, but only a leader takes room for them. So each byte counts once for each replica.
+
+## What it does not cover
+
+- A budget that can be overdrawn may pass its limit by one portion, so that it never stops.
+- One body's tree may take half the heap, and counts for a twelfth at most. One expression's value may take half, less what the budgets hold past 40%, and is always allowed a fifth.
+- Memory is not taken back. A tenant that holds the common part for long, with doubts or approvals, leaves the other budgets only their own parts. Reads then have a sixth of their usual room.
+- Live workflows are bounded by admission, from the measured heap. Workers' budgets are as they were.
