@@ -182,7 +182,11 @@ record CopyRules(World world, History history) {
   private long latestVerdict(Exchange rejected, Course course) {
     long turnAt = course.committedAt.isEmpty() ? course.startedAt : course.committedAt.getLast();
     long longest = copiesBeside(rejected).mapToLong(it -> it.tool.timeoutMillis()).max().orElse(0);
-    return Math.max(rejected.endedAt, turnAt) + longest + 2 * SLACK_MILLIS;
+    long knownAt =
+        rejected.tool.pool() == null
+            ? rejected.endedAt
+            : history.heardAt.getOrDefault(rejected.call.id(), rejected.endedAt);
+    return Math.max(knownAt, turnAt) + longest + 2 * SLACK_MILLIS;
   }
 
   private boolean isQuiet() {

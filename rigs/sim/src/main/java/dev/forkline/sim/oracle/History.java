@@ -38,6 +38,9 @@ final class History {
   /** When each call's order first left its leader. */
   final Map<CallId, Long> orderedAt = new HashMap<>();
 
+  /** When each read's result first reached a leader, which a slow line can put off. */
+  final Map<CallId, Long> heardAt = new HashMap<>();
+
   /** When each namespace's work last waited for room in a coordinator. */
   final Map<String, Long> lackedRoomAt = new HashMap<>();
 

@@ -9,6 +9,7 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.PoolId;
@@ -301,6 +302,11 @@ public final class Oracle {
   public void deposed(int shard, long term) {
     history.depositions.putIfAbsent(List.of((long) shard, term), world.now());
     unsettled();
+  }
+
+  /** A read's result has reached a leader. */
+  public void heardEndOf(CallId read) {
+    history.heardAt.putIfAbsent(read, world.now());
   }
 
   /** Some leader cannot tell just now which reads are open. */
