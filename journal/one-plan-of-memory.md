@@ -14,8 +14,8 @@ None of the first three was built. Their figures are worked out from the shares.
 | Shrink the budgets by the measured heap | The reading comes after a collection, and a burst fills the heap between two. |
 | **A small part of its own, and a common part to borrow from** | Chosen. |
 
-Own parts add up to 23% of the heap, and keep every stage moving. Common is what is left of 70%, after the predictor's tables: 41% from 768 MiB up, and 28% at 256 MiB.
-A budget that is busy alone keeps its old size from 768 MiB up, with two exceptions: pools' links get 42% for 50%, and a budget that is overdrawn reaches 42% to 47% for 50%.
+Own parts add up to 23% of the heap, and keep every stage moving. Common is what is left of 70%, after the predictor's tables: 40% from 768 MiB up, and 28% at 256 MiB.
+A budget that is busy alone keeps its old size from 768 MiB up, with two exceptions: pools' links get 41% for 50%, and a budget that is overdrawn reaches 41% to 47% for 50%.
 
 Approvals' messages are on every replica, but only a leader takes room for them. So each byte counts once for each replica.
 

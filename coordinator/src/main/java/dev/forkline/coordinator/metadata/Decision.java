@@ -13,7 +13,6 @@ import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.PlacementPolicy;
 import dev.forkline.coordinator.placement.Topology;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.growth.Growth;
 import dev.forkline.core.state.Restore;
 import java.util.List;
@@ -76,9 +75,7 @@ record Decision(@Nullable Update update, Verdict verdict) {
    */
   static Decision tend(Metadata now, List<Contact> live, List<String> dead, Seeds seeds) {
     Topology next = now.topology();
-    if (now.format() >= Formats.FIFTH) {
-      next = next.ledBy(seeds.mesh().self(), seeds.addresses().size());
-    }
+    next = next.ledBy(seeds.mesh().self(), seeds.addresses().size());
     for (Contact contact : live) {
       boolean welcome =
           !next.removed().contains(contact.id())
@@ -90,17 +87,14 @@ record Decision(@Nullable Update update, Verdict verdict) {
     }
 
     List<String> healthy = live.stream().map(Contact::id).toList();
-    if (now.format() >= Formats.FIFTH) {
-      next = Placement.withLostGroupsAnew(next, healthy, dead);
-    }
+    next = Placement.withLostGroupsAnew(next, healthy, dead);
     return reshape(now, Placement.next(next, healthy, dead));
   }
 
   /** The wall clock of the one machine that ran the restore may have been wrong. */
   static Decision dateRestore(Metadata now, ClusterClock clock) {
     Restore restore = now.catalog().restore();
-    boolean setBack =
-        restore != null && now.format() >= Formats.FIFTH && restore.isAheadOf(clock.now());
+    boolean setBack = restore != null && restore.isAheadOf(clock.now());
     boolean due = (now.catalog().awaitsRestoreDate() || setBack) && clock.isAgreed();
     return new Decision(
         due ? new Update.RestoreDated(clock.now()) : null,

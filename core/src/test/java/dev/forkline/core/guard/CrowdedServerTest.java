@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server has shown a few slots, and slow guesses hold all that one confirmed read leaves. */
 class CrowdedServerTest {
@@ -159,9 +158,9 @@ class CrowdedServerTest {
     assertThat(ask("'effect':'write'").isGranted()).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {Formats.THIRD, Formats.FOURTH})
-  void duringAnUpgradeAWriteWaitsTooAndOlderNodesCanReadTheMail(int format) {
+  @Test
+  void duringAnUpgradeAWriteWaitsTooAndOlderNodesCanReadTheMail() {
+    int format = Formats.OLDEST_LINKED;
     site.format = format;
     site.onMail =
         mail -> assertThat(Codec.formatOf(Codec.encode(mail))).isLessThanOrEqualTo(format);

@@ -29,7 +29,7 @@ record OlderRecords(int format, Change change) {
   private Object copy(Record record) {
     RecordComponent[] components = record.getClass().getRecordComponents();
     var types = Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
-    var values = new @Nullable Object[components.length];
+    @Nullable Object[] values = new Object[components.length];
     try {
       for (int i = 0; i < values.length; i++) {
         Since since = components[i].getAnnotation(Since.class);

@@ -1,6 +1,5 @@
 package dev.forkline.core.guard.servers;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.servers.ServerMail.Calls;
 import dev.forkline.core.guard.servers.ServerMail.Load;
 import dev.forkline.core.guard.servers.ServerMail.PathView;
@@ -137,7 +136,7 @@ final class PathCalls {
    * their replies show nothing until the calls from before {@code awaitedSince} have theirs, on any
    * path, or they are as old as an overdue call.
    */
-  Calls report(long awaitedSince, int format, long now) {
+  Calls report(long awaitedSince, long now) {
     var timed = new ArrayList<Timed>();
     long sentBy = Math.max(awaitedSince, now - overdueMillis());
     while (!settled.isEmpty() && settled.getFirst().sentAt <= sentBy) {
@@ -157,7 +156,7 @@ final class PathCalls {
             List.copyOf(overdue),
             timed,
             answeredLate,
-            format >= Formats.FIFTH ? guessedHere.agoMillis(now) : null);
+            guessedHere.agoMillis(now));
     ended = 0;
     answeredLate = 0;
     sent.clear();

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.protocol.CopyMessage.Reason;
@@ -218,9 +217,7 @@ public final class ReadCall implements Outlook.Call {
     if (result != null) {
       return null;
     }
-    long notBefore = context.hasFormat(Formats.FOURTH) ? 0 : hold(true).until();
-    return retries.toLog(
-        item, version.tool(), notBefore, attempts.tries(), context.hasFormat(Formats.FIFTH));
+    return retries.toLog(item, version.tool(), attempts.tries());
   }
 
   /**

@@ -424,10 +424,9 @@ final class ReadRetries {
   }
 
   /** What a new leader must know, or null if there is nothing. */
-  Progress.@Nullable Retry toLog(
-      int item, String tool, long notBefore, int tries, boolean withSpared) {
-    Long spared = withSpared && sparedMillis > 0 ? sparedMillis : null;
-    if (!budget.hasStarted() && notBefore == 0 && spared == null) {
+  Progress.@Nullable Retry toLog(int item, String tool, int tries) {
+    Long spared = sparedMillis > 0 ? sparedMillis : null;
+    if (!budget.hasStarted() && spared == null) {
       return null;
     }
     // A wait behind its own attempt, or for its pool, is the tool's time with or without a leader.
@@ -444,7 +443,7 @@ final class ReadRetries {
         item,
         tool,
         budget.endToLog(runsOn ? waitsSince : 0) + suspectMillis - pauseMillis,
-        notBefore,
+        0,
         runsOn ? 0 : budget.chargedTo() - pauseMillis,
         abandoned == null || !budget.hasStarted() ? null : abandoned.id,
         tries,
