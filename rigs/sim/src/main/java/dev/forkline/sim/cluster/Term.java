@@ -142,7 +142,7 @@ final class Term {
 
   void onReport(WorkerId worker, FromWorker report) {
     if (report instanceof FromWorker.ReadEnded(CallId call, _, _)) {
-      cluster.oracle.heardEndOf(call);
+      cluster.oracle.heardEndOf(call, worker);
       world.reachedIf(cancelled.contains(call), Race.RESULT_CROSSES_CANCEL);
       world.reachedIf(!ended.add(call), Race.RESULT_TWICE);
       world.reachedIf(call.shard() != seat.shard(), Race.HEIR_HEARS_OF_READ);

@@ -185,7 +185,8 @@ record CopyRules(World world, History history) {
     long knownAt =
         rejected.tool.pool() == null
             ? rejected.endedAt
-            : history.heardAt.getOrDefault(rejected.call.id(), rejected.endedAt);
+            : history.heardAt.getOrDefault(
+                new History.Result(rejected.call.id(), rejected.worker), rejected.endedAt);
     return Math.max(knownAt, turnAt) + longest + 2 * SLACK_MILLIS;
   }
 

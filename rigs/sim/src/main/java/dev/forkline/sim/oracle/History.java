@@ -39,7 +39,7 @@ final class History {
   final Map<CallId, Long> orderedAt = new HashMap<>();
 
   /** When each read's result first reached a leader, which a slow line can put off. */
-  final Map<CallId, Long> heardAt = new HashMap<>();
+  final Map<Result, Long> heardAt = new HashMap<>();
 
   /** When each namespace's work last waited for room in a coordinator. */
   final Map<String, Long> lackedRoomAt = new HashMap<>();
@@ -79,6 +79,9 @@ final class History {
 
   /** The step that a read was ordered to follow, and the round of its poll. */
   record Round(int after, int number) {}
+
+  /** Another worker may forge one. */
+  record Result(CallId read, WorkerId from) {}
 
   record Hedge(String namespace, int step, Json args, long orderedAt) {}
 

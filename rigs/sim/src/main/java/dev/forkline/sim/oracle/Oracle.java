@@ -305,8 +305,8 @@ public final class Oracle {
   }
 
   /** A read's result has reached a leader. */
-  public void heardEndOf(CallId read) {
-    history.heardAt.putIfAbsent(read, world.now());
+  public void heardEndOf(CallId read, WorkerId from) {
+    history.heardAt.putIfAbsent(new History.Result(read, from), world.now());
   }
 
   /** Some leader cannot tell just now which reads are open. */
