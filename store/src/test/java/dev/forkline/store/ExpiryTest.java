@@ -277,7 +277,7 @@ class ExpiryTest extends StoreFixture {
     var state =
         new Write.State(
             stage, 1, List.of(), true, true, false, true, 0, 0, null, 1, null, null, null, null,
-            null);
+            null, null, null, null);
     noticing.run(store, Json.NULL, HOUR);
     store.apply(new Batch(List.of(new Fact.WriteChanged(new Write(order, state)))));
     return id;

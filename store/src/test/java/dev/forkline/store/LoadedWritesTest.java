@@ -16,7 +16,8 @@ class LoadedWritesTest extends StoreFixture {
     var due = new Write.Stage.Due(0, "");
     var state =
         new Write.State(
-            due, 1, List.of(), true, true, true, true, 0, 0, null, 1, null, null, null, null, null);
+            due, 1, List.of(), true, true, true, true, 0, 0, null, 1, null, null, null, null, null,
+            null, null, null);
     for (int item = 0; item < 2; item++) {
       var id = new WriteId(Facts.of("a", 1).key(), "n1", "page", item);
       Json tool = Json.parse("{}");

@@ -150,6 +150,9 @@ class ShardStoreTest extends StoreFixture {
                 null,
                 null,
                 null,
+                null,
+                null,
+                null,
                 null));
 
     store.apply(new Batch(List.of(new Fact.ProgramLogged(program), new Fact.WriteChanged(write))));

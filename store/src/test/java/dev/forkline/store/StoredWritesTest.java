@@ -24,7 +24,7 @@ class StoredWritesTest extends StoreFixture {
   private static Write.State state(Write.Stage stage, boolean detached) {
     return new Write.State(
         stage, 1, List.of(), true, true, detached, detached, 0, 0, null, 1, null, null, null, null,
-        null);
+        null, null, null, null);
   }
 
   private void begin(Json args) {

@@ -2,6 +2,7 @@ package dev.forkline.core.protocol;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.OlderTexts;
 import dev.forkline.runbook.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +11,6 @@ public sealed interface Outcome {
   /** An early read has been sent on to a GET, which a cache may keep. Its tool has not failed. */
   static Outcome awaitingItsTurn() {
     return new NotApplied("an early call does not follow a 303", 0, false);
-  }
-
-  /**
-   * How the reason for an HTTP status begins. Leaders read these words, and pools keep workers of
-   * older releases, so they are part of the protocol.
-   */
-  static String naming(int status) {
-    return "HTTP " + status;
   }
 
   /** The size of its output, if it has one. */
@@ -32,9 +25,11 @@ public sealed interface Outcome {
 
   /** As a node of release 0.3 or before can read it. */
   default Outcome inFifthFormat() {
-    return this instanceof Succeeded(var output, var error, _)
-        ? new Succeeded(output, error)
-        : this;
+    return switch (this) {
+      case Succeeded(var output, var error, _) -> new Succeeded(output, error);
+      case Rejected(var reason, boolean conflict, _) -> new Rejected(reason, conflict);
+      default -> this;
+    };
   }
 
   /**
@@ -62,8 +57,23 @@ public sealed interface Outcome {
    */
   record NotApplied(String reason, long retryAfterMillis, boolean throttled) implements Outcome {}
 
-  /** Nothing happened, and a retry would not help. {@code conflict} marks a 409. */
-  record Rejected(String reason, boolean conflict) implements Outcome {}
+  /**
+   * Nothing happened, and a retry would not help.
+   *
+   * @param conflict marks a 409
+   * @param status of the reply that refused a write; null if none did, or its worker is older
+   */
+  record Rejected(String reason, boolean conflict, @Since(Formats.SIXTH) @Nullable Integer status)
+      implements Outcome {
+    public Rejected(String reason, boolean conflict) {
+      this(reason, conflict, null);
+    }
+
+    /** By a 409 or a 422, a tool may say that it knows the key for another request. */
+    public boolean mayBeAboutItsKey() {
+      return conflict || (status != null ? status == 422 : OlderTexts.sayUnprocessable(reason));
+    }
+  }
 
   /** A time-out, a broken connection, a 408 or a 5xx. */
   record Unknown(String reason, long retryAfterMillis) implements Outcome {}

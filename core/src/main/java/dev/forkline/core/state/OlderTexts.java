@@ -3,8 +3,8 @@ package dev.forkline.core.state;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What formats 1 to 3 store only in the words of an error. These are those words, whatever today's
- * messages say, and they count only where a record has no component for the fact.
+ * What earlier formats store or send only in the words of an error. These are those words, whatever
+ * today's messages say, and they count only where a record has no component for the fact.
  */
 public final class OlderTexts {
   public static final String UNRECORDED = "; its next step may have made writes that are not shown";
@@ -14,6 +14,10 @@ public final class OlderTexts {
 
   static boolean sayUnrecorded(@Nullable String error) {
     return error != null && error.endsWith(UNRECORDED);
+  }
+
+  public static boolean sayUnprocessable(String reason) {
+    return reason.startsWith("HTTP 422");
   }
 
   static boolean sayNotSent(String reason) {

@@ -2,6 +2,7 @@ package dev.forkline.core.state;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.WriteAttempts.Decision;
 import dev.forkline.runbook.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -134,27 +135,30 @@ public record Write(Order order, State state) {
   }
 
   /**
-   * How far it has got.
+   * How far it has got. {@link #hasAttemptsForItsStage} has its invariants.
    *
-   * @param senders released attempts that have no outcome yet
-   * @param maybeApplied whether an attempt has ended with an unknown outcome
-   * @param doubted whether any outcome was ever unknown, after which the write cannot fail
-   * @param halted whether no further attempt may be released
-   * @param detached whether no step waits for it
-   * @param firstAt when the first attempt that the tool may remember was released
+   * <p>{@code senders} and the four flags {@code maybeApplied}, {@code doubted}, {@code
+   * firstToLeave} and {@code answeredLate} only sum up {@code history}, which is how release 0.3
+   * stores it. {@link OlderWrites} alone reads the flags.
+   *
+   * @param attempts how many there have been. It only grows, since a resolve names one by number.
+   * @param senders the intents of the open attempts
+   * @param halted whether no further attempt may be released. It is never unset.
+   * @param detached whether no step waits for it. A step's write is then halted too.
+   * @param firstAt when the first attempt that the tool may remember was released, or 0
+   * @param retryUntil when its retry time is over, or 0 if that has not begun
    * @param revision grows with each change
-   * @param clearedFor the id of the {@link Restore} after which it needs no person's word
-   * @param lastSentAt when its latest attempt was released; for one of an earlier format, by when
+   * @param clearedFor the id of the {@link Restore} whose log is known to lack none of its attempts
+   * @param lastSentAt a moment after which none was released; null if the log may lack a later one
    * @param original if a secret is part of its bytes, the attempt that a resend must equal
-   * @param firstToLeave set if its latest attempt follows others, none of which has left
    * @param digest of that original; null if there is none, or an earlier format has logged it
-   * @param answeredLate set if an attempt has outlasted a time-out, until a person has spoken
+   * @param history null in the log until the cluster has format 6; see {@link #tries}
    * @param unloggedSender set while a worker may have an attempt that only lost replicas had logged
    */
   public record State(
       Stage stage,
       int attempts,
-      List<Attempt> senders,
+      List<Intent> senders,
       boolean maybeApplied,
       boolean doubted,
       boolean halted,
@@ -165,55 +169,43 @@ public record Write(Order order, State state) {
       int revision,
       @Since(Formats.SECOND) @Nullable String clearedFor,
       @Since(Formats.THIRD) @Nullable Long lastSentAt,
-      @Since(Formats.THIRD) @Nullable Attempt original,
+      @Since(Formats.THIRD) @Nullable Intent original,
       @Since(Formats.THIRD) @Nullable Boolean firstToLeave,
       @Since(Formats.FOURTH) @Nullable OriginalDigest digest,
       @Since(Formats.FIFTH) @Nullable Boolean answeredLate,
-      @Since(Formats.SIXTH) @Nullable OpenTimes openTimes,
+      @Since(Formats.SIXTH) @Nullable WriteAttempts history,
       @Since(Formats.SIXTH) @Nullable Boolean unloggedSender) {
 
-    /** As the fifth format has it. */
-    public State(
-        Stage stage,
-        int attempts,
-        List<Attempt> senders,
-        boolean maybeApplied,
-        boolean doubted,
-        boolean halted,
-        boolean detached,
-        long firstAt,
-        long retryUntil,
-        @Nullable Resolution resolved,
-        int revision,
-        @Nullable String clearedFor,
-        @Nullable Long lastSentAt,
-        @Nullable Attempt original,
-        @Nullable Boolean firstToLeave,
-        @Nullable OriginalDigest digest,
-        @Nullable Boolean answeredLate) {
-      this(
+    /** Of a write that has had no attempt. */
+    public static State at(Stage stage, boolean detached, @Nullable String clearedFor) {
+      return new State(
           stage,
-          attempts,
-          senders,
-          maybeApplied,
-          doubted,
-          halted,
+          0,
+          List.of(),
+          false,
+          false,
+          false,
           detached,
-          firstAt,
-          retryUntil,
-          resolved,
-          revision,
+          0,
+          0,
+          null,
+          0,
           clearedFor,
-          lastSentAt,
-          original,
-          firstToLeave,
-          digest,
-          answeredLate,
+          null,
+          null,
+          null,
+          null,
+          null,
           null,
           null);
     }
 
-    public State with(@Nullable OpenTimes times) {
+    /** Its attempts, whichever format has logged them. */
+    public WriteAttempts tries() {
+      return history != null ? history : OlderWrites.attemptsOf(this);
+    }
+
+    public State with(int newRevision, @Nullable WriteAttempts newHistory) {
       return new State(
           stage,
           attempts,
@@ -225,72 +217,29 @@ public record Write(Order order, State state) {
           firstAt,
           retryUntil,
           resolved,
-          revision,
+          newRevision,
           clearedFor,
           lastSentAt,
           original,
           firstToLeave,
           digest,
           answeredLate,
-          times,
+          newHistory,
           unloggedSender);
     }
 
-    /** Its times, once it has moved to this stage. */
-    public @Nullable OpenTimes openTimesAt(Stage next, long now) {
-      if (!(stage instanceof Stage.Released released)
-          || next instanceof Stage.Released
-          || next instanceof Stage.Applied) {
-        return openTimes;
-      }
-      return new OpenTimes(
-          openTimes == null ? 0 : openTimes.allMillis(), Math.max(0, now - released.at()));
-    }
-
-    /** As the fourth format has it. */
-    public State(
-        Stage stage,
-        int attempts,
-        List<Attempt> senders,
-        boolean maybeApplied,
-        boolean doubted,
-        boolean halted,
-        boolean detached,
-        long firstAt,
-        long retryUntil,
-        @Nullable Resolution resolved,
-        int revision,
-        @Nullable String clearedFor,
-        @Nullable Long lastSentAt,
-        @Nullable Attempt original,
-        @Nullable Boolean firstToLeave,
-        @Nullable OriginalDigest digest) {
-      this(
-          stage,
-          attempts,
-          senders,
-          maybeApplied,
-          doubted,
-          halted,
-          detached,
-          firstAt,
-          retryUntil,
-          resolved,
-          revision,
-          clearedFor,
-          lastSentAt,
-          original,
-          firstToLeave,
-          digest,
-          null);
-    }
-  }
-
-  /** For how long its attempts were open, of those that ended with no success. It is only shown. */
-  @Since(Formats.SIXTH)
-  public record OpenTimes(long earlierMillis, long latestMillis) {
-    public long allMillis() {
-      return earlierMillis + latestMillis;
+    /** A stage never claims more than the attempts prove. */
+    public boolean hasAttemptsForItsStage() {
+      WriteAttempts tries = tries();
+      boolean applied = tries.effect(Decision.RESEND) == WriteAttempts.Effect.APPLIED;
+      return switch (stage) {
+        case Stage.Applied _ -> applied;
+        case Stage.Failed _ -> tries.allow(Decision.FAIL);
+        case Stage.Withdrawn _ -> halted && tries.allow(Decision.WITHDRAW);
+        case Stage.Released(var intent, _) -> !applied && tries.isOpen(intent.call());
+        case Stage.Due _ -> !applied && !halted;
+        case Stage.Checking _, Stage.InDoubt _ -> !applied;
+      };
     }
   }
 
@@ -308,10 +257,19 @@ public record Write(Order order, State state) {
   }
 
   /** The intent that one worker sends the write once, before {@code deadline} on its own clock. */
-  public record Attempt(CallId call, WorkerId worker, long deadline) {}
+  public record Intent(CallId call, WorkerId worker, long deadline) {}
 
-  /** The stages; {@code shard.WriteMachine} maps the moves between them. */
+  /** What is to happen next. {@code WriteMachine} maps the moves between the stages. */
   public sealed interface Stage {
+    /** Whether it will never move again. */
+    default boolean isSettled() {
+      return this instanceof Applied || isAbandoned();
+    }
+
+    default boolean isAbandoned() {
+      return this instanceof Failed || this instanceof Withdrawn;
+    }
+
     /**
      * The next attempt may be released from {@code at}.
      *
@@ -323,13 +281,13 @@ public record Write(Order order, State state) {
         this(at, reason, null);
       }
 
-      public boolean followsAnUnsent() {
+      boolean followsAnUnsent() {
         return unsent != null ? unsent : OlderTexts.sayNotSent(reason);
       }
     }
 
     /** An attempt is with its worker. */
-    record Released(Attempt attempt, long at) implements Stage {}
+    record Released(Intent attempt, long at) implements Stage {}
 
     /**
      * Only a person or a late outcome can move it on.

@@ -81,8 +81,8 @@ public final class ReportBounds {
           new Outcome.Succeeded(output(output), error == null ? null : reason(error), cache);
       case Outcome.NotApplied(var reason, long pause, boolean throttled) ->
           new Outcome.NotApplied(reason(reason), millis(pause), throttled);
-      case Outcome.Rejected(var reason, boolean conflict) ->
-          new Outcome.Rejected(reason(reason), conflict);
+      case Outcome.Rejected(var reason, boolean conflict, var status) ->
+          new Outcome.Rejected(reason(reason), conflict, status);
       case Outcome.Unknown(var reason, long pause) ->
           new Outcome.Unknown(reason(reason), millis(pause));
       case Outcome.NotSent unsent -> unsent;

@@ -76,6 +76,9 @@ final class FirstRelease {
             null,
             null,
             null,
+            null,
+            null,
+            null,
             null);
     story.log(new Fact.WriteChanged(new Write(sent, then)));
   }

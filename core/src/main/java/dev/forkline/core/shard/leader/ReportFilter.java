@@ -62,8 +62,8 @@ record ReportFilter(Context context, OpenReadAttempts attempts, Writes writes, W
   /** A success still counts after its attempt was written off, when the log no longer names it. */
   private boolean isSender(WorkerId worker, CallId call, WriteId write) {
     WriteDriver delivery = writes.get(write);
-    for (Write.Attempt sender :
-        delivery == null ? List.<Write.Attempt>of() : delivery.state().senders()) {
+    for (Write.Intent sender :
+        delivery == null ? List.<Write.Intent>of() : delivery.state().senders()) {
       if (sender.call().equals(call)) {
         return sender.worker().equals(worker);
       }

@@ -76,7 +76,7 @@ final class Resumption {
     for (WriteDriver orphan : parts.writes().of(from.key())) {
       String step = orphan.order().id().step();
       if (!orphan.state().detached()
-          && orphan.mayBeApplied()
+          && !orphan.state().stage().isAbandoned()
           && steps.stream().noneMatch(kept -> kept.id().equals(step))) {
         return ClientRequests.conflict(
             "Step \"%s\" has sent a write that it does not show. Start a new workflow."

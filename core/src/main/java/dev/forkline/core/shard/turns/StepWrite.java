@@ -3,6 +3,7 @@ package dev.forkline.core.shard.turns;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
@@ -19,11 +20,14 @@ import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteAttempt;
+import dev.forkline.core.state.WriteAttempts.Decision;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One write of a step, from its claim on a shared key until it has its record. */
@@ -220,21 +224,25 @@ public final class StepWrite {
 
   /** Only the time for which an attempt was open is the tool's: a hold or a doubt is not. */
   private StepRecord.Timing timing(Write.State state) {
-    Write.OpenTimes open = state.openTimes();
+    List<WriteAttempt> tries = state.tries().all();
+    long inVain = tries.stream().mapToLong(WriteAttempt::awaitedMillis).sum();
+    boolean shown = entry.context().hasFormat(Formats.SIXTH);
     if (state.stage() instanceof Write.Stage.Applied applied
         && applied.settledBy() == null
         && (state.resolved() == null || !state.resolved().applied())) {
       return entry
           .timing(applied.sentAt(), applied.at(), state.attempts(), false, null)
-          .afterFailuresOf(open == null ? 0 : open.allMillis());
+          .afterFailuresOf(shown ? inVain : 0);
     }
-    Long sentAt = state.lastSentAt();
+    WriteAttempt last =
+        tries.stream().filter(it -> it.intent() != null).reduce(null, (_, it) -> it);
     long now = entry.context().now();
-    return open == null || sentAt == null
+    Long sentAt = state.lastSentAt();
+    return !shown || last == null || sentAt == null
         ? entry.timing(now, now, state.attempts(), false, null)
         : entry
-            .timing(sentAt, sentAt + open.latestMillis(), state.attempts(), false, null)
-            .afterFailuresOf(open.earlierMillis());
+            .timing(sentAt, sentAt + last.awaitedMillis(), state.attempts(), false, null)
+            .afterFailuresOf(inVain - last.awaitedMillis());
   }
 
   private StepRecord.Timing timing() {
@@ -377,7 +385,7 @@ public final class StepWrite {
       return null;
     }
     Write.State state = delivery.state();
-    boolean mayHaveArrived = state.maybeApplied() || !state.senders().isEmpty();
+    boolean mayHaveArrived = !state.tries().allow(Decision.RESEND);
     String text =
         sharedKey != null && sharedKey.id().equals(delivery.order().sharedKey())
             ? sharedKey.text()

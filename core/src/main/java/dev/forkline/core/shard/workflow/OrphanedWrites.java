@@ -34,7 +34,7 @@ public final class OrphanedWrites {
       if (!runs.awaits(id)) {
         write.halt(false);
         Progress progress = runs.progress(id.workflow());
-        if (write.mayBeApplied()
+        if (!write.state().stage().isAbandoned()
             && progress != null
             && progress.phase() instanceof Phase.Ended end
             && end.status() == Status.FAILED

@@ -1,6 +1,5 @@
 package dev.forkline.core.shard.writes;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Postscript;
@@ -15,12 +14,10 @@ public final class Postscripts {
   private Postscripts() {}
 
   public static void add(Context context, WriteId write, Postscript news) {
-    if (context.hasFormat(Formats.FOURTH)) {
-      context.pendingFacts.record(
-          write.workflow().namespace(),
-          new Fact.PostscriptsAdded(write.workflow(), write.nonce(), List.of(news)),
-          news instanceof Postscript.Undelivered notice ? notice.error().length() : 0);
-    }
+    context.pendingFacts.record(
+        write.workflow().namespace(),
+        new Fact.PostscriptsAdded(write.workflow(), write.nonce(), List.of(news)),
+        news instanceof Postscript.Undelivered notice ? notice.error().length() : 0);
   }
 
   /** Null unless it is a notice that has met trouble, and is not known to have been applied. */

@@ -36,7 +36,7 @@ final class Senders {
   private static final int UNANSWERED_LIMIT = 10;
 
   private static final class Contact {
-    final Write.Attempt attempt;
+    final Write.Intent attempt;
     final AttemptPermit lease;
     final long withinMillis;
     long askAt = Alarms.NEVER;
@@ -55,7 +55,7 @@ final class Senders {
     /** When the last question left that was answered with "open". */
     long stillOpenAt = Long.MIN_VALUE;
 
-    Contact(Write.Attempt attempt, AttemptPermit lease, long withinMillis) {
+    Contact(Write.Intent attempt, AttemptPermit lease, long withinMillis) {
       this.attempt = attempt;
       this.lease = lease;
       this.withinMillis = withinMillis;
@@ -78,13 +78,13 @@ final class Senders {
   }
 
   /** An attempt of this leader's, which is not asked about before it is dispatched. */
-  void expect(Write.Attempt attempt, long withinMillis, CallGate.Permit permit) {
+  void expect(Write.Intent attempt, long withinMillis, CallGate.Permit permit) {
     // A write waits for its intent in any case, and the allowance is logged with that.
     allowances.allow(count(attempt, withinMillis, permit), withinMillis);
     requireNonNull(contacts.get(attempt.call())).lease.undispatched = true;
   }
 
-  private Allowances.Place count(Write.Attempt attempt, long withinMillis, CallGate.Permit permit) {
+  private Allowances.Place count(Write.Intent attempt, long withinMillis, CallGate.Permit permit) {
     var place = allowances.place(write.workflow().namespace(), tool, attempt.worker());
     contacts.put(
         attempt.call(),
@@ -94,7 +94,7 @@ final class Senders {
   }
 
   /** An attempt of an earlier leader's. It is only ever asked about, never dispatched again. */
-  void inherit(Write.Attempt attempt, long withinMillis, CallGate.Target target) {
+  void inherit(Write.Intent attempt, long withinMillis, CallGate.Target target) {
     count(attempt, withinMillis, context.node.gate().adopted(target, context.now()));
     watch(attempt.call(), context.now());
   }
@@ -196,7 +196,7 @@ final class Senders {
   }
 
   /** Asks the sender if that is due, and sets the alarm for the next time. */
-  Health check(Write.Attempt attempt, Alarms.Alarm alarm) {
+  Health check(Write.Intent attempt, Alarms.Alarm alarm) {
     Contact contact = contacts.get(attempt.call());
     if (contact == null) {
       return Health.ANSWERING;

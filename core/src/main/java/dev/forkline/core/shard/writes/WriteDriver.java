@@ -1,5 +1,6 @@
 package dev.forkline.core.shard.writes;
 
+import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Formats;
@@ -29,6 +30,8 @@ import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteAttempt.Witness;
+import dev.forkline.core.state.WriteAttempts.Decision;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
@@ -130,6 +133,7 @@ public final class WriteDriver {
     this.onForgotten = onForgotten;
     kept = new KeptOrder(context, parts.portions(), write.order(), stored);
     state = write.state();
+    state = machine().state(context.now()); // With its attempts, if an earlier format logged it.
     staging = new WriteStage(context, parts.stages(), this::wake);
     notBefore =
         state.stage() instanceof Write.Stage.Due due ? context.endOf(state.firstAt(), due.at()) : 0;
@@ -160,11 +164,6 @@ public final class WriteDriver {
     return state;
   }
 
-  /** False once it is certain that it has taken no effect, and never will. */
-  public boolean mayBeApplied() {
-    return !WriteMachine.isSettled(state.stage()) || state.stage() instanceof Write.Stage.Applied;
-  }
-
   public boolean isHeld() {
     return held;
   }
@@ -192,7 +191,7 @@ public final class WriteDriver {
 
   /** Whether a cancel would have withdrawn it after a restore, were its key not shared. */
   public boolean isInDoubtForItsKeyAlone() {
-    return order().sharedKey() != null && !isCleared() && !state.maybeApplied();
+    return order().sharedKey() != null && !isCleared() && state.tries().allow(Decision.RESEND);
   }
 
   /** Names the worker to use for the first attempt, if it is still there. */
@@ -218,56 +217,60 @@ public final class WriteDriver {
 
   /** Whether it is neither settled nor in doubt. */
   public boolean isUnderWay() {
-    return !WriteMachine.isSettled(state.stage()) && doubt() == null;
+    return !state.stage().isSettled() && doubt() == null;
   }
 
   void onEnded(FromWorker.WriteEnded report) {
-    long age = Objects.requireNonNullElse(report.ageMillis(), 0L);
-    onOutcome(report.call(), report.outcome(), report.tookMillis(), age);
-  }
-
-  private void onOutcome(CallId call, Outcome outcome, long tookMillis, long ageMillis) {
-    if (outcome instanceof Outcome.NotSent && call.equals(keptBack)) {
-      withhold(call);
+    CallId call = report.call();
+    Outcome outcome = report.outcome();
+    long tookMillis = report.tookMillis();
+    if (outcome instanceof Outcome.NotSent) {
+      onNotSent(call, Witness.WORKER, tookMillis);
       return;
     }
-    if (!(outcome instanceof Outcome.NotSent)) {
-      staging.onUsed(call);
-    }
-    if (state.senders().stream().anyMatch(sender -> sender.call().equals(call))) {
-      lateAttempts = outcome instanceof Outcome.NotSent ? lateAttempts + 1 : 0;
-    }
+    staging.onUsed(call);
+    lateAttempts = state.tries().isOpen(call) ? 0 : lateAttempts;
     boolean late =
-        state.doubted()
+        state.tries().haveCaveat()
             && (tookMillis >= tool().timeoutMillis()
                 || senders.isOverdue(call, limitsOfTool(), alarm));
     boolean crowdedOut = senders.onEnded(call, outcome, tookMillis);
-    // A shared key's window runs from the reply, which may have waited out an outage at its worker.
-    long at = context.now() - (outcome instanceof Outcome.Succeeded ? ageMillis : 0);
+    long now = context.now();
+    change(
+        machine -> {
+          machine.excuseDelay(call, tookMillis, now);
+          if (outcome instanceof Outcome.Succeeded success) {
+            boolean bounded = order().sharedKey() != null && context.hasFormat(Formats.SIXTH);
+            // A key's window runs from the reply, which may have waited out an outage at its
+            // worker.
+            long at = now - Objects.requireNonNullElse(report.ageMillis(), 0L);
+            machine.onSuccess(call, success, bounded ? Long.valueOf(tookMillis) : null, at);
+            return;
+          }
+          if (outcome instanceof Outcome.NotApplied(_, long asked, boolean throttled)) {
+            if (crowdedOut && (throttled || asked > 0)) {
+              long spare = spareMillis() - sparedMillis;
+              sparedMillis += machine.excuseRefusal(call, tookMillis, outcome, spare, now);
+            }
+            if (late) {
+              machine.onLate(call);
+            }
+          }
+          machine.onOutcome(call, outcome, Witness.WORKER, now);
+        });
+  }
+
+  private void onNotSent(CallId call, Witness saidBy, long tookMillis) {
+    if (call.equals(keptBack)) {
+      withhold(call);
+      return;
+    }
+    lateAttempts += state.tries().isOpen(call) ? 1 : 0;
+    senders.onEnded(call, new Outcome.NotSent(), tookMillis);
     change(
         machine -> {
           machine.excuseDelay(call, tookMillis, context.now());
-          if (crowdedOut
-              && outcome instanceof Outcome.NotApplied(_, long asked, boolean throttled)
-              && (throttled || asked > 0)) {
-            sparedMillis +=
-                machine.excuseRefusal(
-                    call, tookMillis, outcome, spareMillis() - sparedMillis, context.now());
-          }
-          if (outcome instanceof Outcome.Succeeded success) {
-            boolean bounded = order().sharedKey() != null && context.hasFormat(Formats.SIXTH);
-            machine.onSuccess(call, success, bounded ? Long.valueOf(tookMillis) : null, at);
-          } else if (!(late
-              && outcome instanceof Outcome.NotApplied(String reason, long pause, _))) {
-            machine.onOutcome(call, outcome, at);
-          } else if (context.hasFormat(Formats.FIFTH)) {
-            machine.onLate(call);
-            machine.onOutcome(call, outcome, at);
-          } else {
-            // Only so can an earlier format keep a stop from freeing its key.
-            machine.onOutcome(
-                call, new Outcome.Unknown("after its time-out: " + reason, pause), at);
-          }
+          machine.onOutcome(call, new Outcome.NotSent(), saidBy, context.now());
         });
   }
 
@@ -280,7 +283,7 @@ public final class WriteDriver {
 
   /** Once the log has it, any worker can make a resend, and so the original may leave. */
   void onDigest(WorkerId worker, Uplink.Fingerprint told) {
-    Write.Attempt original = state.original();
+    Write.Intent original = state.original();
     if (original == null
         || !original.call().equals(told.original())
         || state.senders().stream().noneMatch(sender -> sender.worker().equals(worker))) {
@@ -293,7 +296,7 @@ public final class WriteDriver {
     }
   }
 
-  private void giveGoAhead(Write.Attempt original) {
+  private void giveGoAhead(Write.Intent original) {
     context.emit(new Effect.Advise(original.worker(), new Downlink.GoAhead(original.call())));
     senders.onFreeToLeave(original.call());
   }
@@ -370,13 +373,12 @@ public final class WriteDriver {
     var machine = machine();
     blamed(() -> move.accept(machine));
     machine.allowForAnUnloggedAttempt(() -> context.now() < unloggedAttemptsEndBy());
-    if (!machine.state(state.revision()).with(state.openTimes()).equals(state)) {
+    Write.State next = machine.state(context.now());
+    if (!next.equals(state)) {
+      boolean sound = next.stage().equals(state.stage()) || next.hasAttemptsForItsStage();
+      blamed(() -> invariant(sound, "a write moves only as its attempts allow", order().id()));
       boolean wasInDoubt = doubt() != null;
-      Write.State next = machine.state(state.revision() + 1);
-      state =
-          context.hasFormat(Formats.SIXTH)
-              ? next.with(state.openTimesAt(next.stage(), context.now()))
-              : next;
+      state = next.with(state.revision() + 1, next.history());
       log();
       if (!wasInDoubt && doubt() != null && isNoticeKeptBack()) {
         LostNotices.reportLost(context, order().id(), Write.RESTORED);
@@ -403,8 +405,7 @@ public final class WriteDriver {
   }
 
   void log() {
-    kept.log(
-        context.hasFormat(Formats.FOURTH) ? state : machine().stateInThirdFormat(state.revision()));
+    kept.log(context.hasFormat(Formats.SIXTH) ? state : state.with(state.revision(), null));
   }
 
   private void wake() {
@@ -420,7 +421,7 @@ public final class WriteDriver {
       return;
     }
     alarm.clear();
-    if (!WriteMachine.isSettled(state.stage())) {
+    if (!state.stage().isSettled()) {
       checkOnSenders();
       checkTimeout();
       change(machine -> machine.review(context.now()));
@@ -464,16 +465,16 @@ public final class WriteDriver {
    * With no go-ahead it was not sent, and its digest may have been lost with a worker or leader.
    */
   private void takeBackStrandedOriginal() {
-    Write.Attempt original = machine().awaitingGoAhead();
+    Write.Intent original = machine().awaitingGoAhead();
     if (original != null
         && (original.call().term() != context.seat.term()
             || !workers().takesCalls(original.worker()))) {
-      onOutcome(original.call(), new Outcome.NotSent(), 0, 0);
+      onNotSent(original.call(), Witness.LEADER, 0);
     }
   }
 
   private void findUnloggedDigest() {
-    Write.Attempt original = state.original();
+    Write.Intent original = state.original();
     if (original != null && state.digest() == null) {
       String digest = context.node.workers().unloggedDigest(original.call());
       if (digest != null) {
@@ -485,7 +486,7 @@ public final class WriteDriver {
   private void checkOnSenders() {
     takeBackStrandedOriginal();
     findUnloggedDigest();
-    for (Write.Attempt sender : state.senders()) {
+    for (Write.Intent sender : state.senders()) {
       switch (senders.check(sender, alarm)) {
         case ANSWERING -> {}
         case STOPPED -> {
@@ -494,7 +495,7 @@ public final class WriteDriver {
           change(
               machine -> {
                 machine.excuseDelay(sender.call(), 0, context.now());
-                machine.onOutcome(sender.call(), unknown, context.now());
+                machine.onOutcome(sender.call(), unknown, Witness.LEADER, context.now());
               });
         }
         case SILENT -> {
@@ -514,9 +515,7 @@ public final class WriteDriver {
         change(
             machine -> {
               machine.onOverdue(limits.timeoutReason(), context.now());
-              if (context.hasFormat(Formats.FIFTH)) {
-                machine.onLate(released.attempt().call());
-              }
+              machine.onLate(released.attempt().call());
             });
       }
     }
@@ -557,7 +556,7 @@ public final class WriteDriver {
       change(machine -> machine.onNoWorker(stranded));
       return;
     }
-    if (machine().mayFail() && !machine().hasNeverLeft() && hasLeftItsPool()) {
+    if (state.tries().allow(Decision.FAIL) && !machine().hasNeverLeft() && hasLeftItsPool()) {
       change(machine -> machine.refuse(MOVED));
       return;
     }
@@ -585,7 +584,7 @@ public final class WriteDriver {
     if (!kept.takeUp(this::wake)) {
       return;
     }
-    String dropped = machine().mayFail() ? droppedArgument() : null;
+    String dropped = state.tries().allow(Decision.FAIL) ? droppedArgument() : null;
     if (dropped != null) {
       change(machine -> machine.refuse(dropped));
       return;
@@ -620,7 +619,7 @@ public final class WriteDriver {
     CallLimits ofStep = step.limits(tool());
     long ownPlaces =
         state.senders().stream()
-            .map(Write.Attempt::call)
+            .map(Write.Intent::call)
             .filter(call -> senders.isOverdue(call, ofStep, alarm))
             .filter(call -> !senders.isOverdue(call, limitsOfTool(), alarm))
             .count();
@@ -644,7 +643,7 @@ public final class WriteDriver {
 
   /** A resend prefers its original's worker, since another may have a newer secret. */
   private @Nullable WorkerId boundWorker() {
-    Write.Attempt original = machine().toEqual();
+    Write.Intent original = machine().toEqual();
     boolean comparable = state.digest() instanceof Write.OriginalDigest.Known;
     return original == null || (comparable && !workers().takesCalls(original.worker()))
         ? null
@@ -733,7 +732,7 @@ public final class WriteDriver {
     boolean resend = machine().isResend();
     Long forgottenAt = machine().forgottenAt();
     var attempt =
-        new Write.Attempt(new Seals(context).nextWrite(worker, order().id()), worker, deadline);
+        new Write.Intent(new Seals(context).nextWrite(worker, order().id()), worker, deadline);
     boolean limited = tool().maxConcurrency() > 0 || tool().maxRate() > 0;
     CallGate.Permit permit = granted.use();
     long limitedMillis =
@@ -742,7 +741,7 @@ public final class WriteDriver {
     ticket = null;
     senders.expect(attempt, within, permit);
     WriteId id = order().id();
-    Write.Attempt original = state.original();
+    Write.Intent original = state.original();
     var plain =
         new ToolCall(
                 attempt.call(),
@@ -782,19 +781,18 @@ public final class WriteDriver {
     CallId call = release.call().id();
     // While this intent was on its way, an earlier attempt's late success may have settled the
     // write, or the loss of its worker have had it taken back.
-    if (WriteMachine.isSettled(state.stage())
-        || state.senders().stream().noneMatch(sender -> sender.call().equals(call))) {
+    if (state.stage().isSettled() || !state.tries().isOpen(call)) {
       senders.onEnded(call, new Outcome.NotSent(), 0);
     } else if (mustWait() || !workers().takesCalls(worker) || (staged && !staging.isFresh())) {
       // A commit can take seconds, in which a hold may have been answered, or its worker have died.
       withhold(call);
-    } else if (machine().isFirstToLeave() && isRedefined()) {
+    } else if (state.tries().noEarlierHasLeft() && isRedefined()) {
       withhold(call);
     } else {
       prepareForDigest(worker, release.call().original());
       context.send(worker, staged ? staging.go(release) : release);
       senders.onDispatched(call);
-      Write.Attempt waiting = machine().awaitingGoAhead();
+      Write.Intent waiting = machine().awaitingGoAhead();
       if (waiting == null || !waiting.call().equals(call)) {
         senders.onFreeToLeave(call);
       }
@@ -834,13 +832,6 @@ public final class WriteDriver {
   private @Nullable Boolean madeBeforeRestore() {
     boolean restored = context.node.catalog().restore() != null && state.lastSentAt() == null;
     return restored ? true : null;
-  }
-
-  /** Null if the time of its receipt will do. It is 0 for a write that has never left. */
-  private @Nullable Long earliestAt() {
-    return context.hasFormat(Formats.FOURTH)
-        ? machine().earliestAppliedBy(order().rules() == null)
-        : null;
   }
 
   /** Null unless a lost majority may have taken its key's grant with it. */
@@ -889,7 +880,7 @@ public final class WriteDriver {
                       state.resolved(),
                       at,
                       madeBeforeRestore(),
-                      earliestAt(),
+                      machine().earliestAppliedBy(order().rules() == null),
                       notBefore,
                       settledBy));
         };

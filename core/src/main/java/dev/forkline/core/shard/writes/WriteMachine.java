@@ -1,6 +1,10 @@
 package dev.forkline.core.shard.writes;
 
 import static dev.forkline.core.Invariants.invariant;
+import static dev.forkline.core.state.WriteAttempts.Decision.END_DOUBT;
+import static dev.forkline.core.state.WriteAttempts.Decision.FAIL;
+import static dev.forkline.core.state.WriteAttempts.Decision.RESEND;
+import static dev.forkline.core.state.WriteAttempts.Decision.WITHDRAW;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
@@ -9,20 +13,26 @@ import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.shard.term.Pause;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.OlderTexts;
+import dev.forkline.core.state.OlderWrites;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteAttempt;
+import dev.forkline.core.state.WriteAttempt.Caveat;
+import dev.forkline.core.state.WriteAttempt.Result;
+import dev.forkline.core.state.WriteAttempt.Witness;
+import dev.forkline.core.state.WriteAttempts;
 import dev.forkline.core.worker.WorkerState;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rules of one write: when it may be sent again, and when nobody can know.
+ * The rules of one write: when it may be sent again, and when nobody can know. Each move notes what
+ * has become of an attempt, and then asks {@link WriteAttempts#effect} where to go.
  *
  * <pre>
  * Due       -> Released   an attempt is logged
@@ -64,12 +74,12 @@ final class WriteMachine {
   private final boolean checks;
   private final long skewMillis;
   private final @Nullable Restore restore;
-  private final List<Write.Attempt> senders;
-  private final int moves;
+  private final Write.State before;
+
+  // These are the components of Write.State, which says what each means.
   private Write.Stage stage;
-  private int attempts;
-  private boolean maybeApplied;
-  private boolean doubted;
+  private WriteAttempts attempts;
+  private int count;
   private boolean halted;
   private boolean detached;
   private long firstAt;
@@ -77,10 +87,8 @@ final class WriteMachine {
   private @Nullable Resolution resolved;
   private @Nullable String clearedFor;
   private @Nullable Long lastSentAt;
-  private Write.@Nullable Attempt original;
-  private @Nullable Boolean firstToLeave;
+  private Write.@Nullable Intent original;
   private Write.@Nullable OriginalDigest digest;
-  private @Nullable Boolean answeredLate;
   private @Nullable Boolean unloggedSender;
 
   /** {@code skewMillis} is how far this clock may be from the one that timed the first attempt. */
@@ -95,12 +103,10 @@ final class WriteMachine {
     this.tool = tool;
     this.mayResend = mayResend;
     this.skewMillis = skewMillis;
-    senders = new ArrayList<>(state.senders());
-    moves = state.revision();
+    before = state;
     stage = state.stage();
-    attempts = state.attempts();
-    maybeApplied = state.maybeApplied();
-    doubted = state.doubted();
+    attempts = state.tries();
+    count = state.attempts();
     halted = state.halted();
     detached = state.detached();
     firstAt = state.firstAt();
@@ -109,93 +115,49 @@ final class WriteMachine {
     clearedFor = state.clearedFor();
     lastSentAt = state.lastSentAt();
     original = state.original();
-    firstToLeave = state.firstToLeave();
     digest = state.digest();
-    answeredLate = state.answeredLate();
     unloggedSender = state.unloggedSender();
     checks = hasCheck && isCleared();
   }
 
-  static Write.State fresh(boolean detached, @Nullable String clearedFor) {
-    var due = new Write.Stage.Due(0, "");
-    return new Write.State(
-        due,
-        0,
-        List.of(),
-        false,
-        false,
-        false,
-        detached,
-        0,
-        0,
-        null,
-        0,
-        clearedFor,
-        null,
-        null,
-        null,
-        null,
-        null);
-  }
-
-  Write.State state(int revision) {
+  /** The state after the move, with the revision that it had before. */
+  Write.State state(long now) {
+    if (before.stage() instanceof Write.Stage.Released(var intent, long at)
+        && !(stage instanceof Write.Stage.Released || stage instanceof Write.Stage.Applied)) {
+      note(intent.call(), attempt -> attempt.awaitedFor(Math.max(0, now - at)));
+    }
     return new Write.State(
         stage,
-        attempts,
-        List.copyOf(senders),
-        maybeApplied,
-        doubted,
+        count,
+        attempts.senders(),
+        OlderWrites.maybeApplied(attempts),
+        attempts.haveCaveat(),
         halted,
         detached,
         firstAt,
         retryUntil,
         resolved,
-        revision,
+        before.revision(),
         clearedFor,
         lastSentAt,
         original,
-        firstToLeave,
+        OlderWrites.firstToLeave(attempts, count),
         digest,
-        answeredLate,
-        null,
+        OlderWrites.answeredLate(attempts),
+        attempts,
         unloggedSender);
   }
 
-  /** As the third format can store it. The next leader then has no proof of a go-ahead. */
-  Write.State stateInThirdFormat(int revision) {
-    if (stage instanceof Write.Stage.Due due) {
-      stage = new Write.Stage.Due(due.at(), due.reason());
-    }
-    digest = null;
-    return state(revision);
+  private void note(CallId call, UnaryOperator<WriteAttempt> news) {
+    attempts = attempts.change(attempt -> attempt.is(call), news);
   }
 
-  static boolean isSettled(Write.Stage stage) {
-    return switch (stage) {
-      case Write.Stage.Due _,
-          Write.Stage.Released _,
-          Write.Stage.Checking _,
-          Write.Stage.InDoubt _ ->
-          false;
-      case Write.Stage.Applied _, Write.Stage.Failed _, Write.Stage.Withdrawn _ -> true;
-    };
+  /** Whether its step waits for this attempt. */
+  private boolean isCurrent(CallId call) {
+    return stage instanceof Write.Stage.Released(var intent, _) && intent.call().equals(call);
   }
 
-  /** Whether the world may already have been changed, or may still be, by an earlier attempt. */
-  private boolean isUnsure() {
-    return maybeApplied || !senders.isEmpty();
-  }
-
-  /** Whether every attempt is known to have done nothing, with none written off by force. */
-  private boolean isRefuted() {
-    return mayBeWithdrawn() && isCleared() && (resolved == null || !resolved.forced());
-  }
-
-  /** One that has timed out can only be applied or stay in doubt, whatever its tool said later. */
-  private boolean mayBeWithdrawn() {
-    return !isUnsure() && answeredLate == null;
-  }
-
+  /** False while the log may lack attempts, from a restore until a person has answered. */
   private boolean isCleared() {
     return Objects.equals(clearedFor, restoreId());
   }
@@ -207,14 +169,16 @@ final class WriteMachine {
   /** A backup's senders are gone, with whatever they knew. After a lost majority they run on. */
   void onRestored() {
     lastSentAt = null; // The old cluster may have sent it again at any time.
-    if (!senders.isEmpty() && !isSettled(stage)) {
+    if (attempts.any(WriteAttempt::isOpen) && !stage.isSettled()) {
       if (restore == null || restore.inPlace() == null) {
-        senders.clear();
+        attempts =
+            attempts.change(WriteAttempt::isOpen, it -> it.ended(Result.UNKNOWN, Witness.RESTORE));
       } else if (digest instanceof Write.OriginalDigest.Awaited) {
         digest = null; // Its go-ahead may be among what was lost.
       }
-      maybeApplied = true;
-      doubted = true;
+      if (!attempts.any(attempt -> attempt.result() == Result.UNKNOWN)) {
+        attempts = attempts.andUnlogged();
+      }
       stage = new Write.Stage.InDoubt(Write.RESTORED);
     } else if (stage instanceof Write.Stage.Checking(String reason)) {
       stage = new Write.Stage.InDoubt(reason);
@@ -239,16 +203,17 @@ final class WriteMachine {
 
   /** An attempt that may have been made elsewhere gets a number for the person's word to name. */
   void askPerson(Write.Stage.InDoubt question) {
-    if (wasOnlyWithheld()) {
-      firstAt = 0; // As if none was released, so that it may still follow its tool's definition.
+    if (attempts.noneHasLeft()) {
+      firstAt = 0; // The tool can remember none of this cluster's attempts.
     }
-    attempts++;
+    attempts = attempts.plus(WriteAttempt.withoutIntent(Result.NOT_SENT, Witness.LEADER));
+    count++;
     stage = question;
   }
 
   /** The last moment at which another attempt may be sent without risking a second effect. */
   long lastSafeAt() {
-    if (!isUnsure()) {
+    if (attempts.allow(RESEND)) {
       return Alarms.NEVER;
     }
     return mayResend ? firstAt + usableWindowMillis() - skewMillis : 0;
@@ -263,7 +228,7 @@ final class WriteMachine {
    * When the tool may forget an earlier attempt that it has applied, or null if it can have none.
    */
   @Nullable Long forgottenAt() {
-    return isUnsure() ? firstAt + tool.deduplicatesMillis() - skewMillis : null;
+    return attempts.allow(RESEND) ? null : firstAt + tool.deduplicatesMillis() - skewMillis;
   }
 
   private static long patienceMillis(int lateAttempts) {
@@ -272,7 +237,7 @@ final class WriteMachine {
 
   /** The longest that any attempt so far can have been given to leave its worker. */
   long longestWithinMillis() {
-    return longestWithinMillis(attempts);
+    return longestWithinMillis(count);
   }
 
   static long longestWithinMillis(int attempts) {
@@ -282,7 +247,7 @@ final class WriteMachine {
   /** How long the next attempt stays valid, after so many in a row that came too late. */
   long sendWithinMillis(int lateAttempts, long now) {
     long patience = patienceMillis(lateAttempts);
-    if (isUnsure()) {
+    if (!attempts.allow(RESEND)) {
       return Math.min(patience, lastSafeAt() - now);
     }
     if (tool.deduplicatesMillis() == 0) {
@@ -293,18 +258,9 @@ final class WriteMachine {
     return Math.min(patience, Math.max(usableWindowMillis(), SEND_WITHIN_MILLIS));
   }
 
-  /** Whether no byte of it can have left: none was released, or only those that were not sent. */
+  /** Whether it is due, and no byte of it can have left. */
   boolean hasNeverLeft() {
-    return isCleared() && stage instanceof Write.Stage.Due && (firstAt == 0 || wasOnlyWithheld());
-  }
-
-  private boolean wasOnlyWithheld() {
-    return isFirstToLeave() && stage instanceof Write.Stage.Due due && due.followsAnUnsent();
-  }
-
-  /** Whether no attempt before its latest has left. */
-  boolean isFirstToLeave() {
-    return attempts == 1 || firstToLeave != null;
+    return isCleared() && stage instanceof Write.Stage.Due && attempts.noneHasLeft();
   }
 
   /** The retry time was the old definition's, and no attempt has used any of it. */
@@ -312,14 +268,9 @@ final class WriteMachine {
     retryUntil = 0;
   }
 
-  /** Whether it could still fail, since no outcome of it was ever unknown. */
-  boolean mayFail() {
-    return !doubted && !isUnsure();
-  }
-
   /** Fails a write that must not be sent. */
   void refuse(String reason) {
-    invariant(stage instanceof Write.Stage.Due && mayFail(), "a doubted write never fails", reason);
+    invariant(stage instanceof Write.Stage.Due, "only a due write is refused", reason);
     stage = new Write.Stage.Failed(reason);
   }
 
@@ -329,12 +280,11 @@ final class WriteMachine {
    *
    * @param bytesMayVary whether workers must compare a resend with this attempt
    */
-  void release(Write.Attempt attempt, boolean bytesMayVary, long limitedMillis, long now) {
+  void release(Write.Intent attempt, boolean bytesMayVary, long limitedMillis, long now) {
     invariant(stage instanceof Write.Stage.Due && !halted, "only a due write leaves", attempt);
     invariant(isCleared(), "after a restore, a person decides first", attempt);
     invariant(now < lastSafeAt(), "a write that may be applied is not sent again", attempt);
-    firstToLeave = (attempts > 0 && hasNeverLeft()) ? true : null;
-    if (mayFail()) {
+    if (attempts.allow(FAIL)) {
       firstAt = now;
     }
     if (retryUntil == 0) {
@@ -342,24 +292,26 @@ final class WriteMachine {
     } else if (stage instanceof Write.Stage.Due due) {
       retryUntil += Math.max(0, now - due.at() - limitedMillis);
     }
-    if (!isUnsure()) {
+    if (attempts.allow(RESEND)) {
       original = tool.deduplicatesMillis() > 0 && bytesMayVary ? attempt : null;
       digest = original == null ? null : new Write.OriginalDigest.Awaited();
     }
     lastSentAt = now;
-    attempts++;
-    senders.add(attempt);
+    count++;
+    attempts = attempts.folded().plus(WriteAttempt.released(attempt, now));
     stage = new Write.Stage.Released(attempt, now);
   }
 
   /** The attempt whose bytes the next must be known to have, or null if any worker may send it. */
-  Write.@Nullable Attempt toEqual() {
-    return isUnsure() ? original : null;
+  Write.@Nullable Intent toEqual() {
+    return attempts.allow(RESEND) ? null : original;
   }
 
   /** The original, while it is open and certainly has had no go-ahead. */
-  Write.@Nullable Attempt awaitingGoAhead() {
-    return digest instanceof Write.OriginalDigest.Awaited && senders.contains(original)
+  Write.@Nullable Intent awaitingGoAhead() {
+    return digest instanceof Write.OriginalDigest.Awaited
+            && original != null
+            && attempts.isOpen(original.call())
         ? original
         : null;
   }
@@ -392,9 +344,7 @@ final class WriteMachine {
     if (stage instanceof Write.Stage.Released(var attempt, long at)
         && attempt.call().equals(call)) {
       retryUntil += Math.max(0, now - at - toolMillis);
-    } else if (isUnknown()
-        && lastSentAt != null
-        && senders.stream().anyMatch(sender -> sender.call().equals(call))) {
+    } else if (isUnknown() && lastSentAt != null && attempts.isOpen(call)) {
       retryUntil += Math.max(0, now - lastSentAt - toolMillis);
     }
   }
@@ -406,9 +356,8 @@ final class WriteMachine {
   long excuseRefusal(CallId call, long toolMillis, Outcome refusal, long spareMillis, long now) {
     long retryAt =
         Backoff.retryAt(
-            call, Backoff.weigh(attempts, refusal), refusal.retryAfterMillis(), now, Alarms.NEVER);
-    boolean open = stage instanceof Write.Stage.Released r && r.attempt().call().equals(call);
-    if (!open || retryAt - now > spareMillis - toolMillis) {
+            call, Backoff.weigh(count, refusal), refusal.retryAfterMillis(), now, Alarms.NEVER);
+    if (!isCurrent(call) || retryAt - now > spareMillis - toolMillis) {
       return 0;
     }
     long millis = toolMillis + retryAt - now;
@@ -417,15 +366,14 @@ final class WriteMachine {
   }
 
   void onLate(CallId call) {
-    if (senders.stream().anyMatch(sender -> sender.call().equals(call))) {
-      answeredLate = true;
+    if (attempts.isOpen(call)) {
+      note(call, attempt -> attempt.with(Caveat.TIMED_OUT));
     }
   }
 
   /** Until a person has spoken, an attempt that the log lacks may have had other arguments. */
   private boolean heeds(CallId call) {
-    return !isSettled(stage)
-        && (isCleared() || senders.stream().anyMatch(sender -> sender.call().equals(call)));
+    return !stage.isSettled() && (isCleared() || attempts.isOpen(call));
   }
 
   /**
@@ -439,84 +387,97 @@ final class WriteMachine {
     if (!heeds(call)) {
       return;
     }
-    senders.removeIf(sender -> sender.call().equals(call));
     long sentAt = stage instanceof Write.Stage.Released r ? r.at() : firstAt;
     long at = Math.max(sentAt, repliedBy);
     Long notBefore = null;
     if (toolMillis != null) {
       // A tool that deduplicates may only have repeated what it did for another attempt.
-      long earliest = isUnsure() && !hasOneUnknownAttempt() ? firstAt : sentAt + toolMillis;
+      WriteAttempts others =
+          attempts.change(
+              it -> it.is(call) && it.isOpen(), it -> it.ended(Result.NOT_APPLIED, Witness.WORKER));
+      long earliest =
+          others.allow(RESEND) || hasOneUnknownAttempt() ? sentAt + toolMillis : firstAt;
       notBefore = earliest < at ? Long.valueOf(earliest) : null;
+    }
+    if (attempts.any(attempt -> attempt.is(call))) {
+      note(call, attempt -> attempt.ended(Result.APPLIED, Witness.WORKER));
+    } else {
+      attempts = attempts.plus(WriteAttempt.withoutIntent(Result.APPLIED, Witness.WORKER));
     }
     stage = new Write.Stage.Applied(success.output(), success.error(), sentAt, at, notBefore, null);
   }
 
   /** Any but a success. */
-  void onOutcome(CallId call, Outcome outcome, long now) {
+  void onOutcome(CallId call, Outcome outcome, Witness saidBy, long now) {
     if (!heeds(call)) {
       return;
     }
-    boolean current = stage instanceof Write.Stage.Released r && r.attempt().call().equals(call);
     // Only an attempt's first report counts, except that a success may follow a time-out. Once it
     // is acknowledged its worker forgets it, and would answer a late inquiry with "not sent".
-    boolean first = senders.removeIf(sender -> sender.call().equals(call));
-    if (!isCleared()) {
-      return; // The log may lack other attempts.
+    if (!attempts.isOpen(call)) {
+      if (outcome instanceof Outcome.Unknown(var reason, _)) {
+        showReason(reason); // A refusal after the time-out.
+      }
+      return;
     }
-    boolean decides = first && (current || isUnknown());
+    boolean current = isCurrent(call);
+    boolean decides = isCleared() && (current || isUnknown());
+    Result result = outcome instanceof Outcome.Unknown ? Result.UNKNOWN : Result.NOT_APPLIED;
+    note(call, attempt -> attempt.ended(result, saidBy));
+    if (!decides) {
+      heedPause(call, outcome, current, now);
+      return;
+    }
     switch (outcome) {
       case Outcome.Succeeded _ -> throw new IllegalArgumentException("a success needs its dates");
-      case Outcome.Unknown(var reason, long pause) when first -> {
-        maybeApplied = true;
-        doubted = true;
-        if (current) {
-          retry(call, reason, pause, now);
-        } else if (hasOneUnknownAttempt() && isUnknown()) {
-          stage = unknown(reason);
-        }
-      }
-      // A refusal after the time-out.
-      case Outcome.Unknown(var reason, _) when hasOneUnknownAttempt() && isUnknown() ->
-          stage = unknown(reason);
-      case Outcome.NotApplied(var reason, long pause, _) when decides ->
-          retry(call, Backoff.weigh(attempts, outcome), refusal(reason, current), pause, now);
+      case Outcome.Unknown(var reason, long pause) when current -> retry(call, reason, pause, now);
+      case Outcome.Unknown(var reason, _) -> showReason(reason);
+      case Outcome.NotApplied(var reason, long pause, _) ->
+          retry(call, Backoff.weigh(count, outcome), refusal(reason, current), pause, now);
       // Our own delay never uses up the tool's retry time.
-      case Outcome.NotSent() when decides ->
-          sendAt(now, isUnsure() ? NOT_RESENT : OlderTexts.NOT_SENT, !isUnsure());
-      case Outcome.Rejected(var reason, boolean conflict) when decides -> {
-        boolean suspect = mayBeAboutOtherBytes(reason, conflict);
-        doubted |= suspect;
-        // No attempt of a backup's cluster is still running, so a retry would be refused alike.
-        if (conflict && isResend() && !(suspect && restore != null)) {
-          retry(call, refusal(reason, current), 0, now);
-        } else if (suspect) {
-          maybeApplied = true;
-          giveUp(reason + "; " + KEY_REUSED);
-        } else {
-          giveUp(refusal(current ? reason : "its tool's refusal came late: " + reason, current));
-        }
+      case Outcome.NotSent() when attempts.allow(RESEND) -> {
+        note(call, attempt -> attempt.ended(Result.NOT_SENT, saidBy));
+        sendAt(now, OlderTexts.NOT_SENT, true);
       }
-      case Outcome.Unknown _, Outcome.NotApplied _, Outcome.NotSent _, Outcome.Rejected _ -> {}
+      case Outcome.NotSent() -> sendAt(now, NOT_RESENT);
+      case Outcome.Rejected rejection -> onRejected(call, rejection, current, now);
     }
-    if (first) {
-      heedPause(call, outcome, current, now);
+    heedPause(call, outcome, current, now);
+  }
+
+  /** Of several attempts, a person could not tell whose reason they are shown. */
+  private void showReason(String reason) {
+    if (isCleared() && isUnknown() && hasOneUnknownAttempt()) {
+      stage = unknown(reason);
     }
   }
 
-  /**
-   * An attempt that a person wrote off had the same key, and maybe a secret that has been rotated
-   * since. These are the statuses by which a tool says that it knows the key for another request.
-   */
-  private boolean mayBeAboutOtherBytes(String reason, boolean conflict) {
-    return hasKeyOfAWrittenOffAttempt()
-        && tool.hasSecretInBytes()
-        && (conflict || reason.startsWith(Outcome.naming(422)));
+  private void onRejected(CallId call, Outcome.Rejected rejection, boolean current, long now) {
+    String reason = rejection.reason();
+    // An attempt that a person wrote off had the same key, and maybe a secret that has been rotated
+    // since. So the tool may be saying that it knows the key for another request.
+    boolean suspect =
+        hasKeyOfAWrittenOffAttempt() && tool.hasSecretInBytes() && rejection.mayBeAboutItsKey();
+    if (suspect) {
+      note(call, attempt -> attempt.with(Caveat.DOUBTED));
+    }
+    // No attempt of a backup's cluster is still running, so a retry would be refused alike.
+    if (rejection.conflict() && isResend() && !(suspect && restore != null)) {
+      retry(call, refusal(reason, current), 0, now);
+    } else if (suspect) {
+      note(call, attempt -> attempt.ended(Result.UNKNOWN, Witness.LEADER));
+      giveUp(reason + "; " + KEY_REUSED);
+    } else {
+      giveUp(refusal(current ? reason : "its tool's refusal came late: " + reason, current));
+    }
   }
 
   /** Alone, one attempt's refusal would read as proof that the write was not applied. */
   private String refusal(String reason, boolean ofLatest) {
     String other = ofLatest ? "an earlier" : "another";
-    return isUnsure() ? reason + "; " + other + " attempt may have been applied" : reason;
+    return attempts.allow(RESEND)
+        ? reason
+        : reason + "; " + other + " attempt may have been applied";
   }
 
   /** A resend may have fallen due while the attempt that got this refusal was open. */
@@ -534,31 +495,30 @@ final class WriteMachine {
    * wrote off.
    */
   boolean isResend() {
-    return tool.deduplicatesMillis() > 0 && (isUnsure() || doubted || hasKeyOfAWrittenOffAttempt());
+    return tool.deduplicatesMillis() > 0 && (!attempts.allow(FAIL) || hasKeyOfAWrittenOffAttempt());
   }
 
   private boolean hasKeyOfAWrittenOffAttempt() {
     return resolved != null && resolved.newKey() == null;
   }
 
-  /** Of several, a person could not tell whose refusal they are shown. */
   private boolean hasOneUnknownAttempt() {
-    return attempts == 1 || (tool.deduplicatesMillis() == 0 && resolved == null);
+    return count == 1 || (tool.deduplicatesMillis() == 0 && resolved == null);
   }
 
   /** Takes back an attempt that was logged, but never handed to its worker. */
   void withhold(CallId call, long now) {
-    if (isFirstToLeave()) {
+    if (attempts.noEarlierHasLeft()) {
       retryUntil = 0; // A hold can last longer than the tool's retry time, which has not begun.
     }
-    onOutcome(call, new Outcome.NotSent(), now);
+    onOutcome(call, new Outcome.NotSent(), Witness.LEADER, now);
   }
 
   /** The worker of the released attempt does not answer. It may yet, so it stays a sender. */
   void onSilence(long now) {
     if (stage instanceof Write.Stage.Released released) {
       excuseDelay(released.attempt().call(), 0, now);
-      doubted = true;
+      note(released.attempt().call(), attempt -> attempt.with(Caveat.DOUBTED));
       sendAt(now, "worker " + released.attempt().worker().name() + " cannot be reached");
     }
   }
@@ -566,13 +526,13 @@ final class WriteMachine {
   /** Its step waits no longer for the released attempt. That is still open, so stays a sender. */
   void onOverdue(String reason, long now) {
     if (stage instanceof Write.Stage.Released released) {
-      doubted = true;
+      note(released.attempt().call(), attempt -> attempt.with(Caveat.DOUBTED));
       retry(released.attempt().call(), reason, 0, now);
     }
   }
 
   private void retry(CallId failed, String reason, long retryAfterMillis, long now) {
-    retry(failed, attempts, reason, retryAfterMillis, now);
+    retry(failed, count, reason, retryAfterMillis, now);
   }
 
   private void retry(CallId failed, int failures, String reason, long retryAfterMillis, long now) {
@@ -585,7 +545,7 @@ final class WriteMachine {
   }
 
   private void giveUp(String reason) {
-    stage = doubted || isUnsure() ? unknown(reason) : new Write.Stage.Failed(reason);
+    stage = attempts.allow(FAIL) ? new Write.Stage.Failed(reason) : unknown(reason);
   }
 
   private boolean isUnknown() {
@@ -603,6 +563,7 @@ final class WriteMachine {
     if (stage instanceof Write.Stage.Checking) {
       long at = Math.min(now, appliedBy());
       Long notBefore = firstAt < at ? Long.valueOf(firstAt) : null;
+      attempts = attempts.plus(WriteAttempt.withoutIntent(Result.APPLIED, Witness.CHECK));
       stage = new Write.Stage.Applied(output, null, firstAt, at, notBefore, readTool);
     }
   }
@@ -620,7 +581,7 @@ final class WriteMachine {
 
   private void sendAt(long at, String reason, boolean unsent) {
     if (halted) {
-      stage = mayBeWithdrawn() ? new Write.Stage.Withdrawn() : unknown(reason);
+      stage = attempts.allow(WITHDRAW) ? new Write.Stage.Withdrawn() : unknown(reason);
     } else {
       stage = at < lastSafeAt() ? new Write.Stage.Due(at, reason, unsent) : unknown(reason);
     }
@@ -637,7 +598,7 @@ final class WriteMachine {
     } else if (stage instanceof Write.Stage.Due(long at, String reason, _)
         && (halted || now >= lastSafeAt())) {
       sendAt(Math.max(at, now), reason);
-    } else if (isUnknown() && halted && !detached && isRefuted()) {
+    } else if (isUnknown() && halted && !detached && isCleared() && attempts.allow(END_DOUBT)) {
       stage = new Write.Stage.Withdrawn();
     }
   }
@@ -648,7 +609,7 @@ final class WriteMachine {
    * settle a step's write that the backup itself shows may have been applied.
    */
   void halt(boolean byPerson, boolean keyed, long now) {
-    boolean decides = byPerson && !keyed && (detached || !isUnsure());
+    boolean decides = byPerson && !keyed && (detached || attempts.allow(RESEND));
     clearedFor = decides ? restoreId() : clearedFor;
     halted = true;
     review(now);
@@ -687,7 +648,7 @@ final class WriteMachine {
       return 0L;
     }
     long earliest = firstAt + longestArrivalMillis();
-    return older && attempts > 1 && earliest < applied.at() ? Long.valueOf(earliest) : null;
+    return older && count > 1 && earliest < applied.at() ? Long.valueOf(earliest) : null;
   }
 
   /** A moment after which none of its attempts was released, as far as its state tells. */
@@ -699,19 +660,7 @@ final class WriteMachine {
     if (restore != null && firstAt <= restore.at() && (resolved == null || !isCleared())) {
       return restore.at();
     }
-    if (firstAt == 0 || (attempts > 1 && mayHaveLeftUndated())) {
-      return Alarms.NEVER;
-    }
-    return attempts == 1 ? firstAt : firstAt + usableWindowMillis();
-  }
-
-  /**
-   * An earlier format dates each attempt in {@code firstAt}, or resends it within the tool's window
-   * from then, unless a doubt about the one before was lifted. That takes a resolve, or a report
-   * after a silence. The report is one move more than the two of each attempt and that of a halt.
-   */
-  private boolean mayHaveLeftUndated() {
-    return resolved != null || moves > 2 * attempts + (halted ? 1 : 0);
+    return OlderWrites.sentBy(before, usableWindowMillis());
   }
 
   /** Whether it is in doubt about attempts that an earlier format released. */
@@ -729,7 +678,7 @@ final class WriteMachine {
     boolean force = word.force();
     String by = word.by();
     invariant(stage instanceof Write.Stage.InDoubt, "only a doubt is resolved", by);
-    boolean stopped = senders.isEmpty() && unloggedSender == null;
+    boolean stopped = !attempts.any(WriteAttempt::isOpen) && unloggedSender == null;
     boolean forced = output == null && !stopped;
     invariant(force || !forced, "a sender that may still send needs force", by);
     invariant(word.newKey() == null || stopped, "a new key follows every sender", by);
@@ -737,13 +686,11 @@ final class WriteMachine {
     resolved = new Resolution(by, now, output != null, forced, null, word.newKey());
     clearedFor = restoreId();
     if (output != null) {
+      attempts = attempts.plus(WriteAttempt.withoutIntent(Result.APPLIED, Witness.PERSON));
       stage = new Write.Stage.Applied(output, null, firstAt == 0 ? at : firstAt, at, null, null);
       return;
     }
-    senders.clear();
-    maybeApplied = false;
-    doubted = forced;
-    answeredLate = null;
+    attempts = attempts.writtenOff(forced);
     retryUntil = 0;
     sendAt(now, "resolved as not applied");
   }

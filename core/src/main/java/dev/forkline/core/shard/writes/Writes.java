@@ -17,6 +17,8 @@ import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteAttempts;
+import dev.forkline.core.state.WriteAttempts.Decision;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
@@ -103,10 +105,10 @@ public final class Writes {
   }
 
   private boolean isUnknown(Write.State state) {
-    return !WriteMachine.isSettled(state.stage())
-        && (!(state.stage() instanceof Write.Stage.Due)
-            || state.doubted()
-            || !context.isCleared(state.clearedFor()));
+    WriteAttempts tries =
+        context.isCleared(state.clearedFor()) ? state.tries() : state.tries().andUnlogged();
+    return !state.stage().isSettled()
+        && (state.stage() instanceof Write.Stage.InDoubt || !tries.allow(Decision.FAIL));
   }
 
   private Stream<Parked> parkedOf(Submission workflow) {
@@ -137,10 +139,9 @@ public final class Writes {
    */
   public WriteDriver begin(Write.Order order, boolean notice, boolean cleared) {
     invariant(!deliveries.containsKey(order.id()), "a write begins once", order.id());
-    WriteDriver delivery =
-        add(
-            new Write(order, WriteMachine.fresh(notice, cleared ? context.restoreId() : null)),
-            false);
+    var due =
+        Write.State.at(new Write.Stage.Due(0, ""), notice, cleared ? context.restoreId() : null);
+    WriteDriver delivery = add(new Write(order, due), false);
     delivery.log();
     return delivery;
   }

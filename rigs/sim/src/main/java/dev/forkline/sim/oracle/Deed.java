@@ -30,7 +30,7 @@ final class Deed {
   final long earliestTurn;
 
   /** The intents that the log has committed, in order. */
-  final List<Write.Attempt> intents = new ArrayList<>();
+  final List<Write.Intent> intents = new ArrayList<>();
 
   /** The order that stood beside each intent. */
   final Map<CallId, Write.Order> orders = new HashMap<>();

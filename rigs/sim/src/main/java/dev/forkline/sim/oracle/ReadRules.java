@@ -189,7 +189,7 @@ record ReadRules(World world, History history) {
       return spent >= allowed;
     }
     return switch (read.outcome) {
-      case Outcome.Rejected(String reason, _) -> error.contains(reason);
+      case Outcome.Rejected(String reason, _, _) -> error.contains(reason);
       case Outcome.Unknown(String reason, long pause) ->
           error.contains(reason) && spent + pause >= allowed;
       case Outcome.NotApplied(String reason, long pause, _) ->

@@ -58,7 +58,7 @@ final class WriteRules {
         deed);
     checkKey(deed, write);
     deed.latest = write.order();
-    for (Write.Attempt intent : write.state().senders()) {
+    for (Write.Intent intent : write.state().senders()) {
       // An intent that is first logged beside the write's success permits nothing.
       if (deed.numberOf(intent.call()) == 0
           && !(write.state().stage() instanceof Write.Stage.Applied)) {
@@ -168,7 +168,7 @@ final class WriteRules {
     return new Deed(order, course, key, use.windowMillis());
   }
 
-  private void release(Deed deed, Write.Attempt intent) {
+  private void release(Deed deed, Write.Intent intent) {
     Course course = deed.course;
     require(
         deed.order.id().step().equals(WriteId.END_NOTICE)
