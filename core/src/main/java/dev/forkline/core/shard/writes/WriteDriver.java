@@ -140,7 +140,7 @@ public final class WriteDriver {
     alarm = context.alarms.make(() -> blamed(this::proceed));
     senders = new Senders(context, parts.allowances(), order().id(), tool(), this::wake);
     if (!isCleared()) {
-      change(WriteRules::onRestored);
+      change(WriteMachine::onRestored);
     }
     long within = machine().longestWithinMillis();
     state.senders().forEach(attempt -> senders.inherit(attempt, within, target()));
@@ -345,8 +345,8 @@ public final class WriteDriver {
     wake();
   }
 
-  private WriteRules machine() {
-    return SideBySide.of(
+  private WriteMachine machine() {
+    return new WriteMachine(
         tool(),
         mayResend(),
         order().check() != null,
@@ -369,7 +369,7 @@ public final class WriteDriver {
         || (Dialect.of(order().rules()) == Dialect.SORTING && tool().maySendALoopUnsorted());
   }
 
-  private void change(Consumer<WriteRules> move) {
+  private void change(Consumer<WriteMachine> move) {
     var machine = machine();
     blamed(() -> move.accept(machine));
     machine.allowForAnUnloggedAttempt(() -> context.now() < unloggedAttemptsEndBy());
@@ -626,7 +626,7 @@ public final class WriteDriver {
     if (ownPlaces >= tool().maxConcurrency()) {
       long endsAt = state.retryUntil() + Math.max(0, queuedAt - dueAt);
       if (context.now() >= endsAt) {
-        change(WriteRules::onOutOfRetryTime);
+        change(WriteMachine::onOutOfRetryTime);
       } else {
         alarm.ringBy(endsAt);
       }
@@ -681,7 +681,7 @@ public final class WriteDriver {
       boundWorkerDueBy = context.now() + BOUND_WORKER_MILLIS;
     }
     if (context.now() >= boundWorkerDueBy) {
-      change(WriteRules::onBoundWorkerGone);
+      change(WriteMachine::onBoundWorkerGone);
     } else {
       alarm.ringBy(context.now() + Backoff.RECHECK_MILLIS);
     }
@@ -718,7 +718,7 @@ public final class WriteDriver {
     leaveQueue();
     kept.redefine(currentTool.get());
     senders = new Senders(context, parts.allowances(), order().id(), tool(), this::wake);
-    change(WriteRules::onRedefined);
+    change(WriteMachine::onRedefined);
     log();
   }
 

@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  * Released. Only a person's resolve clears it, or a cancel if that frees no shared key. A write
  * that may repeat one from before an upgrade begins in InDoubt.
  */
-final class WriteMachine implements WriteRules {
+final class WriteMachine {
   private static final String NOT_RESENT =
       "an earlier attempt may have been applied, and the latest was not sent";
 
@@ -121,7 +121,7 @@ final class WriteMachine implements WriteRules {
   }
 
   /** The state after the move, with the revision that it had before. */
-  public Write.State state(long now) {
+  Write.State state(long now) {
     if (before.stage() instanceof Write.Stage.Released(var intent, long at)
         && !(stage instanceof Write.Stage.Released || stage instanceof Write.Stage.Applied)) {
       note(intent.call(), attempt -> attempt.awaitedFor(Math.max(0, now - at)));
@@ -167,7 +167,7 @@ final class WriteMachine implements WriteRules {
   }
 
   /** A backup's senders are gone, with whatever they knew. After a lost majority they run on. */
-  public void onRestored() {
+  void onRestored() {
     lastSentAt = null; // The old cluster may have sent it again at any time.
     if (attempts.any(WriteAttempt::isOpen) && !stage.isSettled()) {
       if (restore == null || restore.inPlace() == null) {
@@ -189,7 +189,7 @@ final class WriteMachine implements WriteRules {
    * No worker can be asked about an attempt that only lost replicas had logged. So a doubt that may
    * be about one has a sender for as long as {@code mayBeOpen}.
    */
-  public void allowForAnUnloggedAttempt(BooleanSupplier mayBeOpen) {
+  void allowForAnUnloggedAttempt(BooleanSupplier mayBeOpen) {
     boolean possible =
         stage instanceof Write.Stage.InDoubt doubt
             && (unloggedSender != null || !isCleared() || doubt.mayRepeat() != null);
@@ -202,7 +202,7 @@ final class WriteMachine implements WriteRules {
   }
 
   /** An attempt that may have been made elsewhere gets a number for the person's word to name. */
-  public void askPerson(Write.Stage.InDoubt question) {
+  void askPerson(Write.Stage.InDoubt question) {
     if (attempts.noneHasLeft()) {
       firstAt = 0; // The tool can remember none of this cluster's attempts.
     }
@@ -212,7 +212,7 @@ final class WriteMachine implements WriteRules {
   }
 
   /** The last moment at which another attempt may be sent without risking a second effect. */
-  public long lastSafeAt() {
+  long lastSafeAt() {
     if (attempts.allow(RESEND)) {
       return Alarms.NEVER;
     }
@@ -227,7 +227,7 @@ final class WriteMachine implements WriteRules {
   /**
    * When the tool may forget an earlier attempt that it has applied, or null if it can have none.
    */
-  public @Nullable Long forgottenAt() {
+  @Nullable Long forgottenAt() {
     return attempts.allow(RESEND) ? null : firstAt + tool.deduplicatesMillis() - skewMillis;
   }
 
@@ -236,7 +236,7 @@ final class WriteMachine implements WriteRules {
   }
 
   /** The longest that any attempt so far can have been given to leave its worker. */
-  public long longestWithinMillis() {
+  long longestWithinMillis() {
     return longestWithinMillis(count);
   }
 
@@ -245,7 +245,7 @@ final class WriteMachine implements WriteRules {
   }
 
   /** How long the next attempt stays valid, after so many in a row that came too late. */
-  public long sendWithinMillis(int lateAttempts, long now) {
+  long sendWithinMillis(int lateAttempts, long now) {
     long patience = patienceMillis(lateAttempts);
     if (!attempts.allow(RESEND)) {
       return Math.min(patience, lastSafeAt() - now);
@@ -259,17 +259,17 @@ final class WriteMachine implements WriteRules {
   }
 
   /** Whether it is due, and no byte of it can have left. */
-  public boolean hasNeverLeft() {
+  boolean hasNeverLeft() {
     return isCleared() && stage instanceof Write.Stage.Due && attempts.noneHasLeft();
   }
 
   /** The retry time was the old definition's, and no attempt has used any of it. */
-  public void onRedefined() {
+  void onRedefined() {
     retryUntil = 0;
   }
 
   /** Fails a write that must not be sent. */
-  public void refuse(String reason) {
+  void refuse(String reason) {
     invariant(stage instanceof Write.Stage.Due, "only a due write is refused", reason);
     stage = new Write.Stage.Failed(reason);
   }
@@ -280,7 +280,7 @@ final class WriteMachine implements WriteRules {
    *
    * @param bytesMayVary whether workers must compare a resend with this attempt
    */
-  public void release(Write.Intent attempt, boolean bytesMayVary, long limitedMillis, long now) {
+  void release(Write.Intent attempt, boolean bytesMayVary, long limitedMillis, long now) {
     invariant(stage instanceof Write.Stage.Due && !halted, "only a due write leaves", attempt);
     invariant(isCleared(), "after a restore, a person decides first", attempt);
     invariant(now < lastSafeAt(), "a write that may be applied is not sent again", attempt);
@@ -303,12 +303,12 @@ final class WriteMachine implements WriteRules {
   }
 
   /** The attempt whose bytes the next must be known to have, or null if any worker may send it. */
-  public Write.@Nullable Intent toEqual() {
+  Write.@Nullable Intent toEqual() {
     return attempts.allow(RESEND) ? null : original;
   }
 
   /** The original, while it is open and certainly has had no go-ahead. */
-  public Write.@Nullable Intent awaitingGoAhead() {
+  Write.@Nullable Intent awaitingGoAhead() {
     return digest instanceof Write.OriginalDigest.Awaited
             && original != null
             && attempts.isOpen(original.call())
@@ -317,21 +317,21 @@ final class WriteMachine implements WriteRules {
   }
 
   /** A resend tells it again, since the key of the earlier one may be on its way out. */
-  public void onDigest(String value) {
+  void onDigest(String value) {
     digest = new Write.OriginalDigest.Known(value);
   }
 
-  public void onOutOfRetryTime() {
+  void onOutOfRetryTime() {
     if (stage instanceof Write.Stage.Due(_, String reason, _)) {
       giveUp(reason);
     }
   }
 
-  public void onNoWorker(String reason) {
+  void onNoWorker(String reason) {
     giveUp(refusal(reason, true));
   }
 
-  public void onBoundWorkerGone() {
+  void onBoundWorkerGone() {
     if (stage instanceof Write.Stage.Due(_, String reason, _)) {
       giveUp(
           reason
@@ -340,7 +340,7 @@ final class WriteMachine implements WriteRules {
   }
 
   /** Only the tool's own time uses up its retry time, and not an attempt's way there or back. */
-  public void excuseDelay(CallId call, long toolMillis, long now) {
+  void excuseDelay(CallId call, long toolMillis, long now) {
     if (stage instanceof Write.Stage.Released(var attempt, long at)
         && attempt.call().equals(call)) {
       retryUntil += Math.max(0, now - at - toolMillis);
@@ -353,8 +353,7 @@ final class WriteMachine implements WriteRules {
    * Charges neither the open attempt nor the pause after it, if that much time is spare. Returns
    * what it has taken of that.
    */
-  public long excuseRefusal(
-      CallId call, long toolMillis, Outcome refusal, long spareMillis, long now) {
+  long excuseRefusal(CallId call, long toolMillis, Outcome refusal, long spareMillis, long now) {
     long retryAt =
         Backoff.retryAt(
             call, Backoff.weigh(count, refusal), refusal.retryAfterMillis(), now, Alarms.NEVER);
@@ -366,7 +365,7 @@ final class WriteMachine implements WriteRules {
     return millis;
   }
 
-  public void onLate(CallId call) {
+  void onLate(CallId call) {
     if (attempts.isOpen(call)) {
       note(call, attempt -> attempt.with(Caveat.TIMED_OUT));
     }
@@ -383,7 +382,7 @@ final class WriteMachine implements WriteRules {
    *
    * @param toolMillis null if that earlier bound is not to be kept
    */
-  public void onSuccess(
+  void onSuccess(
       CallId call, Outcome.Succeeded success, @Nullable Long toolMillis, long repliedBy) {
     if (!heeds(call)) {
       return;
@@ -409,7 +408,7 @@ final class WriteMachine implements WriteRules {
   }
 
   /** Any but a success. */
-  public void onOutcome(CallId call, Outcome outcome, Witness saidBy, long now) {
+  void onOutcome(CallId call, Outcome outcome, Witness saidBy, long now) {
     if (!heeds(call)) {
       return;
     }
@@ -495,7 +494,7 @@ final class WriteMachine implements WriteRules {
    * Whether a 409 may mean that the tool is working on an earlier attempt, even one that a person
    * wrote off.
    */
-  public boolean isResend() {
+  boolean isResend() {
     return tool.deduplicatesMillis() > 0 && (!attempts.allow(FAIL) || hasKeyOfAWrittenOffAttempt());
   }
 
@@ -508,7 +507,7 @@ final class WriteMachine implements WriteRules {
   }
 
   /** Takes back an attempt that was logged, but never handed to its worker. */
-  public void withhold(CallId call, long now) {
+  void withhold(CallId call, long now) {
     if (attempts.noEarlierHasLeft()) {
       retryUntil = 0; // A hold can last longer than the tool's retry time, which has not begun.
     }
@@ -516,7 +515,7 @@ final class WriteMachine implements WriteRules {
   }
 
   /** The worker of the released attempt does not answer. It may yet, so it stays a sender. */
-  public void onSilence(long now) {
+  void onSilence(long now) {
     if (stage instanceof Write.Stage.Released released) {
       excuseDelay(released.attempt().call(), 0, now);
       note(released.attempt().call(), attempt -> attempt.with(Caveat.DOUBTED));
@@ -525,7 +524,7 @@ final class WriteMachine implements WriteRules {
   }
 
   /** Its step waits no longer for the released attempt. That is still open, so stays a sender. */
-  public void onOverdue(String reason, long now) {
+  void onOverdue(String reason, long now) {
     if (stage instanceof Write.Stage.Released released) {
       note(released.attempt().call(), attempt -> attempt.with(Caveat.DOUBTED));
       retry(released.attempt().call(), reason, 0, now);
@@ -560,7 +559,7 @@ final class WriteMachine implements WriteRules {
         : new Write.Stage.InDoubt(reason);
   }
 
-  public void onFound(Json output, String readTool, long now) {
+  void onFound(Json output, String readTool, long now) {
     if (stage instanceof Write.Stage.Checking) {
       long at = Math.min(now, appliedBy());
       Long notBefore = firstAt < at ? Long.valueOf(firstAt) : null;
@@ -570,7 +569,7 @@ final class WriteMachine implements WriteRules {
   }
 
   /** That proves nothing: the tool may be slow to show it, or its sender may still send it. */
-  public void onNotFound(String why) {
+  void onNotFound(String why) {
     if (stage instanceof Write.Stage.Checking(String reason)) {
       stage = new Write.Stage.InDoubt(reason + "; " + why);
     }
@@ -592,7 +591,7 @@ final class WriteMachine implements WriteRules {
    * Looks again at a write that has not moved. A queue or a hold may have outlasted the tool's
    * window, and a workflow that must stop need not wait for a person if every attempt was refused.
    */
-  public void review(long now) {
+  void review(long now) {
     if (stage instanceof Write.Stage.Due && halted && !isCleared()) {
       // To withdraw it would say that it was not applied, and free its key.
       askPerson(new Write.Stage.InDoubt(Write.RESTORED));
@@ -609,7 +608,7 @@ final class WriteMachine implements WriteRules {
    * that, unless others share its key: they must not be told that it was not applied. Nor does it
    * settle a step's write that the backup itself shows may have been applied.
    */
-  public void halt(boolean byPerson, boolean keyed, long now) {
+  void halt(boolean byPerson, boolean keyed, long now) {
     boolean decides = byPerson && !keyed && (detached || attempts.allow(RESEND));
     clearedFor = decides ? restoreId() : clearedFor;
     halted = true;
@@ -617,7 +616,7 @@ final class WriteMachine implements WriteRules {
   }
 
   /** Its step has moved on, so sending it now would put it out of order. */
-  public void detach(long now) {
+  void detach(long now) {
     detached = true;
     halt(false, false, now);
   }
@@ -639,7 +638,7 @@ final class WriteMachine implements WriteRules {
    * The earliest that {@link #appliedBy} can really have been, if a person has called it applied
    * and nothing tells. Release 0.1, which began an {@code older} write, dated only a first attempt.
    */
-  public @Nullable Long earliestAppliedBy(boolean older) {
+  @Nullable Long earliestAppliedBy(boolean older) {
     if (resolved == null
         || !resolved.applied()
         || !(stage instanceof Write.Stage.Applied applied)) {
@@ -665,16 +664,16 @@ final class WriteMachine implements WriteRules {
   }
 
   /** Whether it is in doubt about attempts that an earlier format released. */
-  public boolean isUndatedDoubt() {
+  boolean isUndatedDoubt() {
     return stage instanceof Write.Stage.InDoubt && lastSentAt == null && isCleared();
   }
 
   /** Stores the earlier of two bounds for their time: its own, and this one. */
-  public void date(long noneAfter) {
+  void date(long noneAfter) {
     lastSentAt = Math.min(sentBy(), noneAfter);
   }
 
-  public void resolve(Request.Resolve word, long now) {
+  void resolve(Request.Resolve word, long now) {
     Json output = word.output();
     boolean force = word.force();
     String by = word.by();
