@@ -219,7 +219,7 @@ class CallerTest {
   @Test
   void aProxysPasswordIsMaskedInErrorsButSpoilsNoOutput() throws Exception {
     assertThat(writeThroughProxy("POST", 403, 407))
-        .isEqualTo(new Outcome.Rejected("HTTP 407: \"[secret]\"", false));
+        .isEqualTo(new Outcome.Rejected("HTTP 407: \"[secret]\"", false, 407));
     assertThat(writeThroughProxy("POST", 403, 200)).isEqualTo(Rig.success("\"checkout\""));
   }
 

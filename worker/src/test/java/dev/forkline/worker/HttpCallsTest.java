@@ -122,7 +122,7 @@ class HttpCallsTest extends Rig {
         .isEqualTo(new Outcome.NotApplied("HTTP 503: later", 2_000, true));
 
     server.script = request -> request.reply(409, "");
-    assertThat(leader.write(tool, "{}")).isEqualTo(new Outcome.Rejected("HTTP 409", true));
+    assertThat(leader.write(tool, "{}")).isEqualTo(new Outcome.Rejected("HTTP 409", true, 409));
   }
 
   @Test

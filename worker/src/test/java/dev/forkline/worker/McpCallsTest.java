@@ -149,7 +149,7 @@ class McpCallsTest extends Rig {
     onCall(call -> call.reply(400, words));
 
     assertThat(leader.write(tool("write", MCP), "{}"))
-        .isEqualTo(new Outcome.Rejected("HTTP 400: " + words, false));
+        .isEqualTo(new Outcome.Rejected("HTTP 400: " + words, false, 400));
   }
 
   @Test
@@ -258,7 +258,7 @@ class McpCallsTest extends Rig {
 
     sessionHeader = "X-No-Session: true";
     assertThat(leader.write(tool("write", MCP), "{}"))
-        .isEqualTo(new Outcome.Rejected("HTTP 404", false));
+        .isEqualTo(new Outcome.Rejected("HTTP 404", false, 404));
     assertThat(leader.write(tool("write", MCP, "not_applied: [404]"), "{}"))
         .isInstanceOf(Outcome.NotApplied.class);
   }

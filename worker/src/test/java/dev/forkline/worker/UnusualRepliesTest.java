@@ -133,7 +133,8 @@ class UnusualRepliesTest extends Rig {
 
     assertThat(leader.outcomeOf(leader.release(tool("write"), "{}", ToolCall::asResend)))
         .isEqualTo(new Outcome.NotApplied("HTTP 409", 5_000, false));
-    assertThat(leader.write(tool("write"), "{}")).isEqualTo(new Outcome.Rejected("HTTP 409", true));
+    assertThat(leader.write(tool("write"), "{}"))
+        .isEqualTo(new Outcome.Rejected("HTTP 409", true, 409));
   }
 
   @Test

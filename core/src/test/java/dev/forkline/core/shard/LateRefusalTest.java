@@ -40,7 +40,7 @@ class LateRefusalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {Formats.FOURTH, Formats.FIFTH})
+  @ValueSource(ints = {Formats.FIFTH, Formats.SIXTH})
   void pastItsDeadline(int format) {
     Story story = timedOut(format, "wait");
     story.pass(2000);
@@ -52,7 +52,7 @@ class LateRefusalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {Formats.FOURTH, Formats.FIFTH})
+  @ValueSource(ints = {Formats.FIFTH, Formats.SIXTH})
   void ifItIsCancelledBeforeThatTry(int format) {
     Story story = timedOut(format, "wait");
     story.endWrite(BUSY);
@@ -63,7 +63,7 @@ class LateRefusalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {Formats.FOURTH, Formats.FIFTH})
+  @ValueSource(ints = {Formats.FIFTH, Formats.SIXTH})
   void ifItsStepHasCarriedOn(int format) {
     Story story = timedOut(format, "continue");
     story.endWrite(BUSY);

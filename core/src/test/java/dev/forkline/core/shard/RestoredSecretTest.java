@@ -40,6 +40,16 @@ class RestoredSecretTest {
     assertThat(story.status("a")).isEqualTo(status);
   }
 
+  @ParameterizedTest
+  @CsvSource({"422, refused, IN_DOUBT", "400, HTTP 422, FAILED"})
+  void itsStatusOutranksItsWords(int code, String words, Status status) {
+    sendAgainAfterARestore("body");
+
+    story.endWrite(new Outcome.Rejected(words, false, code));
+
+    assertThat(story.status("a")).isEqualTo(status);
+  }
+
   @Test
   void soItDoesWithNoRestore() {
     submitWithASecretIn("body");

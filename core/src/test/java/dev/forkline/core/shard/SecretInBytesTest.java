@@ -2,7 +2,6 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.CallId;
@@ -175,34 +174,25 @@ class SecretInBytesTest {
         .containsExactly(goAhead(), compare(Story.WORKER, "old"), compare(OTHER, "new"));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void duringAnUpgradeOnlyWhatTheNewLeadersNodeWasToldLetsAnotherResendIt(boolean told) {
+  @Test
+  void noOtherWorkerResendsOneThatWasStoredWithoutItsDigest() {
     var older = new Story("steps: [{id: act, tool: ticket}]");
-    older.stage.format = Formats.THIRD;
     older.stage.redefine("ticket", "body", Map.of("key", "${{ secrets.ROUTING }}"));
-    older.submit("a");
-    CallId original = older.writes.getFirst().call().id();
-    var fingerprint = new Uplink.Fingerprint(original, "d");
-    older.on(new Event.Digested(Story.WORKER, fingerprint));
-    assertThat(older.advice).hasSize(1);
-    if (told) {
-      older.stage.unloggedDigests.put(original, "d");
-    }
+    older.underFormat(
+        Formats.THIRD,
+        () -> {
+          older.submit("a");
+          CallId original = older.writes.getFirst().call().id();
+          older.on(new Event.Digested(Story.WORKER, new Uplink.Fingerprint(original, "d")));
+        });
 
     older.stage.picked = OTHER;
     older.stage.away.add(Story.WORKER);
     older.stage.workerStopped = true;
-    older.failOver();
-    older.pass(told ? 1500 : 15_000);
+    older.pass(15_000);
 
-    assertThat(older.batches).allMatch(b -> Codec.formatOf(Codec.encode(b)) <= Formats.THIRD);
-    assertThat(older.writes)
-        .hasSize(told ? 2 : 1)
-        .allMatch(w -> original.equals(w.call().original()));
-    assertThat(older.advice.contains(new Effect.Advise(OTHER, new Downlink.Compare(fingerprint))))
-        .isEqualTo(told);
-    assertThat(older.status("a")).isEqualTo(told ? Status.RUNNING : Status.IN_DOUBT);
+    assertThat(older.writes).hasSize(1);
+    assertThat(older.status("a")).isEqualTo(Status.IN_DOUBT);
   }
 
   @Test

@@ -473,19 +473,8 @@ public final class WriteDriver {
     }
   }
 
-  private void findUnloggedDigest() {
-    Write.Intent original = state.original();
-    if (original != null && state.digest() == null) {
-      String digest = context.node.workers().unloggedDigest(original.call());
-      if (digest != null) {
-        change(machine -> machine.onDigest(digest));
-      }
-    }
-  }
-
   private void checkOnSenders() {
     takeBackStrandedOriginal();
-    findUnloggedDigest();
     for (Write.Intent sender : state.senders()) {
       switch (senders.check(sender, alarm)) {
         case ANSWERING -> {}

@@ -102,7 +102,7 @@ record PoolRules(World world, History history) {
   }
 
   /** Some coordinator must have had the tool in another pool since the write's last release. */
-  boolean explainsMove(Deed deed, ScriptStep.Use use, String error) {
+  boolean explainsMove(Deed deed, String tool, String error) {
     if (!error.contains("has since moved to another pool")
         || (deed.intents.isEmpty() && !deed.restored)) {
       return false;
@@ -113,7 +113,7 @@ record PoolRules(World world, History history) {
             .mapToLong(sent -> sent.endedAt)
             .reduce(Math.max(deed.earliestTurn, lastReleasedAt(deed)), Math::max);
     for (History.Redefinition later : history.redefinitions.reversed()) {
-      if (!later.tool().name().equals(use.tool())) {
+      if (!later.tool().name().equals(tool)) {
         continue;
       }
       if (!Objects.equals(later.tool().pool(), pool)) {

@@ -183,6 +183,7 @@ final class UndoRules {
     require(
         due.args() == null
             || error.contains("has no worker")
+            || (deed != null && new PoolRules(world, history).explainsMove(deed, due.tool(), error))
             || (course.dossier.reread && error.contains("no longer has"))
             || (deed != null && deed.sent.stream().anyMatch(it -> error.contains(it.name()))),
         WriteStepRules.REFUSED,

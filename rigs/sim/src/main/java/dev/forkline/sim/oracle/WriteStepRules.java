@@ -171,7 +171,8 @@ record WriteStepRules(World world, History history) {
     var use = (ScriptStep.Use) course.script.steps().get(ScriptStep.indexOf(record.id())).action();
     // One that fails unsent can begin and be forgotten within one batch.
     return (deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error)))
-        || (deed != null && new PoolRules(world, history).explainsMove(deed, use, error))
+        || (deed != null
+            && new PoolRules(world, history).explainsMove(deed, requireNonNull(use.tool()), error))
         || new PoolRules(world, history).explainsWrite(course, record, item, use, error);
   }
 
