@@ -22,6 +22,10 @@ issue)
   echo "$pem" >"$serial.pem"
   jq -n --arg serial "$serial" '{$serial}' | tee "$FORKLINE_IDEMPOTENCY_KEY.done"
   ;;
+issued)
+  receipt=$(jq -er '.key | select(test("\\A[^/]+\\z"))' <<<"$args").done || exit 5
+  if [[ -s $receipt ]]; then cat "./$receipt"; else echo null; fi
+  ;;
 use)
   serial=$(jq -er '.serial | select(test("\\A[0-9A-F]+\\z"))' <<<"$args") || exit 5
   [[ -f $serial.pem ]] || { echo "there is no such certificate" >&2; exit 5; }

@@ -5,4 +5,5 @@ token_file: pool-token
 commands:
   served-certificate: {effect: read, run: [./certificate.sh, served]}
   issue-certificate: {effect: write, run: [./certificate.sh, issue], failed: [5], env: {ISSUER: /usr/local/bin/get-certificate}}
+  issued-certificate: {effect: read, run: [./certificate.sh, issued], failed: [5]}
   use-certificate: {effect: write, run: [./certificate.sh, use], failed: [5]}

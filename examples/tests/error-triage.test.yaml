@@ -137,7 +137,31 @@ tests:
       status: in_doubt
       writes:
         - {tool: pagerduty}
-        - {tool: slack, args: {text: "inc-1: check whether step wake happened"}, within: 0s}
+        - {tool: slack, args: {text: "inc-1: check whether step wake happened"}, within: 15s}
+
+  - name: a page whose reply is lost is found, and needs nobody
+    input: {service: cart}
+    replies:
+      <<: *failing
+      wake: {silent: true}
+    checks:
+      status: 200
+      body:
+        incidents:
+          - {id: P3, first_trigger_log_entry: {channel: {details: typed by hand}}}
+          - {id: P2, first_trigger_log_entry: {channel: {details: {forkline_key: "${{ idempotency_key }}"}}}}
+    expect:
+      output: {paged: true}
+      steps: {wake: {output: {key: errors/cart}}}
+      writes: [{tool: pagerduty}, {tool: slack}]
+
+  - name: an earlier page of the same alert is not taken for it
+    input: {service: cart}
+    replies:
+      <<: *failing
+      wake: {silent: true}
+    checks: {status: 200, body: {incidents: [{id: P1, first_trigger_log_entry: {channel: {details: {forkline_key: other}}}}]}}
+    expect: {status: in_doubt}
 
   - name: a gateway's own 200 is no page
     input: {service: cart}

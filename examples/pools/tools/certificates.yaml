@@ -13,6 +13,17 @@ effect: write
 pool: site
 command: issue-certificate
 timeout: 2m
+settle:
+  tool: issued-certificate
+  args: {site: "${{ args.site }}", key: "${{ idempotency_key }}"}
+  applied: found != null
+---
+kind: tool
+name: issued-certificate
+description: The serial that the write with the idempotency key args.key got for args.site, or null.
+effect: live-read
+pool: site
+command: issued-certificate
 ---
 kind: tool
 name: use-certificate

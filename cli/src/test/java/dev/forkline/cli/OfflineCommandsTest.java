@@ -50,6 +50,19 @@ class OfflineCommandsTest {
   }
 
   @Test
+  void validateListsTheWritesWhoseLostReplyNeedsAPerson() {
+    String tools = "../examples/tools";
+
+    assertThat(forkline("validate", tools).exits(0).out())
+        .endsWith("waits for a person: delete-pod, slack-webhook\n");
+    assertThat(
+            forkline("validate", "--json", "../examples/pools/tools")
+                .json()
+                .path("unchecked_writes"))
+        .hasToString("[\"end-session\"]");
+  }
+
+  @Test
   void validateNamesTheFileAndLineOfAMistake() throws IOException {
     String tool = "kind: tool\nname: logs\neffect: read\nurl: http://127.0.0.1:9/logs\n---\n";
     String runbook = "kind: runbook\nname: r\nsteps:\n  - {id: a, tool: %s}\n";

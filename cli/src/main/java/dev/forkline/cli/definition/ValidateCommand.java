@@ -1,8 +1,11 @@
 package dev.forkline.cli.definition;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
@@ -23,10 +26,14 @@ import picocli.CommandLine.Parameters;
     description = {
       "Check tools and runbooks, without a cluster.",
       "It warns of comparisons that fail if a number comes as text, or a quotient is cut.",
+      "It lists the writes that have neither settle nor deduplicates.",
       "A tool that the files do not define is a mistake, unless they define no tool at all."
     })
 public final class ValidateCommand implements Callable<Integer> {
-  private record Report(List<Problem> errors, List<Problem> warnings) {}
+  private record Report(
+      List<Problem> errors,
+      List<Problem> warnings,
+      @JsonProperty("unchecked_writes") List<String> uncheckedWrites) {}
 
   @Parameters(arity = "1..*", paramLabel = "FILE", description = DefinitionFiles.HELP)
   List<Path> paths;
@@ -48,16 +55,34 @@ public final class ValidateCommand implements Callable<Integer> {
       }
     }
     List<Problem> suspects = reading.ok() ? Documents.suspects(files, reading) : List.of();
+    List<String> unchecked = reading.ok() ? uncheckedWrites(reading) : List.of();
     if (json) {
-      terminal.json(new ObjectMapper().valueToTree(new Report(reading.problems(), suspects)));
+      terminal.json(
+          new ObjectMapper().valueToTree(new Report(reading.problems(), suspects, unchecked)));
     } else if (reading.ok()) {
       reading
           .documents()
           .forEach(each -> terminal.line(each.kind().word() + " " + each.name() + " is valid"));
+      if (!unchecked.isEmpty()) {
+        terminal.line(
+            "These writes have neither settle nor deduplicates, so a lost reply waits for a person: "
+                + String.join(", ", unchecked));
+      }
       suspects.forEach(suspect -> terminal.note("Warning: " + suspect));
     } else {
       reading.problems().forEach(problem -> terminal.note(problem.toString()));
     }
     return reading.ok() ? Exit.OK : Exit.REFUSED;
+  }
+
+  private static List<String> uncheckedWrites(Reading reading) {
+    return reading.documents().stream()
+        .filter(each -> each.kind() == Document.Kind.TOOL)
+        .map(each -> Tool.of(each.source()))
+        .filter(tool -> tool.effect() == ToolEffect.WRITE)
+        .filter(tool -> tool.settle() == null && tool.deduplicatesMillis() == 0)
+        .map(Tool::name)
+        .sorted()
+        .toList();
   }
 }

@@ -125,10 +125,10 @@ final class Nginx {
   /** For a pool's worker. */
   JsonNode commands() {
     ObjectNode all = JsonNodeFactory.instance.objectNode();
-    for (String verb : List.of("served", "issue", "use")) {
+    for (String verb : List.of("served", "issue", "issued", "use")) {
       ObjectNode command =
           all.putObject(verb + "-certificate")
-              .put("effect", verb.equals("served") ? "read" : "write")
+              .put("effect", verb.endsWith("ed") ? "read" : "write")
               .put("at_once", 64);
       command
           .putArray("run")

@@ -43,6 +43,7 @@ class OnCallTest {
     pagerDuty = machine.own(new Stub(STAND_INS::pagerDuty));
     site.secret("SLACK_TOKEN", StandIns.SLACK_TOKEN);
     site.secret("PAGERDUTY_ROUTING_KEY", StandIns.ROUTING_KEY);
+    site.secret("PAGERDUTY_API_KEY", StandIns.API_KEY);
     site.tools("prometheus", monitoring.prometheus);
     site.tools("loki", loki.url());
     site.tools("slack", slack.url());
@@ -173,8 +174,20 @@ class OnCallTest {
   }
 
   @Test
-  void aPageInDoubtIsAnnouncedAndNotSentAgain() throws Exception {
+  void aPageWhoseReplyIsLostIsFound() throws Exception {
     STAND_INS.pagerFaults.add(500);
+
+    JsonNode state =
+        site.run("unanswered", "error-triage", "{'service': 'back-2', 'namespace': 'elsewhere'}");
+
+    assertStatus(state, "completed");
+    assertThat(step(state, "wake").path("settled_by").asText()).isEqualTo("pagerduty-incidents");
+    assertThat(STAND_INS.pages).containsOnlyOnce("errors/elsewhere/back-2");
+  }
+
+  @Test
+  void aPageInDoubtIsAnnouncedAndNotSentAgain() throws Exception {
+    STAND_INS.pagerFaults.add(StandIns.UNDELIVERED);
 
     assertStatus(triage("lost", "back-2"), "in_doubt");
     machine.until("the channel is told", () -> slack.callsOf("lost").size() == 1);
@@ -187,7 +200,7 @@ class OnCallTest {
     JsonNode state = site.ended("lost");
     assertStatus(state, "completed");
     assertThat(state.at("/output/paged").asBoolean()).isTrue();
-    assertThat(pagerDuty.callsOf("lost")).hasSize(1);
+    assertThat(pagerDuty.callsOf("lost")).filteredOn(it -> it.method().equals("POST")).hasSize(1);
   }
 
   @Test

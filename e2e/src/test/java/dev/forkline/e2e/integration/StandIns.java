@@ -20,6 +20,11 @@ final class StandIns {
   static final String SLACK_TOKEN = "stand-in-slack-7f3a9c1e5b";
   static final String ROUTING_KEY = "standin0pagerduty0key0d41c8a6e2f";
 
+  static final String API_KEY = "stand-in-pagerduty-api-key";
+
+  /** A status with which a gateway answers, and passes nothing on. */
+  static final int UNDELIVERED = 502;
+
   /** Slack's errors for its next calls. */
   final ConcurrentLinkedQueue<String> slackErrors = new ConcurrentLinkedQueue<>();
 
@@ -34,6 +39,7 @@ final class StandIns {
   /** A key for each time that someone was woken. */
   final List<String> pages = new CopyOnWriteArrayList<>();
 
+  private final List<JsonNode> firstTriggers = new CopyOnWriteArrayList<>();
   private final List<JsonNode> slackMetadata = new CopyOnWriteArrayList<>();
 
   Answer loki(Call call) {
@@ -55,11 +61,14 @@ final class StandIns {
   }
 
   Answer pagerDuty(Call call) {
+    if (is(call, "GET", "/incidents")) {
+      return incidents(call);
+    }
     JsonNode event = call.json();
     String key = event.path("dedup_key").asText();
     int fault = requireNonNullElse(pagerFaults.poll(), 0);
-    if (fault == 429) {
-      return new Answer(429, "");
+    if (fault == 429 || fault == UNDELIVERED) {
+      return new Answer(fault, "");
     }
     if (!is(call, "POST", "/v2/enqueue") || call.body().length() > 512_000 || !isValid(event)) {
       return Answer.json(400, "{'status': 'invalid event', 'message': 'Event object is invalid'}");
@@ -68,11 +77,30 @@ final class StandIns {
       openAlerts.remove(key);
     } else if (openAlerts.add(key)) {
       pages.add(key);
+      firstTriggers.add(event);
     }
     ObjectNode reply = Site.json("{'status': 'success', 'message': 'Event processed'}").deepCopy();
     return fault != 0
         ? new Answer(fault, "Internal Server Error")
         : new Answer(202, reply.put("dedup_key", key).toString());
+  }
+
+  private Answer incidents(Call call) {
+    if (!call.header("Authorization").equals("Token token=" + API_KEY)) {
+      return new Answer(401, "");
+    }
+    boolean withEntries = call.parameter("include%5B%5D").equals("first_trigger_log_entries");
+    ObjectNode reply = Site.json("{'incidents': []}").deepCopy();
+    for (JsonNode event : firstTriggers.reversed()) {
+      if (event.path("dedup_key").asText().equals(call.parameter("incident_key"))) {
+        ObjectNode incident = reply.withArrayProperty("incidents").addObject().put("id", "P1");
+        ObjectNode entry = incident.putObject("first_trigger_log_entry");
+        if (withEntries) {
+          entry.putObject("channel").set("details", event.at("/payload/custom_details"));
+        }
+      }
+    }
+    return new Answer(200, reply.toString());
   }
 
   private static boolean isValid(JsonNode event) {
