@@ -14,7 +14,6 @@ final class ReadBudget {
   /** Leaves room to add a time. */
   private static final long ENDLESS = Long.MAX_VALUE / 4;
 
-  private final long retryForMillis;
   private long retryMillis;
   private long pollMillis = ENDLESS;
 
@@ -28,7 +27,6 @@ final class ReadBudget {
   private boolean started;
 
   ReadBudget(long retryForMillis) {
-    this.retryForMillis = retryForMillis;
     retryMillis = retryForMillis;
   }
 
