@@ -2,7 +2,9 @@ package dev.forkline.bench.report;
 
 import dev.forkline.bench.tools.CallRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +29,13 @@ enum Phase {
     this.label = label;
   }
 
-  /** The microseconds in each phase, by its ordinal. */
+  /** The microseconds in each phase, in their order. */
   static long[] split(Outcome outcome) {
     var writes = new HashSet<String>();
     outcome.calls().stream().filter(CallRecord::applied).forEach(call -> writes.add(call.tool()));
     var committed = outcome.verdict().committed();
     var needed = attemptsAt(committed, outcome.calls());
-    var micros = new long[values().length];
+    var micros = new EnumMap<Phase, Long>(Phase.class);
     long at = outcome.ended();
     Phase gap = END;
     // Not capped by the client's end, which is on another clock.
@@ -41,17 +43,17 @@ enum Phase {
     while (call != null) {
       boolean failed = !committed.contains(call);
       boolean write = writes.contains(call.tool());
-      micros[(failed ? RETRIES : gap).ordinal()] += at - call.ended();
-      micros[(failed ? RETRIES : write ? WRITES : READS).ordinal()] +=
-          call.ended() - call.arrived();
+      micros.merge(failed ? RETRIES : gap, at - call.ended(), Long::sum);
+      micros.merge(
+          failed ? RETRIES : write ? WRITES : READS, call.ended() - call.arrived(), Long::sum);
       at = call.arrived();
       gap = write ? BEFORE_WRITES : BEFORE_READS;
       // A call waits only for earlier steps, and for its own earlier attempts.
       needed = needed.subList(0, needed.indexOf(call));
       call = lastEnded(needed, at);
     }
-    micros[START.ordinal()] = at - outcome.due();
-    return micros;
+    micros.put(START, at - outcome.due());
+    return Arrays.stream(values()).mapToLong(phase -> micros.getOrDefault(phase, 0L)).toArray();
   }
 
   /** In step order, each committed call after the attempts at it that had failed. */
