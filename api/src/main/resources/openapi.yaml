@@ -1296,6 +1296,20 @@ paths:
           description: The cluster.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/cluster/init:
+    post:
+      operationId: init
+      summary: Found a cluster on running, empty coordinators
+      tags: [cluster]
+      x-role: cluster admin
+      description: |
+        Every coordinator in this one's config must answer, be empty and have the same list. It gets 503 while one is silent
+        and none of the others holds or has heard of a cluster. It is safe to repeat.
+      responses:
+        "200":
+          description: Whether a cluster was founded.
+          content: {application/json: {schema: {$ref: "#/components/schemas/InitResult"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/cluster/go-on:
     post:
       operationId: goOn
@@ -2380,6 +2394,12 @@ components:
       additionalProperties: false
       properties:
         accept_loss: {const: true}
+    InitResult:
+      type: object
+      required: [outcome, detail]
+      properties:
+        outcome: {type: string, enum: [founded, exists, refused], description: "Only `founded` has changed anything. `refused` means that the configs do not fit together."}
+        detail: {type: string}
     WentOn:
       type: object
       required: [groups]

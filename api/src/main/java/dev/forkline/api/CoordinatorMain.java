@@ -7,6 +7,7 @@ import dev.forkline.transport.stall.StallWatchdog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.Security;
 
 /** The process of one coordinator. */
 public final class CoordinatorMain {
@@ -31,6 +32,9 @@ public final class CoordinatorMain {
 
   /** Runs the node until the process is told to stop. It never returns normally. */
   public static void run(NodeConfig config) throws IOException, InterruptedException {
+    // A pod comes back under its name at another address, which the JVM would miss for 30 s.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     ApiNode node = ApiNode.start(config);
     StallWatchdog.start();
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));

@@ -189,6 +189,7 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
         Route.of(PUT, CLUSTER + "/growth", CLUSTER_ADMIN, blocking(ClusterRoutes::grow)),
         Route.of(DELETE, CLUSTER + "/growth", CLUSTER_ADMIN, blocking(ClusterRoutes::cancelGrowth)),
         Route.of(GET, CLUSTER + "/backup", CLUSTER_ADMIN, blocking(ClusterRoutes::backUp)),
+        Route.of(POST, CLUSTER + "/init", CLUSTER_ADMIN, blocking(ClusterRoutes::init)),
         Route.of(POST, CLUSTER + "/go-on", CLUSTER_ADMIN, blocking(ClusterRoutes::goOn)));
   }
 

@@ -1,5 +1,6 @@
 package dev.forkline.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,8 +41,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -84,6 +87,40 @@ class ServerTest {
 
       assertThat(response.statusCode()).isEqualTo(200);
       assertThat(response.version()).isEqualTo(HttpClient.Version.HTTP_2);
+    }
+  }
+
+  @Test
+  void everyNewConnectionGetsARenewedCertificate(@TempDir Path directory) throws Exception {
+    TlsFiles tls = useTls(directory);
+    try (Server _ = start(tls)) {
+      SocketFactory sockets = trusting(tls.ca()).getSocketFactory();
+      assertThat(presentedTo(sockets)).isEqualTo(certificateIn(tls.cert()));
+
+      var _ = CertificateAuthority.in(directory).issue("c0", List.of());
+
+      Certificate renewed = certificateIn(tls.cert());
+      Instant end = Instant.now().plusSeconds(60);
+      // In a row, since the server's loops take connections in turn.
+      for (int inARow = 0; inARow < 20; ) {
+        inARow = presentedTo(sockets).equals(renewed) ? inARow + 1 : 0;
+        assertThat(Instant.now()).isBefore(end);
+        Thread.sleep(inARow == 0 ? 200 : 0);
+      }
+    }
+  }
+
+  private Certificate presentedTo(SocketFactory sockets) throws IOException {
+    try (var socket = (SSLSocket) sockets.createSocket("127.0.0.1", port)) {
+      socket.getOutputStream().write("GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(UTF_8));
+      assertThat(socket.getInputStream().read()).isEqualTo('H'); // It can now resume the session.
+      return socket.getSession().getPeerCertificates()[0];
+    }
+  }
+
+  private static Certificate certificateIn(Path file) throws IOException, GeneralSecurityException {
+    try (InputStream pem = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificate(pem);
     }
   }
 
@@ -385,10 +422,7 @@ class ServerTest {
   private static SSLContext trusting(Path authority) throws IOException, GeneralSecurityException {
     var store = KeyStore.getInstance("PKCS12");
     store.load(null, null);
-    try (InputStream pem = Files.newInputStream(authority)) {
-      store.setCertificateEntry(
-          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-    }
+    store.setCertificateEntry("ca", certificateIn(authority));
     var trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(store);
     var context = SSLContext.getInstance("TLS");

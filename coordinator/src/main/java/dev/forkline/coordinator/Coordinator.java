@@ -5,6 +5,7 @@ import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.Lead;
+import dev.forkline.coordinator.founding.InitResult;
 import dev.forkline.coordinator.growing.GrowthReport;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.peers.Peers;
@@ -97,6 +98,9 @@ public interface Coordinator extends AutoCloseable {
   }
 
   String id();
+
+  /** Founds a cluster, if every coordinator in this one's config answers and is empty. */
+  CompletableFuture<InitResult> init();
 
   /** The cluster's steady clock, in epoch milliseconds. */
   long now();

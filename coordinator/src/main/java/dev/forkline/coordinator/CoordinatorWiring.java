@@ -21,6 +21,7 @@ import dev.forkline.coordinator.deletion.NamespaceDeletion;
 import dev.forkline.coordinator.format.ClusterFormat;
 import dev.forkline.coordinator.format.OlderSeeds;
 import dev.forkline.coordinator.format.Upgrade;
+import dev.forkline.coordinator.founding.LiveFounder;
 import dev.forkline.coordinator.growing.Grower;
 import dev.forkline.coordinator.growing.Nursery;
 import dev.forkline.coordinator.health.HealthMonitor;
@@ -86,6 +87,7 @@ import dev.forkline.transport.Network;
 import dev.forkline.transport.NodeRole;
 import dev.forkline.transport.Peer;
 import dev.forkline.transport.TlsFiles;
+import dev.forkline.transport.certs.NodeTls;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -99,6 +101,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,6 +144,7 @@ final class CoordinatorWiring {
   final NamespaceDeletion deletion;
   final Host host;
   final ForcedRecovery recovery;
+  final LiveFounder founder;
   final Grower grower;
   private final LeadRequests leadRequests;
   private final Mover mover;
@@ -171,8 +175,10 @@ final class CoordinatorWiring {
     data = own(new DataDirectory(duties.data()));
     dataSize = new DataSize(data.root());
     Metadata founding = data.founding();
+    boolean used = data.hasBeenUsed();
 
     network = own(network(config));
+    network.acceptWorkerSecrets(duties.workerSecrets());
     if (data.isOfAnOlderRelease()) {
       OlderSeeds.requireNone(network, config.coordinators());
     }
@@ -265,6 +271,7 @@ final class CoordinatorWiring {
                         ? metadataReplica.machine(log)
                         : shards.machine(log)));
     OldDiskWitnesses.answer(mesh, host);
+    founder = own(new LiveFounder(config, mesh, used, it -> found(it, clusterBinding, witnesses)));
     UsedTerms.watch(mesh, host, limiter.guard()::newestTerm);
     recovery = new ForcedRecovery(mesh, host, clusterBinding, metadata::topology);
     grower = new Grower(mesh, metadata, clock, shards::headway);
@@ -295,6 +302,25 @@ final class CoordinatorWiring {
     mover.start();
   }
 
+  /** After a failure half way, only a new start can tell what the disk holds. */
+  private boolean found(Founding founding, ClusterBinding binding, OldDiskWitnesses witnesses) {
+    Runnable write =
+        Halt.onIoFailure(
+            "the founding",
+            () -> {
+              Metadata first = data.foundUnused(config.id(), founding);
+              format.useLabel();
+              witnesses.founded(origin(first));
+              metadata.founded(first);
+              follow(first);
+              Topology topology = first.topology();
+              for (int group : topology.groups().keySet()) {
+                host.found(topology.groupName(group), topology.members(group));
+              }
+            });
+    return binding.foundIfFree(founding.clusterId(), write);
+  }
+
   /** A founder whose record is damaged may have begun alone, with the replicas in its config. */
   private OldDiskWitnesses.Origin origin(@Nullable Metadata founding) {
     return founding == null
@@ -319,14 +345,15 @@ final class CoordinatorWiring {
 
   private HostConfig hostConfig(
       NodeConfig.Coordinator duties, ClusterBinding clusterBinding, Witnesses witnesses) {
-    TlsFiles tls = config.tls();
+    TlsFiles files = config.tls();
+    Supplier<NodeTls> tls = files == null ? null : NodeTls.following(files);
     return new HostConfig(
         config.id(),
         duties.replication().resolve(),
         data.replication(),
         config.token(),
         clusterBinding::clusterId,
-        tls == null ? null : new HostConfig.Tls(tls.cert(), tls.key(), tls.ca()),
+        tls == null ? null : () -> tls.get().sockets(),
         witnesses,
         format::get,
         HostConfig.Tuning.DEFAULT);
@@ -515,6 +542,9 @@ final class CoordinatorWiring {
 
   private @Nullable String whyNotCaughtUp() {
     String closed = whyClosed();
+    if (closed == null && founder.isEmpty()) {
+      return "This coordinator is empty, and has heard of no cluster. If it is to join one, it cannot reach that. A new one needs `forkline init`, and one that has lost every disk `forkline restore`.";
+    }
     return closed != null ? closed : Readiness.check(config.id(), replicas(), metadata, clock);
   }
 

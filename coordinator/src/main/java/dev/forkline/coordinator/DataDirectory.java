@@ -50,6 +50,7 @@ final class DataDirectory implements AutoCloseable {
       throw new IOException("Another coordinator is using " + root + ". Stop it first.");
     }
     try {
+      undoHalfFounding();
       format = new DataFormat(root.resolve("format"));
     } catch (IOException e) {
       lock.close();
@@ -66,8 +67,8 @@ final class DataDirectory implements AutoCloseable {
   }
 
   /** Whether it holds data that a release which cannot run beside this one has left. */
-  boolean isOfAnOlderRelease() {
-    return format.get() < Formats.OLDEST_LINKED && Files.exists(replication());
+  boolean isOfAnOlderRelease() throws IOException {
+    return format.get() < Formats.OLDEST_LINKED && hasBeenUsed();
   }
 
   /** Logs and snapshots: all that a restart needs. */
@@ -134,12 +135,48 @@ final class DataDirectory implements AutoCloseable {
     return Files.exists(foundingFile());
   }
 
+  /** A node that has only run empty has left nothing that counts. Not for one that runs. */
+  boolean hasBeenUsed() throws IOException {
+    return isFounder()
+        || Files.exists(clusterBinding())
+        || (Files.exists(replication())
+            && (format.get() > Formats.FIRST || Hosts.holdsAGroup(replication())));
+  }
+
   /** Founds the groups that {@code self} is a member of, empty. */
   void found(String self, Founding founding) throws IOException {
     Topology topology = founding.topology();
     requireNoHalfRestore();
     requireFounder(self, topology);
-    found(self, Metadata.founding(topology, CatalogState.initial()), null);
+    foundUnused(self, founding);
+  }
+
+  /** The same where that has been checked. It is undone at the next start unless it has ended. */
+  Metadata foundUnused(String self, Founding founding) throws IOException {
+    Metadata first = Metadata.founding(founding.topology(), CatalogState.initial());
+    Files.createFile(foundingBegun());
+    ChecksummedFile.sync(root);
+    found(self, first, null);
+    Files.delete(foundingBegun());
+    ChecksummedFile.sync(root);
+    return first;
+  }
+
+  /** No replica runs while this is there, and no other node hears of the cluster. */
+  private Path foundingBegun() {
+    return root.resolve("founding-begun");
+  }
+
+  private void undoHalfFounding() throws IOException {
+    if (Files.exists(foundingBegun())) {
+      LOG.warn("A founding in {} was cut short, and is undone. Run `forkline init` again.", root);
+      FileTrees.delete(replication());
+      Files.deleteIfExists(foundingFile());
+      DataFormat.erase(root.resolve("format"));
+      ChecksummedFile.sync(root);
+      Files.delete(foundingBegun());
+      ChecksummedFile.sync(root);
+    }
   }
 
   /** Founds the groups that {@code self} is a member of, with what a backup holds. */
@@ -227,7 +264,7 @@ final class DataDirectory implements AutoCloseable {
   }
 
   private void requireFounder(String self, Topology topology) throws IOException {
-    if (Files.exists(replication()) || isFounder() || Files.exists(clusterBinding())) {
+    if (hasBeenUsed()) {
       throw new IOException(root + " has been used. A new cluster needs an empty data directory.");
     }
     if (!topology.coordinators().containsKey(self)) {

@@ -5,6 +5,7 @@ import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.Lead;
+import dev.forkline.coordinator.founding.InitResult;
 import dev.forkline.coordinator.growing.GrowthReport;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.metadata.Proposal;
@@ -48,6 +49,11 @@ final class RunningCoordinator implements Coordinator {
   @Override
   public String id() {
     return parts.config.id();
+  }
+
+  @Override
+  public CompletableFuture<InitResult> init() {
+    return parts.founder.init();
   }
 
   @Override

@@ -252,7 +252,8 @@ final class TestCluster implements AutoCloseable {
             0,
             0,
             replaceAfterMillis,
-            false);
+            false,
+            List.of());
     var config = new NodeConfig(id, "a", seeds, token, null, duties);
     configs.put(id, config);
     return config;

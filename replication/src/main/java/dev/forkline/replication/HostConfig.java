@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +34,11 @@ public record HostConfig(
   /** The newest format that this build reads, which it tells each node that it greets. */
   public static final int NEWEST_FORMAT = 6;
 
-  /** PEM files for mutual TLS. */
-  public record Tls(Path certificate, Path key, Path authority) {}
+  /** Mutual TLS. */
+  public interface Tls {
+    /** Asked for each new connection. It must not block. */
+    SSLContext context();
+  }
 
   /**
    * Settings that only tests have reason to change. A snapshot is due when either of its two limits

@@ -15,11 +15,15 @@ public final class ClusterTokens implements Credential {
   private final List<String> accepted;
 
   public ClusterTokens(String text) {
-    accepted =
-        text.replace("\uFEFF", "").lines().map(String::strip).filter(t -> !t.isEmpty()).toList();
+    accepted = linesOf(text);
     if (accepted.isEmpty()) {
       throw new IllegalArgumentException("the cluster token is empty");
     }
+  }
+
+  /** The secrets in a file that has one to a line. */
+  public static List<String> linesOf(String text) {
+    return text.replace("\uFEFF", "").lines().map(String::strip).filter(t -> !t.isEmpty()).toList();
   }
 
   public String presented() {

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Both ends say hello. Then the dialer, and after it the listener, sends its proof of both hellos:
  * a MAC under the cluster's token or, if the dialer names a worker's token, a signature. So no
- * token travels, and a worker obeys no listener but a coordinator.
+ * token travels, and a worker obeys no listener but a coordinator. A worker may also give a MAC
+ * under a secret from the listener's config. Only TLS then tells a coordinator from another holder.
  */
 final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   /** Why the channel has not become a link; null once it has. */
@@ -36,6 +37,9 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
   private static final int MAX_FRAME_BYTES = 2_048;
   private static final long TIMEOUT_MILLIS = 10_000;
+
+  /** What the holders of a secret from the config are known by. No token can have this name. */
+  private static final String CONFIGURED = "(config)";
 
   private static final String OLDER =
       "it runs a release that is too old to run beside this node, so upgrade it";
@@ -144,9 +148,15 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   private void judgeMember(ChannelHandlerContext context, Peer peer, byte[] proof) {
     if (terms.own.accepts(challenge(Side.DIALER), proof)) {
       open(context, peer, terms.own.prove(challenge(Side.LISTENER)));
-    } else {
-      refuse(context, "it has another cluster token");
+      return;
     }
+    for (Credential secret : terms.workerSecrets) {
+      if (peer.role() == NodeRole.WORKER && secret.accepts(challenge(Side.DIALER), proof)) {
+        open(context, peer.holding(CONFIGURED), secret.prove(challenge(Side.LISTENER)));
+        return;
+      }
+    }
+    refuse(context, "it has another cluster token");
   }
 
   private void judgeWorker(ChannelHandlerContext context, Hello hello, byte[] proof) {

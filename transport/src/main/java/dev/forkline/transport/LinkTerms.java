@@ -1,6 +1,7 @@
 package dev.forkline.transport;
 
 import dev.forkline.core.codec.Formats;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ final class LinkTerms {
 
   /** By a token's hash. Null until this node knows the workers' tokens. */
   volatile @Nullable Function<String, TokenStanding> workerTokens;
+
+  /** One for each secret in this node's config that workers may link with. */
+  volatile List<Credential> workerSecrets = List.of();
 
   LinkTerms(Peer self, String token) {
     if (WorkerToken.isIn(token)) {

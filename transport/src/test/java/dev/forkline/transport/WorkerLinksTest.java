@@ -132,6 +132,33 @@ class WorkerLinksTest {
     assertThat(client.opened.poll(1, SECONDS)).isNull();
   }
 
+  @Test
+  void eachSecretInTheConfigOpensAWorkersLinkAndNoCoordinators() throws Exception {
+    coordinator.acceptWorkerSecrets(List.of("old", "new"));
+
+    node("c9", NodeRole.COORDINATOR, "new", null).dial(address, client);
+    node("w9", NodeRole.WORKER, "another", null).dial(address, client);
+    for (String held : List.of("old", "new")) {
+      node(held, NodeRole.WORKER, held, null).dial(address, client);
+      Peer peer = next(server.opened).peer();
+      assertThat(peer.id()).isEqualTo(held);
+      assertThat(peer.token()).isEqualTo("(config)");
+      assertThat(next(client.opened).peer().id()).isEqualTo("c0");
+    }
+
+    assertThat(server.opened.poll(1, SECONDS)).isNull();
+  }
+
+  @Test
+  void aCoordinatorTakesNoHolderOfSuchASecretForAPeer() throws Exception {
+    coordinator.acceptWorkerSecrets(List.of("secret"));
+
+    coordinator.dial(
+        node("c9", NodeRole.COORDINATOR, "secret", null).listen(ANY_PORT, server), client);
+
+    assertThat(client.opened.poll(1, SECONDS)).isNull();
+  }
+
   private void admit(Network listener, LinkKeys keys) {
     listener.admitWorkers(
         hash ->

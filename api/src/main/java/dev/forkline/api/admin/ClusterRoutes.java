@@ -85,6 +85,11 @@ public final class ClusterRoutes {
     return status(apiRequest);
   }
 
+  public static ApiAnswer init(ApiRequest apiRequest) {
+    apiRequest.body().only();
+    return ApiAnswer.ok(apiRequest.coordinator().init().join());
+  }
+
   public static ApiAnswer goOn(ApiRequest apiRequest) {
     RequestFields body = apiRequest.body().only("accept_loss");
     if (!body.flag("accept_loss", false)) {

@@ -4,6 +4,8 @@ import dev.forkline.coordinator.Coordinator;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.PoolSocket;
 import dev.forkline.transport.TlsFiles;
+import dev.forkline.transport.certs.NodeTls;
+import dev.forkline.transport.certs.Reloading;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.vertx.core.Deployable;
@@ -16,7 +18,8 @@ import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.ServerSSLOptions;
 import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,6 +29,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Listens for HTTP/1.1 and HTTP/2, with or without TLS. */
 public final class Server implements AutoCloseable {
@@ -36,6 +41,8 @@ public final class Server implements AutoCloseable {
   private static final int LOOPS = Math.max(4, Runtime.getRuntime().availableProcessors() / 2);
 
   private static final Duration GRACE = Duration.ofMillis(Coordinator.PATIENCE_MILLIS + 1_000);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
   /** Told of each answer, for metrics. */
   public interface Listener {
@@ -51,12 +58,15 @@ public final class Server implements AutoCloseable {
 
   private final Vertx vertx;
   private final Duration drain;
+  private final @Nullable Reloading<NodeTls> tls;
   private final LoopLag lag = new LoopLag();
   private final WaitingRequests parking = new WaitingRequests();
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
 
   private Server(Settings settings) {
     drain = settings.patience().drain();
+    TlsFiles files = settings.tls();
+    tls = files == null ? null : NodeTls.following(files);
     var options =
         new VertxOptions()
             .setEventLoopPoolSize(LOOPS)
@@ -97,6 +107,9 @@ public final class Server implements AutoCloseable {
       throw new IOException(
           "The API cannot listen on %s: %s".formatted(settings.address(), e.getCause()), e);
     }
+    if (server.tls != null) {
+      server.tls.follow(next -> server.present(settings, next));
+    }
     coordinator.watchQueue(server.lag::millis);
     return server;
   }
@@ -123,7 +136,7 @@ public final class Server implements AutoCloseable {
   private Future<HttpServer> listen(Settings settings, Router router) {
     lag.watch(vertx);
     return vertx
-        .createHttpServer(options(settings))
+        .createHttpServer(options(settings, tls == null ? null : tls.get()))
         .requestHandler(router)
         .invalidRequestHandler(Server::refuseGarbage)
         .exceptionHandler(_ -> {}) // A client that hangs up or speaks no TLS is no news.
@@ -131,7 +144,7 @@ public final class Server implements AutoCloseable {
         .onSuccess(servers::add);
   }
 
-  private static HttpServerOptions options(Settings settings) {
+  private static HttpServerOptions options(Settings settings, @Nullable NodeTls tls) {
     var options =
         new HttpServerOptions()
             .setHost(settings.address().host())
@@ -144,7 +157,6 @@ public final class Server implements AutoCloseable {
                     .setMaxHeaderListSize(ApiLimits.MAX_HEADER_BYTES))
             // A client that gives up its long polls resets all their streams at once.
             .setHttp2RstFloodMaxRstFramePerWindow(ApiLimits.MAX_STREAMS_PER_CONNECTION);
-    TlsFiles tls = settings.tls();
     return tls == null
         ? options
         : options
@@ -153,10 +165,16 @@ public final class Server implements AutoCloseable {
             // Under TLS, a connection can fill and empty before the default one is told of either.
             // It then never sends the bodies of the answers that it held back meanwhile.
             .setHttp2MultiplexImplementation(true)
-            .setKeyCertOptions(
-                new PemKeyCertOptions()
-                    .setCertPath(tls.cert().toString())
-                    .setKeyPath(tls.key().toString()));
+            .setKeyCertOptions(KeyCertOptions.wrap(tls.keys()));
+  }
+
+  private void present(Settings settings, NodeTls tls) {
+    ServerSSLOptions next = options(settings, tls).getSslOptions();
+    for (HttpServer server : servers) {
+      server
+          .updateSSLOptions(next, true)
+          .onFailure(e -> LOG.warn("The API keeps its old certificate", e));
+    }
   }
 
   private static void refuseGarbage(HttpServerRequest request) {
@@ -184,6 +202,7 @@ public final class Server implements AutoCloseable {
     vertx.setTimer(drain.toMillis(), _ -> parking.endAll());
     Future.join(servers.stream().map(server -> server.shutdown(drain.plus(GRACE))).toList())
         .await();
+    servers.clear();
     vertx.close().await();
   }
 }

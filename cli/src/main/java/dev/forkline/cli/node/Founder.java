@@ -12,8 +12,9 @@ import java.util.UUID;
 
 /** Makes a new cluster in the data directories of its first coordinators. */
 public final class Founder {
-  static final String NEXT =
-      "Now run `forkline node CONFIG` on every machine. The cluster takes workflows once `forkline status` says that it is ready.";
+  static final String WHEN_READY =
+      "The cluster takes workflows once `forkline status` says that it is ready.";
+  static final String NEXT = "Now run `forkline node CONFIG` on every machine. " + WHEN_READY;
 
   private Founder() {}
 
@@ -41,18 +42,15 @@ public final class Founder {
     }
   }
 
-  /**
-   * Reads the config of a coordinator that founds a cluster alone. Only the others that it names
-   * can tell it that its disk is an old copy, and it takes no workflow before they have replicas.
-   */
+  /** Reads the config of a coordinator that founds a cluster alone. */
   static NodeConfig readLoneFounder(Path file) {
     NodeConfig config = NodeConfig.read(file);
     duties(config);
-    int replicas = Founding.replicasOf(config);
-    if (replicas > 1 && Set.copyOf(config.coordinators()).size() < replicas) {
-      throw new IllegalArgumentException(
-          "%s: \"coordinators\" must list at least %d addresses, this node's included, since each shard has that many replicas. For a single machine, set \"replicas: 1\"."
-              .formatted(file, replicas));
+    String lack =
+        Founding.lackOfCoordinators(
+            Founding.replicasOf(config), Set.copyOf(config.coordinators()).size());
+    if (lack != null) {
+      throw new IllegalArgumentException(file + ": " + lack);
     }
     return config;
   }

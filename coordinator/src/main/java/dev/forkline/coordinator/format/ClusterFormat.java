@@ -38,7 +38,8 @@ public final class ClusterFormat {
     useLabel();
   }
 
-  private void useLabel() {
+  /** Takes up the label, which a founding raises by itself. */
+  public synchronized void useLabel() {
     int needed = Math.max(Formats.OLDEST_LINKED, label.get());
     network.refuseOlderThan(needed);
     network.reached(needed);

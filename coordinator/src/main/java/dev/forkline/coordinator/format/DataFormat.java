@@ -29,7 +29,7 @@ public final class DataFormat {
   /** Refuses a newer label, and replaces a missing or damaged one. */
   public DataFormat(Path file) throws IOException {
     this.file = file;
-    copy = file.resolveSibling(file.getFileName() + ".sealed");
+    copy = copyOf(file);
     int labelled = readLabel();
     int sealed = readCopy();
     boolean flipped = sealed > 0 && Integer.bitCount(labelled ^ sealed) == 1;
@@ -43,6 +43,16 @@ public final class DataFormat {
     if (format >= Formats.OLDEST_LINKED && (labelled != format || sealed != format)) {
       write(format);
     }
+  }
+
+  /** For a directory that has been emptied of all else. */
+  public static void erase(Path file) throws IOException {
+    Files.deleteIfExists(file);
+    Files.deleteIfExists(copyOf(file));
+  }
+
+  private static Path copyOf(Path file) {
+    return file.resolveSibling(file.getFileName() + ".sealed");
   }
 
   /** 0 if it is missing or damaged. */

@@ -82,6 +82,16 @@ public final class ClusterBinding {
     return saved.clusterId();
   }
 
+  /** Runs {@code found} and then belongs to that cluster, unless it belongs to one already. */
+  public synchronized boolean foundIfFree(String clusterId, Runnable found) {
+    boolean free = saved == null && mesh.cluster() == null;
+    if (free) {
+      found.run();
+      mesh.swearTo(clusterId);
+    }
+    return free;
+  }
+
   /** Takes the operator's word that the coordinators which do not answer have nothing to say. */
   public void goOn() {
     toldToGoOn = true;

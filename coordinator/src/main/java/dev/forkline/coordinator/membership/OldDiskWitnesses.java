@@ -45,7 +45,7 @@ public final class OldDiskWitnesses implements Witnesses {
   private final MetadataCopy metadata;
   private final Seeds seeds;
   private final RemovedSeeds removed;
-  private final Origin origin;
+  private volatile Origin origin;
 
   public OldDiskWitnesses(
       Mesh mesh, MetadataCopy metadata, Seeds seeds, RemovedSeeds removed, Origin origin) {
@@ -54,6 +54,11 @@ public final class OldDiskWitnesses implements Witnesses {
     this.seeds = seeds;
     this.removed = removed;
     this.origin = origin;
+  }
+
+  /** This node has founded a cluster since its start. Call it before any replica runs. */
+  public void founded(Origin now) {
+    origin = now;
   }
 
   /** Lets founders ask this node. */

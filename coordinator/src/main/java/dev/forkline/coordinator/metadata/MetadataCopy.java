@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,7 @@ public final class MetadataCopy implements AutoCloseable {
 
   private final Peers peers;
   private final VolumeStore shelf;
-  private final @Nullable Metadata founding;
+  private volatile @Nullable Metadata founding;
   private final Consumer<Metadata> onChange;
   private final LocalCatalog catalog;
   private final ExecutorService thread = Threads.pool("metadata-copy", 1);
@@ -58,6 +59,11 @@ public final class MetadataCopy implements AutoCloseable {
 
   public void start() {
     thread.execute(this::sync);
+  }
+
+  /** This node has founded a cluster since its start, and the leader needs this first state. */
+  public void founded(Metadata first) {
+    founding = first;
   }
 
   /** Null until the metadata group has answered since this node started. */
@@ -133,12 +139,13 @@ public final class MetadataCopy implements AutoCloseable {
   private void sync() {
     long sentAt = ClusterClock.monotonicMillis();
     Metadata held = copy;
-    var question =
-        held == null
-            ? new Sync(peers.self(), 0, founding, null)
-            : new Sync(peers.self(), held.version(), null, held.lineage());
+    Supplier<Sync> question =
+        () ->
+            held == null
+                ? new Sync(peers.self(), 0, founding, null)
+                : new Sync(peers.self(), held.version(), null, held.lineage());
     peers
-        .askLeader(Topology.METADATA, Sync.QUESTION, () -> question, 0, SYNC_PATIENCE_MILLIS)
+        .askLeader(Topology.METADATA, Sync.QUESTION, question, 0, SYNC_PATIENCE_MILLIS)
         .thenAcceptAsync(answer -> take(answer, sentAt), thread)
         .whenCompleteAsync(
             (_, failure) -> {

@@ -94,6 +94,11 @@ public final class Mesh implements Peers, Link.Handler {
     return strangers.cluster();
   }
 
+  /** Whether it belongs to one, or any coordinator has named one since this node's start. */
+  public boolean hasHeardOfACluster() {
+    return strangers.hasHeardOfACluster();
+  }
+
   /** One from each live coordinator that names its cluster. */
   public List<Offer> offers() {
     return liveBeats()

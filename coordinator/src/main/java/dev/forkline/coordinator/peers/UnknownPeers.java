@@ -25,6 +25,7 @@ final class UnknownPeers {
   private final Map<Link, Long> ignoredBeats = new ConcurrentHashMap<>();
   private final Set<Link> namesakes = ConcurrentHashMap.newKeySet();
   private volatile @Nullable String cluster;
+  private volatile boolean clusterNamed;
   private volatile Map<String, Contact> members = Map.of();
 
   UnknownPeers(Contact self) {
@@ -33,6 +34,10 @@ final class UnknownPeers {
 
   @Nullable String cluster() {
     return cluster;
+  }
+
+  boolean hasHeardOfACluster() {
+    return clusterNamed || cluster != null;
   }
 
   void belongTo(String clusterId) {
@@ -45,6 +50,9 @@ final class UnknownPeers {
 
   /** {@code rival} is the last beat of another process with the sender's id, if that one lives. */
   void judge(Link link, Frame.Beat beat, Frame.@Nullable Beat rival) {
+    if (beat.cluster() != null) {
+      clusterNamed = true;
+    }
     if (beat.contact().id().equals(self.id()) && !beat.contact().equals(self)) {
       namesakes.add(link);
     }

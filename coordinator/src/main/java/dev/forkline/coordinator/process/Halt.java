@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.process;
 
 import com.google.common.base.Throwables;
+import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,11 +14,20 @@ public final class Halt {
 
   /** The same task, except that anything it throws ends the process, with no shutdown hooks. */
   public static Runnable onFailure(String who, Runnable task) {
+    return onIoFailure(who, task::run);
+  }
+
+  /** A task that uses the disk. */
+  public interface DiskTask {
+    void run() throws IOException;
+  }
+
+  public static Runnable onIoFailure(String who, DiskTask task) {
     return () -> {
       try {
         task.run();
-      } catch (Throwable bug) {
-        halt(who, bug);
+      } catch (Throwable failure) {
+        halt(who, failure);
       }
     };
   }

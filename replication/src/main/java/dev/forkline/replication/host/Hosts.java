@@ -27,10 +27,16 @@ public final class Hosts {
     return new LocalHost(config, Marks.inMemory(config), machines, UnaryOperator.identity());
   }
 
+  /** Whether the directory of a host that is not running has any replica. */
+  public static boolean holdsAGroup(Path dataDir) throws IOException {
+    return !GroupDir.groupsIn(dataDir).isEmpty();
+  }
+
   /**
-   * Founds a group in the directory of a host that is not running. It is enough to do so on one
-   * member; the group starts once all its members run. Founding is a one-time act that must be no
-   * part of starting a node. It does nothing if the directory knows the group.
+   * Founds a group in a host's directory. A running host opens it at {@link Host#found}. It is
+   * enough to do so on one member; the group starts once all its members run. Founding is a
+   * one-time act that must be no part of starting a node. It does nothing if the directory knows
+   * the group.
    */
   public static void found(Path dataDir, int group, List<Member> members) throws IOException {
     found(dataDir, group, members, null);

@@ -13,13 +13,9 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.apache.ratis.thirdparty.com.google.common.hash.HashFunction;
 import org.apache.ratis.thirdparty.com.google.common.hash.Hashing;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.JdkSslContext;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.jspecify.annotations.Nullable;
 
 /** Proves to the other end of a connection that this node belongs to its cluster, and checks it. */
@@ -40,9 +36,9 @@ final class ReplicaHandshake {
 
   private final Supplier<@Nullable String> cluster;
   private final IntSupplier format;
-  private final @Nullable SSLContext tls;
+  private final HostConfig.@Nullable Tls tls;
 
-  ReplicaHandshake(HostConfig config) throws IOException {
+  ReplicaHandshake(HostConfig config) {
     macs =
         config
             .token()
@@ -52,16 +48,7 @@ final class ReplicaHandshake {
             .toList();
     cluster = config.cluster();
     format = config.format();
-    tls = config.tls() == null ? null : load(config.tls());
-  }
-
-  private static SSLContext load(HostConfig.Tls files) throws IOException {
-    var context =
-        SslContextBuilder.forServer(files.certificate().toFile(), files.key().toFile())
-            .trustManager(files.authority().toFile())
-            .sslProvider(SslProvider.JDK)
-            .build();
-    return ((JdkSslContext) context).context();
+    tls = config.tls();
   }
 
   /** Any certificate from the cluster's authority will do: the greeting then checks the node. */
@@ -70,7 +57,8 @@ final class ReplicaHandshake {
       return plain;
     }
     var socket =
-        (SSLSocket) tls.getSocketFactory().createSocket(plain, null, plain.getPort(), true);
+        (SSLSocket)
+            tls.context().getSocketFactory().createSocket(plain, null, plain.getPort(), true);
     socket.setUseClientMode(dialed);
     socket.setNeedClientAuth(true);
     socket.setEnabledProtocols(new String[] {"TLSv1.3"});

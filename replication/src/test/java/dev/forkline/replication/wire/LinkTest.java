@@ -16,6 +16,9 @@ import java.security.KeyStore;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.JdkSslContext;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,11 +70,11 @@ class LinkTest {
 
   @Test
   void withTlsTheCallerNeedsACertificateFromTheAuthority() throws Exception {
-    HostConfig.Tls ours = selfSigned("ours");
-    HostConfig.Tls other = selfSigned("other");
+    SelfSigned own = selfSigned("ours");
+    HostConfig.Tls ours = own.trusting(own);
     try (var _ = listen(config("token", ours))) {
       assertRefused(config("token", null), "a");
-      var stranger = new HostConfig.Tls(other.certificate(), other.key(), ours.authority());
+      var stranger = selfSigned("other").trusting(own);
       assertRefused(config("token", stranger), "a");
       assertThat(call(config("token", ours), "a", 30_000)).isEqualTo(new Message.Appended(1));
     }
@@ -119,7 +122,19 @@ class LinkTest {
     }
   }
 
-  private HostConfig.Tls selfSigned(String name) throws Exception {
+  private record SelfSigned(Path certificate, Path key) {
+    HostConfig.Tls trusting(SelfSigned authority) throws IOException {
+      var context =
+          (JdkSslContext)
+              SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+                  .trustManager(authority.certificate().toFile())
+                  .sslProvider(SslProvider.JDK)
+                  .build();
+      return context::context;
+    }
+  }
+
+  private SelfSigned selfSigned(String name) throws Exception {
     Path store = dir.resolve(name + ".p12");
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     new ProcessBuilder(
@@ -142,7 +157,7 @@ class LinkTest {
             name + ".key",
             "PRIVATE KEY",
             keys.getKey("mykey", "secret".toCharArray()).getEncoded());
-    return new HostConfig.Tls(certificate, key, certificate);
+    return new SelfSigned(certificate, key);
   }
 
   private Path pem(String file, String label, byte[] der) throws IOException {

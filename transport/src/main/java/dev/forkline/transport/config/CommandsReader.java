@@ -104,7 +104,8 @@ record CommandsReader(Path directory, BiConsumer<String, String> mistakes) {
     return count.asInt(USUAL_AT_ONCE);
   }
 
-  private static boolean isBetween(JsonNode number, int least, int most) {
+  private static boolean isBetween(JsonNode given, int least, int most) {
+    JsonNode number = Variables.asLiteral(given);
     return number.isIntegralNumber() && number.asDouble() >= least && number.asDouble() <= most;
   }
 

@@ -7,6 +7,7 @@ import dev.forkline.runbook.HostPattern;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.SourceFile;
 import dev.forkline.transport.Address;
+import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.TlsFiles;
 import dev.forkline.transport.WorkerToken;
 import java.io.IOException;
@@ -17,8 +18,10 @@ import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads one config file, and gathers all its mistakes. */
 final class ConfigReader {
   private static final Pattern SIZE = Pattern.compile("([1-9][0-9]{0,5}) ?([MGT])iB");
+  private static final String WORKER_SECRETS = "worker_token_file";
+  private static final int MAX_WORKER_SECRETS = 64;
   private static final Address DEFAULT_API = Address.parse("7400");
   private static final Address DEFAULT_LISTEN = Address.parse("7401");
 
@@ -38,17 +43,19 @@ final class ConfigReader {
   private final Set<Address> exposed = new LinkedHashSet<>();
 
   /** The files that a config names are looked at only if it is {@code local}. */
-  ConfigReader(Path file, boolean local) {
+  ConfigReader(Path file, boolean local, Map<String, String> environment) {
     this.file = file;
     this.local = local;
     try {
-      root = Documents.readValue(new SourceFile(file.toString(), Files.readAllBytes(file))).tree();
+      var source = new SourceFile(file.toString(), Files.readAllBytes(file));
+      root = new Variables(environment, this::mistake).putInto(Documents.readValue(source).tree());
     } catch (IOException e) {
       throw new IllegalArgumentException(file + ": cannot read this config file", e);
     }
   }
 
   NodeConfig read() {
+    requireNoMistakes(); // A field that lacks its variable would be blamed twice.
     String role = text("role", "");
     if (!role.equals("worker") && !role.equals("coordinator")) {
       throw new IllegalArgumentException(file + ": \"role\" must be coordinator or worker");
@@ -58,8 +65,8 @@ final class ConfigReader {
     var config =
         new NodeConfig(
             name("id", worker && !root.has("id") ? hostName() : ""),
-            name("region", NodeConfig.DEFAULT_REGION),
-            name("zone", "default"),
+            place("region", NodeConfig.DEFAULT_REGION),
+            place("zone", "default"),
             pooled ? List.of() : coordinators(),
             token(role),
             pooled ? null : tls(),
@@ -68,10 +75,14 @@ final class ConfigReader {
       mistake("token", "must be a pool's. `forkline pool create` makes one");
     }
     checkWhole(config, pooled ? "pool's worker" : role);
+    requireNoMistakes();
+    return config;
+  }
+
+  private void requireNoMistakes() {
     if (!mistakes.isEmpty()) {
       throw new IllegalArgumentException(String.join("\n", mistakes));
     }
-    return config;
   }
 
   private void checkWhole(NodeConfig config, String role) {
@@ -79,6 +90,10 @@ final class ConfigReader {
       mistake(
           "coordinators",
           "must list at least one address. A pool's worker has \"connect\" instead");
+    }
+    if (config.duties() instanceof NodeConfig.Coordinator duties
+        && !Collections.disjoint(duties.workerSecrets(), ClusterTokens.linesOf(config.token()))) {
+      mistake(WORKER_SECRETS, "has the cluster's token. Give the workers a secret of their own");
     }
     if (config.tls() == null && !exposed.isEmpty()) {
       mistake(
@@ -214,13 +229,31 @@ final class ConfigReader {
         duration("history"),
         size("disk_budget"),
         duration("replace_after"),
-        flag("witness"));
+        flag("witness"),
+        workerSecrets());
+  }
+
+  private List<String> workerSecrets() {
+    String given = text(WORKER_SECRETS, "");
+    if (!root.has(WORKER_SECRETS) || !local) {
+      return List.of();
+    }
+    String text = secretIn(WORKER_SECRETS, path(given));
+    List<String> secrets = ClusterTokens.linesOf(text);
+    if (WorkerToken.isIn(text)) {
+      mistake(
+          WORKER_SECRETS,
+          "has a token from `forkline token create`, which only its workers need. Make a secret, as with `openssl rand -hex 24`");
+    } else if (secrets.size() > MAX_WORKER_SECRETS) {
+      mistake(WORKER_SECRETS, "may have at most %d secrets".formatted(MAX_WORKER_SECRETS));
+    }
+    return secrets;
   }
 
   private boolean flag(String name) {
-    JsonNode value = field(name);
+    JsonNode value = Variables.asLiteral(field(name));
     if (!value.isBoolean() && !value.isMissingNode()) {
-      mistake(name, "must be true or false, without quotes");
+      mistake(name, "must be true or false" + aboutText(value));
     }
     return value.booleanValue();
   }
@@ -282,16 +315,22 @@ final class ConfigReader {
     if (token.isBlank() == tokenFile.isEmpty()) {
       mistake("token", "or \"token_file\" must be given, and not both");
     } else if (local && !tokenFile.isEmpty()) {
-      try {
-        token = Files.readString(path(tokenFile)).replace("\uFEFF", "").strip();
-        if (token.isEmpty()) {
-          mistake("token_file", "names " + path(tokenFile) + ", which is empty");
-        }
-      } catch (IOException e) {
-        mistake("token_file", "names " + path(tokenFile) + ", which cannot be read as UTF-8 text");
-      }
+      token = secretIn("token_file", path(tokenFile));
     }
     return token;
+  }
+
+  private String secretIn(String field, Path secrets) {
+    try {
+      String text = Files.readString(secrets).replace("\uFEFF", "").strip();
+      if (text.isEmpty()) {
+        mistake(field, "names " + secrets + ", which is empty");
+      }
+      return text;
+    } catch (IOException e) {
+      mistake(field, "names " + secrets + ", which cannot be read as UTF-8 text");
+      return "";
+    }
   }
 
   private @Nullable TlsFiles tls() {
@@ -341,17 +380,26 @@ final class ConfigReader {
     return value;
   }
 
-  private int number(String name, int fallback, int max) {
+  /** Kubernetes gives an empty variable for a label that a pod lacks. */
+  private String place(String name, String fallback) {
     JsonNode value = field(name);
+    return Variables.gave(value) && value.asText().isEmpty() ? fallback : name(name, fallback);
+  }
+
+  private static String aboutText(JsonNode value) {
+    if (Variables.gave(value)) {
+      return ", which its variable is not";
+    }
+    return value.isTextual() ? ", without quotes" : "";
+  }
+
+  private int number(String name, int fallback, int max) {
+    JsonNode value = Variables.asLiteral(field(name));
     if (value.isMissingNode()) {
       return fallback;
     }
     if (!value.isIntegralNumber() || value.asDouble() < 1 || value.asDouble() > max) {
-      mistake(
-          name,
-          "must be a whole number from 1 to "
-              + max
-              + (value.isTextual() ? ", without quotes" : ""));
+      mistake(name, "must be a whole number from 1 to " + max + aboutText(value));
     }
     return value.asInt();
   }

@@ -55,6 +55,7 @@ public record NodeConfig(
    * @param diskBudgetBytes from {@code disk_budget}; 0 if not given
    * @param replaceAfterMillis from {@code replace_after}; 0 if not given
    * @param witness it keeps replicas and votes, but hands over any shard that it comes to lead
+   * @param workerSecrets the lines of {@code worker_token_file}
    */
   public record Coordinator(
       Address listen,
@@ -67,8 +68,15 @@ public record NodeConfig(
       long historyMillis,
       long diskBudgetBytes,
       long replaceAfterMillis,
-      boolean witness)
+      boolean witness,
+      List<String> workerSecrets)
       implements Duties {
+    /** Leaves the secrets out. */
+    @Override
+    public String toString() {
+      return "a coordinator at " + advertise;
+    }
+
     /** Where others dial {@code replication}. */
     public Address advertisedReplication() {
       return new Address(advertise.host(), replication.port());
@@ -103,17 +111,18 @@ public record NodeConfig(
   }
 
   /**
-   * Reads YAML or JSON. Relative paths start at the file's directory.
+   * Reads YAML or JSON, and puts this process's variables in. Relative paths start at the file's
+   * directory.
    *
    * @throws IllegalArgumentException with a line for each mistake
    */
   public static NodeConfig read(Path file) {
-    return new ConfigReader(file, true).read();
+    return new ConfigReader(file, true, System.getenv()).read();
   }
 
   /** The same for another machine's config, whose token and keys are not here. */
   public static NodeConfig readRemote(Path file) {
-    return new ConfigReader(file, false).read();
+    return new ConfigReader(file, false, System.getenv()).read();
   }
 
   public NodeRole role() {

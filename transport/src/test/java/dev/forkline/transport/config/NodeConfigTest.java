@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +52,32 @@ class NodeConfigTest {
 
     assertThat(config.token()).isEqualTo("t0ken");
     assertThat(config.coordinators()).containsExactly(new Address("::1", 7401));
+  }
+
+  @Test
+  void theWorkersSecretsAreOneToALineAndNoneIsAnyOtherKindOfToken() throws IOException {
+    String text = "{id: c0, role: coordinator, token: t0ken, data: d, worker_token_file: secrets}";
+    assertThatThrownBy(() -> read(text)).hasMessageContaining("secrets, which cannot be read");
+    Path file = Files.writeString(directory.resolve("secrets"), "\uFEFFone \r\n\r\n two");
+
+    var duties = (NodeConfig.Coordinator) read(text).duties();
+
+    assertThat(duties.workerSecrets()).containsExactly("one", "two");
+    assertThat(duties.toString()).doesNotContain("two");
+    for (var wrong :
+        Map.of(
+                "\n",
+                "which is empty",
+                "one\nt0ken",
+                "has the cluster's token",
+                WorkerToken.issue().token().secret(),
+                "has a token from `forkline token create`",
+                "x\n".repeat(65),
+                "at most 64")
+            .entrySet()) {
+      Files.writeString(file, wrong.getKey());
+      assertThatThrownBy(() -> read(text)).hasMessageContaining(wrong.getValue());
+    }
   }
 
   @Test

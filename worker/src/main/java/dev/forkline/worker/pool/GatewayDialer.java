@@ -14,6 +14,7 @@ import dev.forkline.transport.Peer;
 import dev.forkline.transport.PoolSocket;
 import dev.forkline.transport.ServerNames;
 import dev.forkline.transport.WorkerToken;
+import dev.forkline.transport.certs.Authorities;
 import dev.forkline.transport.config.PoolConfig;
 import dev.forkline.worker.http.Proxies;
 import dev.forkline.worker.http.Tunnel;
@@ -24,11 +25,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.URI;
@@ -40,7 +38,6 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,7 +90,8 @@ public final class GatewayDialer {
     bootstrap = network.bootstrap().clone(loop).option(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
     this.loop = loop;
     addresses = config.connect();
-    tls = Suppliers.memoize(() -> trusting(config.ca()));
+    Path ca = config.ca();
+    tls = ca == null ? Suppliers.memoize(Authorities::dialByTheSystems) : Authorities.dialBy(ca);
     this.proxies = proxies;
     self = network.self();
     this.token = token;
@@ -273,17 +271,5 @@ public final class GatewayDialer {
     long pause =
         Math.min(FIRST_PAUSE_MILLIS << Math.min(failures++ / addresses.size(), 10), longest);
     loop.schedule(this::dial, ThreadLocalRandom.current().nextLong(pause / 2, pause), MILLISECONDS);
-  }
-
-  private static SslContext trusting(@Nullable Path ca) {
-    try {
-      var builder =
-          SslContextBuilder.forClient()
-              .sslProvider(SslProvider.JDK)
-              .endpointIdentificationAlgorithm("HTTPS");
-      return (ca == null ? builder : builder.trustManager(ca.toFile())).build();
-    } catch (SSLException e) {
-      throw new UncheckedIOException("cannot use TLS: " + e.getMessage(), e);
-    }
   }
 }
