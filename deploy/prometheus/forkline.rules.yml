@@ -98,6 +98,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
           action: "Free some space, or lower `disk_budget` in its config."
+      - alert: ForklineCertificateExpiring
+        # Lower it if your certificates last less than a month.
+        expr: forkline_certificate_expiry_seconds < 7 * 86400
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left."
+          action: "Renew it. If you have, the node's log says why it keeps the old one."
       - alert: ForklineHeapHigh
         expr: min_over_time(forkline_heap_used_bytes[10m]) / forkline_heap_max_bytes > 0.8
         labels: {severity: ticket}

@@ -71,7 +71,7 @@ public final class ApiNode implements AutoCloseable {
             new Observers(
                 List.of(
                     tallies, exposed, repeated, metrics, tracing, deferredAlerts, new Advice())));
-    metrics.watch(coordinator);
+    metrics.watch(coordinator, config.tls());
     routes =
         new Routes(
                 new WorkflowRoutes(tracing),

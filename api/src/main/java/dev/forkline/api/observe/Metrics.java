@@ -13,6 +13,8 @@ import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.transport.TlsFiles;
+import dev.forkline.transport.certs.NodeTls;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** This node's metrics, in Prometheus's format. */
 public final class Metrics implements Observer, Server.Listener {
@@ -123,9 +126,9 @@ public final class Metrics implements Observer, Server.Listener {
   }
 
   /** Adds the gauges, once there is a coordinator to read them from. */
-  public void watch(Coordinator coordinator) {
+  public void watch(Coordinator coordinator, @Nullable TlsFiles files) {
     definedRunbooks = () -> coordinator.catalog().state().volumes().runbooksInUse();
-    var gauges = new NodeGauges(coordinator);
+    var gauges = new NodeGauges(coordinator, files == null ? null : NodeTls.following(files));
     registry.register(gauges);
     ofTheNode.register(gauges);
     DoubtGauge.register(coordinator, registry);

@@ -6,23 +6,29 @@ import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.health.HealthMonitor;
 import dev.forkline.coordinator.status.NodeStatus;
+import dev.forkline.transport.certs.NodeTls;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the node's state at each scrape. It asks no other node, so it works in any outage. */
 final class NodeGauges implements MultiCollector {
   private final Coordinator coordinator;
+  private final @Nullable Supplier<NodeTls> tls;
 
-  NodeGauges(Coordinator coordinator) {
+  NodeGauges(Coordinator coordinator, @Nullable Supplier<NodeTls> tls) {
+    this.tls = tls;
     this.coordinator = coordinator;
   }
 
@@ -53,6 +59,12 @@ final class NodeGauges implements MultiCollector {
             "catalog_current",
             "1 if this node has the latest tokens and definitions.",
             coordinator.catalogIsCurrent()),
+        gauge(
+            "certificate_expiry_seconds",
+            "How long the certificate in use stays valid.",
+            tls == null
+                ? Double.POSITIVE_INFINITY
+                : (double) Instant.now().until(tls.get().expiry(), ChronoUnit.SECONDS)),
         gauge("replicas", "Replicas of shards on this node.", node.replicas().size()),
         gauge("shards_led", "Shards that this node leads.", led.size()),
         gauge(
