@@ -21,7 +21,6 @@ import dev.forkline.coordinator.deletion.NamespaceDeletion;
 import dev.forkline.coordinator.format.ClusterFormat;
 import dev.forkline.coordinator.format.OlderSeeds;
 import dev.forkline.coordinator.format.Upgrade;
-import dev.forkline.coordinator.founding.LiveFounder;
 import dev.forkline.coordinator.growing.Grower;
 import dev.forkline.coordinator.growing.Nursery;
 import dev.forkline.coordinator.health.HealthMonitor;

@@ -5,7 +5,6 @@ import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.Lead;
-import dev.forkline.coordinator.founding.InitResult;
 import dev.forkline.coordinator.growing.GrowthReport;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.metadata.Proposal;

@@ -1,13 +1,12 @@
 package dev.forkline.coordinator;
 
-import static dev.forkline.coordinator.founding.InitResult.InitOutcome.EXISTS;
-import static dev.forkline.coordinator.founding.InitResult.InitOutcome.FOUNDED;
+import static dev.forkline.coordinator.InitResult.InitOutcome.EXISTS;
+import static dev.forkline.coordinator.InitResult.InitOutcome.FOUNDED;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.forkline.coordinator.founding.InitResult;
-import dev.forkline.coordinator.founding.InitResult.InitOutcome;
+import dev.forkline.coordinator.InitResult.InitOutcome;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.core.state.Status;

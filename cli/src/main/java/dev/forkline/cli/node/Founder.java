@@ -12,9 +12,10 @@ import java.util.UUID;
 
 /** Makes a new cluster in the data directories of its first coordinators. */
 public final class Founder {
-  static final String WHEN_READY =
+  public static final String WHEN_READY =
       "The cluster takes workflows once `forkline status` says that it is ready.";
-  static final String NEXT = "Now run `forkline node CONFIG` on every machine. " + WHEN_READY;
+  public static final String NEXT =
+      "Now run `forkline node CONFIG` on every machine. " + WHEN_READY;
 
   private Founder() {}
 
@@ -43,7 +44,7 @@ public final class Founder {
   }
 
   /** Reads the config of a coordinator that founds a cluster alone. */
-  static NodeConfig readLoneFounder(Path file) {
+  public static NodeConfig readLoneFounder(Path file) {
     NodeConfig config = NodeConfig.read(file);
     duties(config);
     String lack =

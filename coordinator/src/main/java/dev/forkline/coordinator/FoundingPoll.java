@@ -1,8 +1,7 @@
-package dev.forkline.coordinator.founding;
+package dev.forkline.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.coordinator.Founding;
 import dev.forkline.coordinator.peers.UnavailableException;
 import java.util.HashMap;
 import java.util.List;

@@ -1,10 +1,10 @@
-package dev.forkline.coordinator.founding;
+package dev.forkline.coordinator;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.forkline.coordinator.founding.InitResult.InitOutcome;
+import dev.forkline.coordinator.InitResult.InitOutcome;
 import dev.forkline.coordinator.peers.UnavailableException;
 import java.util.HashMap;
 import java.util.HashSet;

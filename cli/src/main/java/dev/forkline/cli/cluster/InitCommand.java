@@ -1,6 +1,7 @@
-package dev.forkline.cli.node;
+package dev.forkline.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.cli.node.Founder;
 import dev.forkline.cli.remote.ClientCommand;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.client.Cluster;

@@ -1,11 +1,10 @@
-package dev.forkline.coordinator.founding;
+package dev.forkline.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
-import dev.forkline.coordinator.Founding;
-import dev.forkline.coordinator.founding.InitResult.InitOutcome;
+import dev.forkline.coordinator.InitResult.InitOutcome;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.UnavailableException;
@@ -30,8 +29,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes orders to found a cluster. One coordinator of the list founds it alone, and the others
  * join. That one polls them all itself, so an order that is late or repeated carries no stale word.
+ * See journal/kubernetes.md.
  */
-public final class LiveFounder implements AutoCloseable {
+final class LiveFounder implements AutoCloseable {
   @Since(Formats.SIXTH)
   record AskCandidacy() {}
 
@@ -63,7 +63,7 @@ public final class LiveFounder implements AutoCloseable {
    * @param used whether this node's disk had anything of a cluster at its start
    * @param found founds on this node, unless that belongs to a cluster by then. It may block.
    */
-  public LiveFounder(NodeConfig config, Mesh mesh, boolean used, Predicate<Founding> found) {
+  LiveFounder(NodeConfig config, Mesh mesh, boolean used, Predicate<Founding> found) {
     this.config = config;
     this.mesh = mesh;
     this.used = used;
@@ -72,12 +72,12 @@ public final class LiveFounder implements AutoCloseable {
     mesh.answer(FOUND, _ -> obey(false));
   }
 
-  public CompletableFuture<InitResult> init() {
+  CompletableFuture<InitResult> init() {
     return obey(true);
   }
 
   /** Whether this node neither holds nor has heard of a cluster. */
-  public boolean isEmpty() {
+  boolean isEmpty() {
     return !used && !mesh.hasHeardOfACluster();
   }
 

@@ -1,4 +1,4 @@
-package dev.forkline.coordinator.founding;
+package dev.forkline.coordinator;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
