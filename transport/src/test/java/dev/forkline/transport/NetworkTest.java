@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.certs.CertificateAuthority;
+import dev.forkline.transport.certs.TlsFiles;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

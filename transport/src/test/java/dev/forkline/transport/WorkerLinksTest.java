@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.transport.certs.CertificateAuthority;
+import dev.forkline.transport.certs.TlsFiles;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package dev.forkline.cli.node;
 
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
-import dev.forkline.transport.TlsFiles;
 import dev.forkline.transport.certs.CertificateAuthority;
+import dev.forkline.transport.certs.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

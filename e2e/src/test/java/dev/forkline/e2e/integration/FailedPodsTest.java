@@ -4,7 +4,7 @@ import static dev.forkline.e2e.integration.Site.assertStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.transport.TlsFiles;
+import dev.forkline.transport.certs.TlsFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

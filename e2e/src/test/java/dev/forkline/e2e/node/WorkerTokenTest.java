@@ -90,7 +90,9 @@ class WorkerTokenTest {
       // Not by `up`, which would give the workers a token of their own at once.
       cluster.nodes().forEach(node -> node.launch(Map.of()));
       Api api = cluster.api();
-      await("both workers link").ignoreExceptions().until(() -> holders(api), List.of("root", "root")::equals);
+      await("both workers link")
+          .ignoreExceptions()
+          .until(() -> holders(api), List.of("root", "root")::equals);
       assertThat(cluster.forkline("status").printed()).contains("hold the cluster's token");
       define(cluster);
       var stop = new AtomicBoolean();

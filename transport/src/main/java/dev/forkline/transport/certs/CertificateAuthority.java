@@ -1,6 +1,5 @@
 package dev.forkline.transport.certs;
 
-import dev.forkline.transport.TlsFiles;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;

@@ -1,4 +1,4 @@
-/** Makes the certificates of a cluster. No running node uses this package. */
+/** Makes the certificates of a cluster, and keeps those of a running node up to date. */
 @NullMarked
 package dev.forkline.transport.certs;
 

@@ -3,7 +3,7 @@ package dev.forkline.transport.config;
 import dev.forkline.runbook.HostPattern;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.NodeRole;
-import dev.forkline.transport.TlsFiles;
+import dev.forkline.transport.certs.TlsFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;

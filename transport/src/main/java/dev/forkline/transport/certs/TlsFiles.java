@@ -1,4 +1,4 @@
-package dev.forkline.transport;
+package dev.forkline.transport.certs;
 
 import java.nio.file.Path;
 
