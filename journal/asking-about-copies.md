@@ -49,6 +49,7 @@ A new leader used to fail a step on a long `Retry-After` that an early read had 
 
 - We expected to delete `EarlierLeaders`. Workers cannot name what died with them, so its reasoning lives on in `InheritedReads`, and applies only after a worker's loss.
 - The simulator's seed 1424 showed a new leader failing a step, unsent, on an inherited `Retry-After` that a copy had caused. Doubting inherited pauses mended only that case: in seed 18575 one item failed on an equal item's pause. Now every pause has a minute of grace until its own failure stands, and a new leader doubts the longer ones.
+- Two of 490,000 seeds failed a read for a copy. In 58613 the new leader's node had never had a link to the lost worker, so now any node's word that one was lost counts for every shard. In 434798 a sleeping workflow had left a guess in a pool that the new leader had no other reason to ask, so now a failure there makes it ask.
 - To ask again after any two rejections of a hedged pair would cost each slow, true rejection a third call. So only a 409 does that, which is the one place where a status still matters.
 
 ## What it costs

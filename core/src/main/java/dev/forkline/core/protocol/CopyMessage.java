@@ -89,13 +89,23 @@ public sealed interface CopyMessage {
     MET
   }
 
+  /** Whether a worker that can have left a copy is gone, as far as one node knows. */
+  @Since(Formats.SIXTH)
+  enum Losses {
+    NONE,
+
+    /** The node is too young to know. */
+    UNKNOWN,
+
+    SOME
+  }
+
   /**
    * The answer to one question.
    *
    * @param lostUntil until when a copy may run that nobody can follow
-   * @param unsureUntil the same, if it rests only on its node being too young to know its workers
+   * @param inheritedUntil the same for earlier leaders' reads, if a worker has been lost with them
    * @param workers names the set of the tool's workers that its node hears
-   * @param hasAllWorkers whether its node knows that no other worker can have left a copy
    */
   @Since(Formats.SIXTH)
   record Answer(
@@ -103,7 +113,7 @@ public sealed interface CopyMessage {
       Finding finding,
       Mark mark,
       long lostUntil,
-      long unsureUntil,
+      long inheritedUntil,
       int workers,
-      boolean hasAllWorkers) {}
+      Losses losses) {}
 }

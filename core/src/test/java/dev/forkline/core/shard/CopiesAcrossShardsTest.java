@@ -290,6 +290,18 @@ class CopiesAcrossShardsTest {
   }
 
   @Test
+  void alsoIfOnlyAnotherNodeKnewItsWorker() {
+    guess("b");
+    asker.stage.losses().lost(new WorkerId("w1", "first"));
+    other.failOver();
+    look();
+
+    failFor(TIMEOUT_MILLIS - 1_000, BUSY);
+
+    assertThat(asker.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
   void itCountsForItsOwnTimeOutThoughTheToolNowHasAShorterOne() {
     guess("b");
     List.of(asker, other).forEach(story -> story.stage.redefine("logs", "timeout", "2s"));

@@ -13,6 +13,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkerId;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -238,6 +239,26 @@ class PoolsTest {
     assertThat(story.store().allowances().getFirst().tools())
         .map(Allowance.Calls::tool)
         .containsExactly("logs");
+  }
+
+  @Test
+  void aFailureWaitsToHearWhatAnEndedWorkflowHasLeftInItsPool() {
+    Story story = story(READ);
+    story.submit("a");
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+    story.failOver();
+    story.pass(100);
+    story.submit("b");
+    WorkerId worker = story.stage.pool(EAST).worker;
+
+    var busy = new Outcome.Rejected("HTTP 400: it is running", false);
+    story.report(worker, new FromWorker.ReadEnded(story.reads.getLast().call().id(), busy, 1));
+    story.pass(1_000);
+    assertThat(story.status("b")).isEqualTo(Status.RUNNING);
+    story.report(worker, holding());
+    story.pass(1_000);
+
+    assertThat(story.reads).hasSize(3);
   }
 
   private static FromWorker holding(FromWorker.HeldRead... reads) {

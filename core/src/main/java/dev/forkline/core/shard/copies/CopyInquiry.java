@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.protocol.CopyMessage.Answer;
 import dev.forkline.core.protocol.CopyMessage.Failure;
 import dev.forkline.core.protocol.CopyMessage.Finding;
+import dev.forkline.core.protocol.CopyMessage.Losses;
 import dev.forkline.core.protocol.CopyMessage.Mark;
 import dev.forkline.core.protocol.CopyMessage.Question;
 import dev.forkline.core.protocol.CopyMessage.Reason;
@@ -228,18 +229,22 @@ public final class CopyInquiry {
 
   /**
    * A node that has just started may miss a worker without knowing it, unless an older one hears
-   * the same workers and misses none.
+   * the same workers and misses none. Any node may never have had a link to one that another lost.
    */
   private long lostUntil() {
     List<Answer> answers = answers();
     Set<Integer> whole =
         answers.stream()
-            .filter(Answer::hasAllWorkers)
+            .filter(it -> it.losses() == Losses.NONE)
             .map(Answer::workers)
             .collect(Collectors.toSet());
+    boolean anyLost = answers.stream().anyMatch(it -> it.losses() == Losses.SOME);
     return answers.stream()
         .mapToLong(
-            it -> Math.max(it.lostUntil(), whole.contains(it.workers()) ? 0 : it.unsureUntil()))
+            it ->
+                Math.max(
+                    it.lostUntil(),
+                    anyLost || !whole.contains(it.workers()) ? it.inheritedUntil() : 0))
         .max()
         .orElse(0);
   }

@@ -5,6 +5,7 @@ import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.CopyMessage.Answer;
 import dev.forkline.core.protocol.CopyMessage.Failure;
 import dev.forkline.core.protocol.CopyMessage.Finding;
+import dev.forkline.core.protocol.CopyMessage.Losses;
 import dev.forkline.core.protocol.CopyMessage.Mark;
 import dev.forkline.core.protocol.CopyMessage.Question;
 import dev.forkline.core.protocol.CopyMessage.Reason;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What one shard's reads, under any leader, have had at their tools. It answers the questions. */
@@ -44,6 +46,8 @@ public final class CopyLedger {
   private final SequencedMap<Long, Long> barredUntil = new LinkedHashMap<>();
 
   private final Map<@Nullable PoolId, HandOver> handOvers = new HashMap<>();
+
+  private Consumer<PoolId> poolAsker = _ -> {};
 
   public CopyLedger(Context context) {
     this.context = context;
@@ -75,6 +79,11 @@ public final class CopyLedger {
     if (!(outcome instanceof Outcome.NotSent)) {
       ended.add(copy, outcome, context.now());
     }
+  }
+
+  /** {@code asker} has a pool's workers say what earlier leaders left with them, once. */
+  public void askPoolsThrough(Consumer<PoolId> asker) {
+    poolAsker = asker;
   }
 
   /** Notes a workflow that an earlier leader has run. */
@@ -128,6 +137,7 @@ public final class CopyLedger {
   Answer answer(Question question, long skewMillis) {
     Failure failure = question.failure();
     bar(failure.request());
+    askItsPool(failure, skewMillis);
     Mark after = ofThisTerm(question.after());
     List<Copy> beside =
         open.beside(failure).stream()
@@ -157,10 +167,19 @@ public final class CopyLedger {
         question.number(),
         finding,
         new Mark(context.seat.term(), open.opened(), ended.count()),
-        Math.max(lostUntil, hasLost ? inheritedUntil : 0),
-        wouldKnow ? 0 : inheritedUntil,
+        lostUntil,
+        inheritedUntil,
         hashOf((pool == null ? workers : workers.pool(pool)).all()),
-        wouldKnow && !hasLost);
+        hasLost ? Losses.SOME : wouldKnow ? Losses.NONE : Losses.UNKNOWN);
+  }
+
+  /** A workflow that has ended, or sleeps, may have left a guess in a pool that no other uses. */
+  private void askItsPool(Failure failure, long skewMillis) {
+    if (failure.pool() != null
+        && context.seat.term() > 1
+        && failure.sentAt() < context.seatedAt() + failure.timeoutMillis() + 2 * skewMillis) {
+      poolAsker.accept(failure.pool());
+    }
   }
 
   private boolean hasLostAWorker(@Nullable PoolId pool, long withinMillis) {

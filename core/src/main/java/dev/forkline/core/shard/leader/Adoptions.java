@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -44,13 +45,16 @@ final class Adoptions {
         .runs()
         .forEach(run -> run.reads().guarded(() -> attempts.copies.inherit(run.prefix())));
     own = new Adoption(context, allowances, attempts, inheritors, null, asked);
+    Function<PoolId, Adoption> from =
+        pool -> new Adoption(context, allowances, attempts, inheritors, pool, List.of());
     Stream.concat(inheritors.pools(), allowances.inheritance.pools())
-        .distinct()
-        .forEach(
-            pool ->
-                pools.put(
-                    pool,
-                    new Adoption(context, allowances, attempts, inheritors, pool, List.of())));
+        .forEach(pool -> pools.computeIfAbsent(pool, from));
+    attempts.copies.askPoolsThrough(
+        pool -> {
+          if (!pools.containsKey(pool)) {
+            pools.computeIfAbsent(pool, from).begin();
+          }
+        });
   }
 
   void begin(SeatLog log) {

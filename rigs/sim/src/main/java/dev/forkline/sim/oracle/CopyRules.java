@@ -71,7 +71,10 @@ record CopyRules(World world, History history) {
             .orElse(null);
     Course course = history.dossier(sent.call.workflow()).course;
     if (last != null
-        && last.outcome instanceof Outcome.Rejected
+        && last.outcome instanceof Outcome.Rejected rejection
+        && rejection
+            .reason()
+            .startsWith("#") // Or else its worker stopped a job that was not wanted.
         && !last.call.isEarly()
         && last.call.overdueMillis() == null // Its step may have given it up.
         && isQuiet()
