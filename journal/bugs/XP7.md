@@ -10,3 +10,4 @@ Found by the tester of the second fixes of slow lines.
 - **Cost.** Ten looks a second at each open write of a pool. A change of leader now withdraws its waiting writes too, as it does outside pools, and the next leader sends them again.
 - **What is left.** The gateway hears up to a pulse, 0.1 s, after the cancel. It does not hear if the node that sent it the write has died or lost sight of it meanwhile. To close that, it would have to ask the leader before each write, with a new message.
 - **Closed in 0.4** by [staging](../staging.md): a write is not released until its arguments have crossed. All of the above now holds only for a worker of 0.3. Tests: `StagingTest.aCancelMeanwhileIsFinalAtOnce`, and the planted bug `queue-a-released-write`.
+- **Closed for a worker of 0.3 too.** Only a leader with a majority answers a cancel, and every gateway hears of a new one. So a gateway withdraws a waiting write once its shard has a later term. What remains is the time of one message, which the promise allows: a write that was released may still arrive.

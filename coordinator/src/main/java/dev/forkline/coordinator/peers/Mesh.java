@@ -267,6 +267,12 @@ public final class Mesh implements Peers, Link.Handler {
   }
 
   @Override
+  public boolean hasLedSince(int group, long term) {
+    Directory.Claim claim = directory.leader(group);
+    return claim != null && claim.term() > term;
+  }
+
+  @Override
   public List<String> holdersOfCall(int shard, long term) {
     Growth grown = growth;
     Directory.Claim claim = directory.leader(shard);

@@ -22,6 +22,9 @@ public interface Peers {
   /** The coordinator that is believed to lead a group; null during an election. */
   @Nullable String leader(int group);
 
+  /** Whether a group is known to have had a leader after that of this term. */
+  boolean hasLedSince(int group, long term);
+
   /** The coordinators whose leaders may hold a call that this shard made in this term. */
   default List<String> holdersOfCall(int shard, long term) {
     String leader = leader(shard);

@@ -17,6 +17,7 @@ import dev.forkline.coordinator.pools.GatewayMail.Report;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.MemoryShare;
 import dev.forkline.core.state.CallId;
@@ -295,9 +296,15 @@ final class Gateway implements Link.Handler {
       close(worker, "may have lost its token");
     } else if (order.message() instanceof Downlink.Packed packed) {
       long holds = order.holds();
+      ToWorker unpacked = OrderUnpacker.unpackAlone(packed);
+      // A later leader may have answered a cancel, of which the sender can no longer tell.
+      CallId write = unpacked instanceof ToWorker.Release it ? it.call().id() : null;
       worker.order(
-          OrderUnpacker.unpackAlone(packed),
-          () -> trust.believes(worker.id) && trust.holdsMark() == holds);
+          unpacked,
+          () ->
+              trust.believes(worker.id)
+                  && trust.holdsMark() == holds
+                  && (write == null || !peers.hasLedSince(write.shard(), write.term())));
     } else {
       worker.send(order.message());
     }

@@ -26,7 +26,6 @@ import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.OrderUnpacker;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.NodeRole;
@@ -86,17 +85,16 @@ class GatewayRelayTest {
   }
 
   @Test
-  @KnownBug("XP7")
   void evenIfTheNodeThatSentItIsOutOfTouch() {
     ToWorker.Release write = release(1, 10);
     trio.cut("a", "b");
     trio.cut("a", "c");
 
-    cancelled.add(write.call().id());
+    trio.mesh("c").claim(0, 2); // Only a leader with a majority answers a cancel.
     pulse(1);
     line.carryAll();
 
-    assertThat(line.orders).doesNotContain(write);
+    assertThat(line.orders).containsExactly(write.withdrawn());
   }
 
   @ParameterizedTest
