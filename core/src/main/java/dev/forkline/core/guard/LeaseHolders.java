@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes that hold parts of one tool, and how much may be held by others not heard from. */
 final class LeaseHolders {
@@ -19,6 +20,7 @@ final class LeaseHolders {
 
   private final Serial first;
   private final long openedAt;
+  private final @Nullable Long freeAt;
   private final Coverage coverage;
   private final Map<Life, Holder> holders = new LinkedHashMap<>();
   private final Map<String, Long> strangers = new LinkedHashMap<>();
@@ -31,8 +33,13 @@ final class LeaseHolders {
   /** What the nodes had when they first reported, which is safe to move whoever else there is. */
   private long brought;
 
-  /** {@code followsClosed} says that the ledger before it had this term, and took all back. */
-  LeaseHolders(Serial first, Coverage coverage, boolean followsClosed, long now) {
+  /**
+   * {@code followsClosed} says that the ledger before it had this term, and took all back. {@code
+   * freeAt} is {@link VacancyLog#freeAt}.
+   */
+  LeaseHolders(
+      Serial first, Coverage coverage, boolean followsClosed, @Nullable Long freeAt, long now) {
+    this.freeAt = freeAt;
     unsure = !followsClosed;
     this.first = first;
     openedAt = now;
@@ -75,9 +82,23 @@ final class LeaseHolders {
         .filter(holder -> isReplaced(holder, live) || now >= quota.overAt(holder.leaseUntil))
         .forEach(holders.values()::remove);
     boolean allAnswered = live.stream().allMatch(node -> hears(node, now));
-    ready |= allAnswered || complete || now - openedAt >= PATIENCE_MILLIS;
+    ready |= allAnswered || complete || hasWaited(now);
     boolean isFirst = ready && first.term() == 1;
-    unsure &= !(complete || isFirst || now >= quota.overAt(openedAt + Pacing.LEASE_MILLIS));
+    unsure &= !(complete || isFirst || now >= sureAt(quota));
+  }
+
+  boolean hasWaited(long now) {
+    return now - openedAt >= PATIENCE_MILLIS;
+  }
+
+  /** When every call is over that a node can have made under an earlier keeper's lease. */
+  long sureAt(Quota quota) {
+    long own = quota.overAt(openedAt + Pacing.LEASE_MILLIS);
+    return freeAt == null ? own : Math.min(freeAt, own);
+  }
+
+  boolean hasNothingToShare(Quota quota) {
+    return quota.concurrency() > 0 && usable(quota) == 0;
   }
 
   private boolean isReplaced(Holder holder, List<String> live) {

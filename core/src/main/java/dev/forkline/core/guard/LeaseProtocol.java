@@ -142,7 +142,11 @@ public final class LeaseProtocol {
     }
     Ledger ledger = ledgers.containsKey(gate.id) ? openLedger(gate, self, now) : null;
     if (ledger != null && now >= ledger.dueAt()) {
-      ledger.share(cluster.live(), (node, grant) -> to(node, self, mail).grants().add(grant), now);
+      ledger.share(
+          cluster.live(),
+          guard.format(),
+          (node, grant) -> to(node, self, mail).grants().add(grant),
+          now);
       if (ledger.isClosed()) {
         ledgers.remove(gate.id);
         ledger = null;

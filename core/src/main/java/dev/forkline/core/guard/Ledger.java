@@ -1,5 +1,6 @@
 package dev.forkline.core.guard;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Mail.Grant;
 import dev.forkline.core.guard.Mail.Lease;
 import dev.forkline.core.guard.Mail.Need;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
- * Shares one tool among the nodes, for one term of its shard. It logs only tokens: the next keeper
+ * Shares one tool among the nodes, for one term of its shard. It logs no places: the next keeper
  * learns from the nodes what they hold, and they go on using that meanwhile.
  */
 final class Ledger {
@@ -28,6 +29,7 @@ final class Ledger {
   private final Supplier<Serial> serials;
   private final LeaseHolders leaseHolders;
   private final KeeperProof keeperProof;
+  private final VacancyLog vacancyLog;
   private final TokenLog tokenLog;
   private final Buckets buckets;
   private long sharedAt;
@@ -38,6 +40,9 @@ final class Ledger {
   private boolean news;
   private boolean wanting;
   private boolean closed;
+
+  /** False while the log may tell the next keeper that no place has been granted. */
+  private boolean grantsPlaces;
 
   /** {@code serials} gives ever later ones of this term, and {@code wake} asks for a look. */
   Ledger(
@@ -51,9 +56,11 @@ final class Ledger {
     this.serials = serials;
     Serial first = serials.get();
     term = first.term();
-    leaseHolders = new LeaseHolders(first, coverage, local.takeClosing(term), now);
+    vacancyLog = new VacancyLog(local.id, log, wake);
+    leaseHolders =
+        new LeaseHolders(first, coverage, local.takeClosing(term), vacancyLog.freeAt(), now);
     keeperProof = new KeeperProof(log, wake);
-    tokenLog = new TokenLog(local.id, log, wake, now);
+    tokenLog = new TokenLog(local.id, vacancyLog, wake, now);
     buckets = new Buckets(local.fullAt(), tokenLog, local.quota(), now);
   }
 
@@ -74,7 +81,7 @@ final class Ledger {
   /** When {@link #share} is next due. */
   long dueAt() {
     Quota quota = local.quota();
-    if (keeperProof.hasNews() || tokenLog.hasNews()) {
+    if (keeperProof.hasNews() || tokenLog.hasNews() || vacancyLog.hasNews()) {
       return sharedAt;
     } else if (!leaseHolders.isReady() || ((wanting || sharedAt < hurryUntil) && news)) {
       return sharedAt + (news ? Pacing.urgentMillis(0, buckets.count()) : Pacing.BUSY_MILLIS);
@@ -88,7 +95,7 @@ final class Ledger {
     return sharedAt + (news || wanting ? Pacing.BUSY_MILLIS : Pacing.IDLE_MILLIS);
   }
 
-  void share(List<String> live, BiConsumer<String, Grant> out, long now) {
+  void share(List<String> live, int format, BiConsumer<String, Grant> out, long now) {
     Quota quota = local.quota();
     sharedAt = now;
     news = false;
@@ -96,6 +103,11 @@ final class Ledger {
     leaseHolders.review(live, quota, now);
     if (leaseHolders.isComplete()) {
       buckets.heardFromAll();
+    }
+    if (!leaseHolders.hasNothingToShare(quota)) {
+      grantsPlaces = vacancyLog.remove(now);
+    } else if (!grantsPlaces && leaseHolders.hasWaited(now) && format >= Formats.SIXTH) {
+      vacancyLog.note(leaseHolders.sureAt(quota));
     }
     keeperProof.review(leaseHolders.holders(), now);
     tokenLog.begin(now);
@@ -129,7 +141,8 @@ final class Ledger {
     var needs = new ArrayList<Need>();
     UnaryOperator<Need> counted = leaseHolders.isUnused() ? Need::bare : need -> need;
     active.forEach(holder -> needs.add(counted.apply(holder.report.need())));
-    int limit = quota.concurrency() > 0 ? leaseHolders.usable(quota) : Quota.UNLIMITED;
+    int places = grantsPlaces ? leaseHolders.usable(quota) : 0;
+    int limit = quota.concurrency() > 0 ? places : Quota.UNLIMITED;
     int free = limit - leaseHolders.held();
     // What a silent node holds may all be in use.
     int frozen = leaseHolders.held() - active.stream().mapToInt(holder -> holder.bound).sum();

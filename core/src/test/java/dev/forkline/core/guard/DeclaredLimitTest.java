@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -83,9 +82,28 @@ class DeclaredLimitTest {
   }
 
   @Test
-  @KnownBug("limit-amid-elections")
   void norForMinutesWhileAnotherShardHasNoLeader() {
     assertThat(waitAmidElections(false)).isLessThan(60_000);
+  }
+
+  @Test
+  void aKeeperThatHasGrantedPlacesSinceHandsOnNoEndOfItsWait() {
+    var site = new Site(3, "'max_concurrency':4", 1);
+    site.latency = _ -> 25_000;
+    site.run(60_000);
+    int leaderless = (Site.KEEPERS_SHARD + 1) % Site.SHARDS;
+    int busy = (Site.KEEPERS_SHARD + 2) % Site.SHARDS;
+    site.depose(leaderless);
+    site.elect(Site.KEEPERS_SHARD, site.nodes.get(0), true);
+    site.elect(busy, site.nodes.get(1), true);
+    site.run(50_000, 1, () -> site.confirmed(busy, "cart"));
+    assertThat(site.open).hasSize(4);
+
+    site.nodes.get(1).up = false;
+    site.elect(Site.KEEPERS_SHARD, site.nodes.get(2), true);
+    site.run(20_000, 1, () -> site.confirmed(Site.KEEPERS_SHARD, "cart"));
+
+    assertThat(site.mostOpen).isEqualTo(4);
   }
 
   @Test
