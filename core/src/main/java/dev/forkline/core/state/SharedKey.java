@@ -88,6 +88,10 @@ public record SharedKey(
           Json.NULL, Json.NULL, null, null, latest, true, beforeAnyWindow, null, null);
     }
 
+    public boolean isOfALostWrite() {
+      return equals(ofALostWrite(at));
+    }
+
     public Receipt between(long earliest, long latest) {
       Long differing = earliest < latest ? Long.valueOf(earliest) : null;
       return new Receipt(

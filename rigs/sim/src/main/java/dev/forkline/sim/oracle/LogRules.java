@@ -58,7 +58,8 @@ final class LogRules {
         case Fact.Advanced advanced ->
             advance(history.course(advanced.key()), advanced.progress(), skew);
         case Fact.WriteChanged(var write) -> writes.logged(write);
-        case Fact.KeyChanged(var key) when key.receipt() != null ->
+        case Fact.KeyChanged(var key)
+            when key.receipt() != null && !key.receipt().isOfALostWrite() ->
             requireNonNull(history.deeds.get(key.holder())).recordedAt = world.now();
         default -> {}
       }
