@@ -165,7 +165,7 @@ export class Dealer {
     const { status } = await request(`${api}/v1/cluster/go-on`, {
       method: "POST",
       token: this.cluster.token,
-      body: { accept_loss: true },
+      body: { accept_loss: true, disks_intact: true },
       timeoutMs: 30_000,
     });
     this.note(`recover answered ${status}`);

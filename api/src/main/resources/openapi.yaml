@@ -2394,6 +2394,7 @@ components:
       additionalProperties: false
       properties:
         accept_loss: {const: true}
+        disks_intact: {type: boolean, default: false, description: "Your word that no running coordinator's disk is an old copy, as after a power cut. The cluster is then treated as restored only if a loss shows."}
     InitResult:
       type: object
       required: [outcome, detail]

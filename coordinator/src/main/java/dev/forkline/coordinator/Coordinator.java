@@ -223,9 +223,10 @@ public interface Coordinator extends AutoCloseable {
    * The operator's word that the replicas which do not answer hold nothing that the others lack.
    * Each group that is waiting for them after a restart goes on without them.
    *
+   * @param disksAreIntact the operator's word that no running node's disk is an old copy
    * @return what became of each such group, in words
    */
-  CompletableFuture<Map<Integer, String>> resumeRecovery();
+  CompletableFuture<Map<Integer, String>> resumeRecovery(boolean disksAreIntact);
 
   /**
    * Writes a backup of the whole running cluster, as one zip file. It blocks, and throws {@link

@@ -219,8 +219,8 @@ final class RunningCoordinator implements Coordinator {
   }
 
   @Override
-  public CompletableFuture<Map<Integer, String>> resumeRecovery() {
-    return parts.recovery.resume();
+  public CompletableFuture<Map<Integer, String>> resumeRecovery(boolean disksAreIntact) {
+    return parts.recovery.resume(disksAreIntact);
   }
 
   @Override

@@ -162,7 +162,7 @@ class MembershipTest {
       TestCluster.await(
           "the groups to resume",
           () -> {
-            Map<Integer, String> outcomes = door.resumeRecovery().join();
+            Map<Integer, String> outcomes = door.resumeRecovery(false).join();
             return door.whyNotReady() == null ? null : outcomes + " " + door.whyNotReady();
           });
 

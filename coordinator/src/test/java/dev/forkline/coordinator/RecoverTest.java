@@ -37,7 +37,7 @@ class RecoverTest {
                   ? null
                   : "not all");
 
-      assertThat(survivor.parts.recovery.resume().join())
+      assertThat(survivor.parts.recovery.resume(false).join())
           .containsOnlyKeys(0, Topology.METADATA)
           .allSatisfy((_, outcome) -> assertThat(outcome).isEqualTo("resumed"));
 

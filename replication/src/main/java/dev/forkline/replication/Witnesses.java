@@ -46,6 +46,11 @@ public interface Witnesses {
     return true;
   }
 
+  /** Whether an operator has said that this node's disk is no old copy. Must not block. */
+  default boolean vouchForDisk() {
+    return false;
+  }
+
   /** Whether the group is known never to have served, so that it can lose nothing. */
   default boolean holdsNothingYet(int group) {
     return false;

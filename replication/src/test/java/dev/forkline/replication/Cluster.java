@@ -52,6 +52,7 @@ final class Cluster implements AutoCloseable {
   final Map<String, Path> disks = new ConcurrentHashMap<>();
   final List<String> placed = new CopyOnWriteArrayList<>();
   final List<String> unheard = new CopyOnWriteArrayList<>();
+  volatile boolean disksAreVouchedFor;
   volatile int format = 2;
   volatile long snapshotEvery = 1_000_000;
   volatile boolean countsEntries = true;
@@ -125,6 +126,11 @@ final class Cluster implements AutoCloseable {
       @Override
       public boolean hasLeft(int group, String other) {
         return replaced.contains(other);
+      }
+
+      @Override
+      public boolean vouchForDisk() {
+        return disksAreVouchedFor;
       }
 
       @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups of which most replicas come back with nothing. */
@@ -150,6 +151,20 @@ class EmptyMajorityTest extends ClusterStory {
     assertThat(era("b")).isOne();
     cluster.start("c");
     cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void afterAPowerCutOnlyAnOperatorCanSayThatNoDiskIsOld(boolean vouches, long era)
+      throws Exception {
+    found("a", "b", "c");
+    cluster.kill("a", "b", "c");
+    cluster.start("a", "b");
+    cluster.disksAreVouchedFor = vouches;
+
+    goOnWithoutC("a");
+
+    assertThat(era("b")).isEqualTo(era);
   }
 
   @Test

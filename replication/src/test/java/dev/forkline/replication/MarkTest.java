@@ -106,8 +106,9 @@ class MarkTest extends ClusterStory {
   }
 
   @Test
-  void soDoesAMarkThatNobodyIsLeftToConfirm() throws Exception {
+  void soDoesAMarkThatNobodyIsLeftToConfirmWhateverAnOperatorSays() throws Exception {
     awaitAStepThatOnlyCShares("c");
+    cluster.disksAreVouchedFor = true;
     cluster.kill("a", "b");
     cluster.start("a", "b");
     cluster.awaitWaiting("a", "an answer from c");

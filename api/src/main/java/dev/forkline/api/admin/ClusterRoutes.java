@@ -91,16 +91,21 @@ public final class ClusterRoutes {
   }
 
   public static ApiAnswer goOn(ApiRequest apiRequest) {
-    RequestFields body = apiRequest.body().only("accept_loss");
+    RequestFields body = apiRequest.body().only("accept_loss", "disks_intact");
     if (!body.flag("accept_loss", false)) {
       throw body.wrong(
           "accept_loss", "must be true: whatever only the missing replicas held will be lost");
     }
-    Map<Integer, String> groups = apiRequest.coordinator().resumeRecovery().join();
+    boolean intact = body.flag("disks_intact", false);
+    Map<Integer, String> groups = apiRequest.coordinator().resumeRecovery(intact).join();
     int resumed = Collections.frequency(groups.values(), "resumed");
     apiRequest
         .changes()
-        .note("let " + resumed + " recovering groups go on without their missing replicas");
+        .note(
+            "let "
+                + resumed
+                + " recovering groups go on without their missing replicas"
+                + (intact ? ", and vouched for the disks" : ""));
     String nextSteps = Restoration.nextSteps(apiRequest.coordinator().catalog().state());
     return ApiAnswer.ok(new WentOn(new TreeMap<>(groups), nextSteps));
   }

@@ -65,8 +65,8 @@ public final class ForcedRecovery {
    * Asks the nodes directly, since the metadata group may be among those that wait, and one after
    * another, so that each group is forced only once.
    */
-  public CompletableFuture<Map<Integer, String>> resume() {
-    return resume(new TreeMap<>());
+  public CompletableFuture<Map<Integer, String>> resume(boolean disksAreIntact) {
+    return IntactDisks.tell(peers, disksAreIntact).thenCompose(_ -> resume(new TreeMap<>()));
   }
 
   CompletableFuture<Map<Integer, String>> resume(Map<Integer, String> soFar) {

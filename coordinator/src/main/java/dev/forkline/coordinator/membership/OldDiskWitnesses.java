@@ -42,6 +42,7 @@ public final class OldDiskWitnesses implements Witnesses {
 
   private final long startedAt = ClusterClock.monotonicMillis();
   private final Mesh mesh;
+  private final IntactDisks intactDisks;
   private final MetadataCopy metadata;
   private final Seeds seeds;
   private final RemovedSeeds removed;
@@ -50,6 +51,7 @@ public final class OldDiskWitnesses implements Witnesses {
   public OldDiskWitnesses(
       Mesh mesh, MetadataCopy metadata, Seeds seeds, RemovedSeeds removed, Origin origin) {
     this.mesh = mesh;
+    intactDisks = new IntactDisks(mesh);
     this.metadata = metadata;
     this.seeds = seeds;
     this.removed = removed;
@@ -131,6 +133,11 @@ public final class OldDiskWitnesses implements Witnesses {
   public List<String> bestLeaders(List<String> nodes) {
     Topology topology = metadata.topology();
     return topology == null ? nodes : topology.bestLeaders(nodes);
+  }
+
+  @Override
+  public boolean vouchForDisk() {
+    return intactDisks.areVouchedFor();
   }
 
   @Override

@@ -218,19 +218,20 @@ final class ReplicaRecovery {
     boolean writesNobodyOff =
         poll.bound().filter(it -> bound.owed().reaches(it.owed())).isPresent();
     return !bound.owed().reaches(lastKnown())
-        || (suspect() && !writesNobodyOff && !markVouchesFor(bound, poll));
+        || (suspect() && !writesNobodyOff && !isVouchedFor(bound, poll));
   }
 
   /**
-   * Whether this machine's memory shows no promise beyond the bound. A peer that has run on would
-   * have confirmed a sound mark, so it counts only if there is none.
+   * It takes a mark with no promise beyond the bound, and that mark's word or an operator's. A peer
+   * that has run on would have confirmed a sound mark, so that counts only if there is none.
    */
-  private boolean markVouchesFor(Trust.Bound bound, RecoveryPoll poll) {
+  private boolean isVouchedFor(Trust.Bound bound, RecoveryPoll poll) {
     Trust.Bound left = mark.bound();
-    return mark.lastStamp(0).isPresent()
-        && bound.owed().reaches(left.owed())
+    boolean markCounts =
+        mark.lastStamp(0).isPresent() && poll.answers().stream().noneMatch(Standing::whole);
+    return bound.owed().reaches(left.owed())
         && Era.of(bound.term()) >= Era.of(left.term())
-        && poll.answers().stream().noneMatch(Standing::whole);
+        && (markCounts || witnesses.vouchForDisk());
   }
 
   /** The latest entry that this replica knows to have existed, apart from those in its log. */
