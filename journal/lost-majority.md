@@ -44,17 +44,31 @@ One empty replica beside one that is written off loses just what two empty ones 
 
 | Option | Verdict |
 | --- | --- |
-| Every forced bound begins an era. | Not built, though it is the only rule with no gap. Release 0.3 promises that `recover` loses nothing after crashes alone. A power cut with one node dead would hold every write, and put every open workflow in doubt. |
-| An era begins on evidence of a loss. | Chosen. Silent replicas count as empty, and a replica also asks whether its mark, its farewell, its set-aside files or its introduction name an entry past the bound. |
+| Every forced bound begins an era. | Not built at first, though it is the only rule with no gap. Release 0.3 promises that `recover` loses nothing after crashes alone. A power cut with one node dead would hold every write, and put every open workflow in doubt. |
+| An era begins on evidence of a loss. | The first choice. Silent replicas count as empty, and a replica also asks whether its mark, its farewell, its set-aside files or its introduction name an entry past the bound. |
 
 Only the replica itself has the second kind of evidence, so it lifts a bound that another sends it. A growth forces its unfounded groups with no person's word, and those begin no era.
 The model was not extended, so only tests cover this rule.
 
+## Where nothing shows a loss
+
+Evidence was the wrong default. On real processes, one coordinator came back with a disk of some seconds before and no mark, beside one that had been away, and the third was dead.
+`recover` saw nothing, and the page went out twice. So the burden has changed sides: a replica that has restarted begins an era unless something vouches for its disk.
+
+| What could vouch | Verdict |
+| --- | --- |
+| Nothing: every write-off begins an era | Not built. After mere crashes it would put every open workflow in doubt, though each machine's memory shows that nothing is missing. |
+| A mark that no peer confirms | Chosen, if the disk covers it and every peer that answers has restarted too. One that ran on would have confirmed a sound mark. |
+| The operator, with `--disks-intact` | Chosen. It keeps 0.3's cheap way out of a power cut. It goes to each node by itself, so a node that misses it errs on the safe side, and any evidence overrules it. |
+
+A wrong guess: a mark's bound is not empty after a power cut, since opening the log raises it. Only a stamp shows that the replica was whole in this boot.
+
+`recover` also gave the shards 8 s, whatever the metadata group was doing. That time now runs only once the group serves, within 40 s. No test shows it: it took a load average of 80.
+
 ## Not covered
 
-- An old disk with no mark, beside a silent replica, looks like a power cut. `recover` then goes on with no restore.
-- A majority of *old* disks cannot be told from a crash.
-- Workers run on, so a write of a healthy shard may still be open when the restore puts it in doubt. The manual says to hold first.
+- A majority of old disks that all answer cannot be told from a power cut, which must need no person.
+- A machine whose memory is as old as its disk has a mark that vouches wrongly, if no peer ran on.
 
 ## Checks that the rule outdated
 

@@ -6,9 +6,6 @@ The README's known issues and [the testers' leads](testing-0.4.md) are not repea
 
 | What | Next |
 | --- | --- |
-| A majority of old disks with no marks [looks like a power cut](lost-majority.md), so `recover` treats nothing as restored. | It is documented, and has no marked test. |
-| After a lost majority, two holders of a lock from before it [can coexist](bugs/KA8.md). Their writes ask a person. | Shown in stories of one shard only. |
-| A restored workflow shows as applied a write that the old cluster has undone. | It is only documented. |
 | An empty 204 under `text/html` puts a write in doubt, as the rule for empty pages asks. | Flask and PHP send it by default. Exempting a 204 needs a change of that rule. |
 | Copies in another namespace, or in another shard during an upgrade, [are not seen](asking-about-copies.md). | |
 
@@ -23,9 +20,9 @@ The README's known issues and [the testers' leads](testing-0.4.md) are not repea
 ## Checks that are due
 
 - The fixes of KA1, KA8, KB7, KC1 and KD1 to KD4 have had no tester. Nor have KA2 to KA7's and KB1 to KB5's, which their finders wrote. KD1's and KD2's have not been shown whole on real processes.
-- Nobody has read the changes that came with KA1's fix to `LostMajorityStoriesTest`, or to `MarkTest`. [Seven other checks](changed-checks-0.4.md) stay weaker, above all the oracle's rule on retries.
+- A second reader found the changes that came with KA1's fix to `LostMajorityStoriesTest` and `MarkTest` as strict as before, or stricter. [Seven other checks](changed-checks-0.4.md) stay weaker, above all the oracle's rule on retries.
 - Not run on the merged code: most of the outside cases, the whole checker, a long fault run with partitions, clocks and disks, `bin/test` on 2 cores, and 100,000 new seeds on one commit. Of 2,000 starts of a cluster, 24 ran.
-- Many new unit tests were not seen to fail without their change. Hazard 10 of the merge, a signal for a workflow whose program is damaged, has no test.
+- Many new unit tests were not seen to fail without their change.
 - Format 6 has no fixture yet. The fixture of format 5 is of exactly 4cd04b30's records: none changed after it was written.
 
 ## Whole runs of CI

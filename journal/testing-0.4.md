@@ -18,7 +18,7 @@ but its workers run on, its shards are from different moments, and its nodes may
 
 **Leads.**
 
-- A workflow that is set aside may disagree with another shard after a lost majority, as keys did. [Locks did too](bugs/KA8.md).
+- A workflow that is set aside may disagree with another shard after a lost majority, as keys did. It did: at its end it called a granted key unused, which is mended. [Locks did too](bugs/KA8.md).
 - One empty replica beside one that is gone for good is a lost majority too, but `recover` treated nothing as restored then. [It does now](lost-majority.md#other-losses-that-consent-accepts).
 - A survivor of 0.3 that is itself still recovering may force the empty replicas by its own rule.
 - As the rule for empty pages asks, a 204 under `text/html` puts a write in doubt, and a HEAD of a page fails unless it has an `output`. Some frameworks give every 204 that type.
@@ -57,10 +57,10 @@ A model that had written none of it tried these on three coordinators. It found 
 
 **Leads.**
 
-- A restored workflow shows a write as applied that the old cluster has since undone. In one run a node was drained, backed up, and undrained by a cancel; the restored workflow asked only about the restart, and `--send-rest` then restarted it. One with no write left completes without asking.
-- Once, at a load average of 80, `recover` resumed the metadata group and gave up on the shards, with "it waits for the metadata group". A second run resumed them, and held the cluster again. It waits 8 s for progress, whatever the metadata group is doing.
-- A pool's tool that calls `hash.sha256` fails unsent on a worker of 0.3 too, which cannot evaluate it. The `pagerduty` example calls it.
-- A resolved alert that comes between a workflow's failure and its resume is not taken, so the resume waits out its signal's `timeout`.
+- A restored workflow shows a write as applied that the old cluster has since undone. In one run a node was drained, backed up, and undrained by a cancel; the restored workflow asked only about the restart, and `--send-rest` then restarted it. One with no write left completed without asking. [Both ask now](bugs/undone-before-a-restore.md).
+- Once, at a load average of 80, `recover` resumed the metadata group and gave up on the shards, with "it waits for the metadata group". A second run resumed them, and held the cluster again. It waited 8 s for progress, whatever the metadata group was doing, and [no longer does](lost-majority.md#where-nothing-shows-a-loss).
+- A pool's tool that calls `hash.sha256` fails unsent on a worker of 0.3 too, which cannot evaluate it. The `pagerduty` example calls it. [That is mended](bugs/KC1.md).
+- A resolved alert that comes between a workflow's failure and its resume is not taken, so the resume waits out its signal's `timeout`. That follows from the rule that an ended workflow takes no signal, and the step then fails truthfully. The manual now says so.
 
 ## Staging, and the watchdog
 

@@ -8,3 +8,4 @@
 - **Still open.** Before Linux 6.15, a keeper cannot tell a failure from a success once the program is reaped, and so spares what it left. Only a parent could, and [both such designs](../command-keeper.md) do more harm. `KeeperTest` shows it on any kernel, by giving the keeper no descriptor of the process.
 - **Test.** `SignalledWorkerTest`, and `CommandsTest.aProcessThatASuccessLeavesMayGoOnPrinting`.
 - **Cost.** One `sh` for each running command, where the last release had a `cat`.
+- **No fix is left.** Without the exit code, to kill would end a service that a success has started. Tracing the program would give the code, but common kernels forbid that to a process that is no ancestor. The doubt says truthfully that its sender has not stopped, so this is now among the histories that Forkline cannot tell apart.
