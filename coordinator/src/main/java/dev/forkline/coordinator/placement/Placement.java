@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +32,15 @@ public final class Placement {
   private final Topology topology;
   private final PlacementPolicy policy;
   private final List<String> available;
+  private final Collection<String> dead;
   private final Map<String, Integer> load = new HashMap<>();
 
   private Placement(Topology topology, Collection<String> healthy) {
+    this(topology, healthy, List.of());
+  }
+
+  private Placement(Topology topology, Collection<String> healthy, Collection<String> dead) {
+    this.dead = dead;
     this.topology = topology;
     policy = topology.policy();
     available = topology.staying().stream().filter(healthy::contains).toList();
@@ -52,7 +60,9 @@ public final class Placement {
       Topology topology, Collection<String> healthy, Collection<String> dead) {
 
     Topology next = topology;
-    for (int group : topology.groups().keySet()) {
+    // Every shard needs the metadata group, so that one does not wait for its turn.
+    var metadataFirst = Comparator.comparing((Integer group) -> group != Topology.METADATA);
+    for (int group : topology.groups().keySet().stream().sorted(metadataFirst).toList()) {
       if (group != Topology.METADATA && topology.isToSpread()) {
         continue; // So a shard on another node proves to a founder that it is alone no more.
       }
@@ -60,7 +70,7 @@ public final class Placement {
         continue;
       }
       Assignment now = next.group(group);
-      var placement = new Placement(next, healthy);
+      var placement = new Placement(next, healthy, dead);
       if (group != Topology.METADATA
           && now.members().size() == 1
           && placement.metadataLacksCopies()) {
@@ -70,7 +80,7 @@ public final class Placement {
       boolean free = now.moving() ? hasRemovedMember(next, now) : moves(next) < MAX_MOVES;
       List<String> better = free ? placement.improve(group) : null;
       if (better == null && (now.moving() || moves(next) < MAX_REPAIRS)) {
-        better = placement.repair(group, dead);
+        better = placement.repair(group);
       }
       if (better != null) {
         next = next.assign(group, now.movingTo(better));
@@ -215,13 +225,14 @@ public final class Placement {
   }
 
   /** The members with a spare in a dead one's place; null if that is not needed, or not safe. */
-  private @Nullable List<String> repair(int group, Collection<String> dead) {
+  private @Nullable List<String> repair(int group) {
     List<String> members = topology.group(group).members();
     List<String> absent = members.stream().filter(id -> !available.contains(id)).toList();
     // A member that is only restarting is waited for, and a group with no majority cannot change.
+    // The last goes first: it may be a newcomer, for which the move would wait for ever.
     return absent.isEmpty() || !dead.containsAll(absent) || 2 * absent.size() >= members.size()
         ? null
-        : growSafely(group, without(members, absent.getFirst()));
+        : growSafely(group, without(members, absent.getLast()));
   }
 
   private @Nullable List<String> replace(int group, List<String> members, String out) {
@@ -234,10 +245,20 @@ public final class Placement {
     return gain > 0 || (gain == 0 && evens) ? next : null;
   }
 
-  /** Waits for a machine that is down, rather than leave a majority where the next loss may be. */
+  /**
+   * Waits for a machine or a zone that is down, rather than leave a majority where the next loss
+   * may be. A whole region is not waited for: without it, the reboot of one more machine would stop
+   * the group. rigs/model/rebuild.pml checks that its return is safe.
+   */
   private @Nullable List<String> growSafely(int group, List<String> members) {
     List<Contact> all = topology.contacts(topology.staying());
-    return grow(group, members, SpreadLimit.of(topology.sizeOf(group), all));
+    Set<String> left =
+        all.stream()
+            .filter(it -> !dead.contains(it.id()))
+            .map(Contact::region)
+            .collect(Collectors.toSet());
+    List<Contact> usable = all.stream().filter(it -> left.contains(it.region())).toList();
+    return grow(group, members, SpreadLimit.of(topology.sizeOf(group), usable));
   }
 
   /** The members followed by the best newcomer; null if there is none. */

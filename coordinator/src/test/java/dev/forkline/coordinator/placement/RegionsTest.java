@@ -115,6 +115,51 @@ class RegionsTest {
   }
 
   @Test
+  void aLostRegionIsRebuiltInTheOthersAndGetsItsReplicasBack() {
+    Topology rebuilt = without(found(5, 4, 4, 1), "a");
+
+    assertThat(rebuilt.groups().values())
+        .allMatch(group -> spread(group).equals(Map.of("b", 4L, "w", 1L)));
+    assertThat(leaders(rebuilt)).isEqualTo(Map.of("b0", 6L, "b1", 6L, "b2", 6L, "b3", 6L));
+    assertTwoTwoOne(settle(rebuilt));
+    assertThat(without(found(3, 2, 2, 1), "a").groups().values())
+        .noneMatch(group -> spread(group).containsKey("a") && group.members().size() == 3);
+  }
+
+  @Test
+  void oneSpareMachineGivesEveryGroupAFourthReplicaThatIsUp() {
+    assertThat(without(found(5, 3, 3, 1), "a").groups().values())
+        .allMatch(group -> spread(group).equals(Map.of("a", 1L, "b", 3L, "w", 1L)));
+  }
+
+  @Test
+  void theMetadataGroupIsRebuiltFirst() {
+    Topology next =
+        Placement.next(found(5, 2, 3, 1), List.of("b0", "b1", "b2", "w0"), List.of("a0", "a1"));
+
+    assertThat(next.group(Topology.METADATA).moving()).isTrue();
+  }
+
+  @Test
+  void aMoveIntoTheLostRegionIsWhatTheOnlySpareReplaces() {
+    Topology grown = found(5, 2, 3, 1).with(contact("a", 2));
+    Topology moving = Placement.next(grown, grown.staying());
+
+    Topology next =
+        Placement.next(moving, List.of("b0", "b1", "b2", "w0"), List.of("a0", "a1", "a2"));
+
+    assertThat(moving.groups().values()).anyMatch(group -> group.members().contains("a2"));
+    assertThat(next.groups().values()).noneMatch(group -> group.members().contains("a2"));
+  }
+
+  @Test
+  void nothingIsRebuiltWithoutAMajority() {
+    Topology topology = found(5, 2, 4, 1);
+
+    assertThat(without(topology, "a", "w")).isEqualTo(topology);
+  }
+
+  @Test
   void aTopologyWithoutRegionsKeepsTheTextThatOlderLineagesHave() {
     Contact older = contact("w", 0).in(Formats.FIFTH);
 
