@@ -16,6 +16,7 @@ import dev.forkline.faults.cluster.FaultKind;
 import dev.forkline.faults.cluster.LocalCluster;
 import dev.forkline.faults.cluster.Nemesis;
 import dev.forkline.faults.cluster.PoolWatch;
+import dev.forkline.faults.cluster.RegionWatch;
 import dev.forkline.faults.cluster.RollingUpgrade;
 import dev.forkline.faults.cluster.Setup;
 import dev.forkline.faults.record.Ask;
@@ -93,6 +94,9 @@ final class FaultRun {
           cluster.addPool(poolToken, workers, SiteWrite.install(cluster.configs()));
           site = new SiteLoad(api, namespace, cluster.configs(), recorder);
           site.define(POOL);
+        }
+        if (setup.hasRegions() && founder.equals(launcher)) {
+          new RegionWatch(cluster, api, recorder).awaitSpread();
         }
         var nemesis = new Nemesis(cluster, api, recorder, log);
         load =

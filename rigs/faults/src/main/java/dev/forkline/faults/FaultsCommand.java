@@ -89,6 +89,12 @@ public final class FaultsCommand implements Callable<Integer> {
           "Also fill and stall disks, and cut their power. Needs root, loop devices and xfs_io.")
   boolean disks;
 
+  @Option(
+      names = "--regions",
+      description =
+          "Span two big regions and a witness, and also lose them and cut them off. It implies --partitions, and 7 or 9 coordinators with 5 replicas.")
+  boolean regions;
+
   @Option(names = "--replicas", paramLabel = "N", description = "3 or 5. Default: 3.")
   int replicas = 3;
 
@@ -179,7 +185,7 @@ public final class FaultsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     validate();
-    if ((partitions || disks) && !confined) {
+    if ((partitions || regions || disks) && !confined) {
       var again = new ArrayList<>(List.of(launcher(), "faults", "--confined"));
       var words = spec.commandLine().getParseResult().expandedArgs();
       again.addAll(words.subList(words.indexOf("faults") + 1, words.size()));
@@ -217,10 +223,11 @@ public final class FaultsCommand implements Callable<Integer> {
         "With --api, the cluster is yours to build, and the faults to inject.");
     require(
         only.stream().allMatch(this::isPossible),
-        "That fault needs --partitions, --clocks or --disks, or no --tls.");
+        "That fault needs --partitions, --clocks, --disks or --regions. Shards move only without --tls and --regions.");
     require(!confined || Confinement.holds(), "Leave out --confined.");
     require(history == 0 || history >= 60, "--history must leave clients 60 s to see an end.");
     require(replicas == 3 || replicas == 5, "--replicas must be 3 or 5.");
+    require(!regions || coordinators != 8, "--regions needs 7 or 9 coordinators.");
     require(coordinators <= 9, "--coordinators must be 9 at most.");
   }
 
@@ -247,13 +254,17 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   private boolean isPossible(FaultKind kind) {
-    // Only `up` adds a coordinator, and it cannot reach a cluster that has TLS.
-    return kind.isPossibleWith(setup().needs()) && !(tls && kind == FaultKind.MOVE_SHARDS);
+    // Only `up` adds a coordinator, and it knows neither TLS nor regions.
+    return kind.isPossibleWith(setup().needs())
+        && !((tls || regions) && kind == FaultKind.MOVE_SHARDS);
   }
 
   private Setup setup() {
     var needs = EnumSet.noneOf(FaultKind.Need.class);
-    if (partitions) {
+    if (regions) {
+      needs.add(FaultKind.Need.REGIONS);
+    }
+    if (partitions || regions) {
       needs.add(FaultKind.Need.PARTITIONS);
     }
     if (clocks) {
@@ -264,8 +275,9 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     return new Setup(
         shards,
-        Math.max(coordinators, replicas),
-        replicas,
+        Math.max(coordinators, regions ? 7 : replicas),
+        // An older release knows no regions, so that cluster gets them and its replicas later.
+        regions ? (older == null ? 5 : 3) : replicas,
         tls,
         pool,
         growing,

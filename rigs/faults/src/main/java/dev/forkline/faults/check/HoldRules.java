@@ -5,6 +5,7 @@ import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Hold;
 import dev.forkline.faults.record.Rule;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Promise 2: only an attempt that was on its way when a hold was answered arrives during the hold.
@@ -55,7 +56,7 @@ record HoldRules(History history, SerialRun run, List<Hold> holds, List<Fault> f
 
   /** Only attempts that were held up get longer than a worker has to send. */
   private static long delayBy(Fault fault) {
-    if (fault.kind().equals("KILL_WORKER") || fault.kind().equals("KILL_ALL")) {
+    if (Set.of("KILL_WORKER", "KILL_ALL", "LOSE_REGION").contains(fault.kind())) {
       return SEND_MICROS;
     }
     return fault.delaysCalls() ? 64_000_000 : 0;

@@ -23,6 +23,6 @@ record JobRule(List<JobEnd> jobs, List<Fault> faults, Verdict verdict) {
 
   /** No cut here is between the two. A pause can lose the reply that has the job's id. */
   private static boolean partsWorkerFromTool(Fault fault) {
-    return fault.slowsTools() || (fault.losesWorkers() && !fault.kind().equals("ISOLATE_WORKER"));
+    return fault.slowsTools() || (fault.losesWorkers() && !fault.kind().startsWith("ISOLATE"));
   }
 }

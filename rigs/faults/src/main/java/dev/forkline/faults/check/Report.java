@@ -46,7 +46,9 @@ public record Report(Verdict verdict, boolean demandsEveryRule, boolean pool) {
 
   private List<Rule> unexercised() {
     boolean outside = verdict.tallies().containsKey("faults: " + Checker.OUTSIDE);
+    boolean regions = verdict.cases(Rule.REGIONS_ARE_SPREAD) > 0;
     return Stream.of(Rule.values())
+        .filter(rule -> regions || !rule.needsRegions())
         .filter(rule -> pool || rule != Rule.COMMAND_IS_WHOLE)
         .filter(rule -> verdict.cases(rule) == 0 && !(outside && rule.needsOwnCluster()))
         .toList();

@@ -47,13 +47,20 @@ public enum FaultKind {
   GROW_SHARDS,
   /** The same, and kills a coordinator at one of the growth's stages. */
   KILL_WHILE_GROWING,
-  PAUSE_WHILE_GROWING;
+  PAUSE_WHILE_GROWING,
+  /** Every node of a region falls silent and loses power. It returns with its disks. */
+  LOSE_REGION,
+  /** A region hears no other. Its nodes still reach each other, the clients and the tools. */
+  ISOLATE_REGION,
+  /** A region is lost or cut off until its replicas are rebuilt. Then another machine reboots. */
+  OUTLAST_REGION;
 
   /** What some faults need of the machine, each named as the option that grants it. */
   public enum Need {
     PARTITIONS,
     CLOCKS,
-    DISKS
+    DISKS,
+    REGIONS
   }
 
   public boolean isPossibleWith(Set<Need> granted) {
@@ -67,6 +74,7 @@ public enum FaultKind {
           granted.contains(Need.PARTITIONS);
       case COORDINATOR_CLOCK, WORKER_CLOCK -> granted.contains(Need.CLOCKS);
       case FULL_DISK, SLOW_DISK, CRAWLING_DISK, POWER_CUT -> granted.contains(Need.DISKS);
+      case LOSE_REGION, ISOLATE_REGION, OUTLAST_REGION -> granted.contains(Need.REGIONS);
       default -> true;
     };
   }
@@ -95,7 +103,12 @@ public enum FaultKind {
   }
 
   boolean losesWorkers() {
-    return EnumSet.of(KILL_WORKER, PAUSE_WORKER, ISOLATE_WORKER, KILL_ALL).contains(this);
+    return EnumSet.of(KILL_WORKER, PAUSE_WORKER, ISOLATE_WORKER, KILL_ALL).contains(this)
+        || strikesARegion();
+  }
+
+  boolean strikesARegion() {
+    return EnumSet.of(LOSE_REGION, ISOLATE_REGION, OUTLAST_REGION).contains(this);
   }
 
   /** Whether it runs {@code up}, which would also start a worker that another fault has stopped. */

@@ -3,6 +3,8 @@ package dev.forkline.faults.cluster;
 import dev.forkline.faults.record.Clock;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -66,23 +68,56 @@ final class Firewall {
     drop(node, dialled(node, ports.of(coordinator)) + back, millis);
   }
 
+  /**
+   * Cuts some nodes off from all others while something is done. The answers are dropped too, and
+   * so is what the kernel sends for a process that has been killed. A pool's workers dial as
+   * clients.
+   */
+  void cutOff(List<Node> inside, Runnable meanwhile) {
+    var outside = new ArrayList<>(cluster.members());
+    outside.removeAll(inside);
+    String rules =
+        noteDials(inside, outside)
+            + noteDials(outside, inside)
+            + "tcp sport . tcp dport @cut counter drop; tcp dport . tcp sport @cut counter drop; ";
+    drop(
+        inside.getFirst(),
+        "set cut { type inet_service . inet_service; flags dynamic; size 65535; }; ",
+        rules,
+        meanwhile);
+  }
+
+  private static String noteDials(List<Node> from, List<Node> to) {
+    return "meta skgid {%s} tcp dport {%s} add @cut { tcp sport . tcp dport }; "
+        .formatted(
+            from.stream().map(node -> "" + node.group()).collect(Collectors.joining(",")),
+            to.stream()
+                .filter(Node::isCoordinator)
+                .map(Ports.BOTH::of)
+                .collect(Collectors.joining(",")));
+  }
+
   private static String dialled(Node by, String ports) {
     return "meta skgid %d tcp dport {%s} counter drop; ".formatted(by.group(), ports);
   }
 
   private static void drop(Node node, String rules, long millis) {
+    drop(node, "", rules, () -> Clock.sleep(millis));
+  }
+
+  private static void drop(Node node, String sets, String rules, Runnable meanwhile) {
     String table = "inet cut_" + node.id();
     Shell.run(
         "nft",
-        "table %s { chain out { type filter hook output priority 0; %s}; }"
-            .formatted(table, rules));
+        "table %s { %schain out { type filter hook output priority 0; %s}; }"
+            .formatted(table, sets, rules));
     try {
       if (!Clock.await(
           Duration.ofMinutes(1),
           () -> DROPPED.matcher(Shell.run("nft", "list table " + table)).find())) {
         throw new IllegalStateException("No packet of " + node.id() + " was dropped.");
       }
-      Clock.sleep(millis);
+      meanwhile.run();
     } finally {
       Shell.run("nft", "delete table " + table);
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.faults.clients.Api;
 import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Json;
+import dev.forkline.faults.record.Recorder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,14 +34,16 @@ final class Injector {
   private final LocalCluster cluster;
   private final Api api;
   private final Firewall firewall;
+  private final RegionFaults regionFaults;
   private final Random random;
   private final String spareId;
   private final Runnable awaitReady;
 
-  Injector(LocalCluster cluster, Api api, Random random, Runnable awaitReady) {
+  Injector(LocalCluster cluster, Api api, Recorder recorder, Random random, Runnable awaitReady) {
     this.cluster = cluster;
     this.api = api;
     this.firewall = new Firewall(cluster);
+    this.regionFaults = new RegionFaults(cluster, api, recorder, random);
     this.random = random;
     this.spareId = "c" + cluster.setup().coordinators();
     this.awaitReady = awaitReady;
@@ -48,7 +51,10 @@ final class Injector {
 
   /** Returns the node that it struck, with any details. */
   String inject(FaultKind kind) {
-    if (!cluster.setup().growing() || kind.sparesReplicas() || kind.grows()) {
+    if (!cluster.setup().growing()
+        || kind.sparesReplicas()
+        || kind.grows()
+        || kind == FaultKind.OUTLAST_REGION) {
       return injectAlone(kind);
     }
     if (!kind.isPossibleWith(EnumSet.complementOf(EnumSet.of(FaultKind.Need.PARTITIONS)))) {
@@ -149,6 +155,9 @@ final class Injector {
         // A pool's worker has only one link, which ISOLATE_WORKER cuts.
         List<Node> own = cluster.workers().stream().filter(it -> !it.isOfPool()).toList();
         return cutLink(node.isOfPool() ? anyOf(own) : node, millis);
+      }
+      case LOSE_REGION, ISOLATE_REGION, OUTLAST_REGION -> {
+        return regionFaults.inject(kind, LASTING_MILLIS + millis);
       }
       case POWER_CUT -> {
         cutPower();

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster that this run started with {@code forkline up}. */
 public final class LocalCluster implements AutoCloseable {
@@ -58,6 +59,9 @@ public final class LocalCluster implements AutoCloseable {
       if (!setup.history().isZero()) {
         coordinators()
             .forEach(node -> configure(node, "history", setup.history().toSeconds() + "s"));
+      }
+      if (setup.hasRegions() && setup.replicas() == 5) {
+        nodes.forEach(node -> nameRegion(node, true));
       }
       if (disks) {
         coordinators().forEach(this::moveToVolume);
@@ -109,6 +113,16 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Gives a node its region from its next start on, or takes that back for an older release. */
+  void nameRegion(Node node, boolean named) {
+    Region region = Region.of(node);
+    configure(node, "region", named ? region.word() : null);
+    if (node.isCoordinator()) {
+      configure(node, "witness", named && region == Region.WITNESS ? "true" : null);
+      configure(node, "replace_after", Region.REPLACE_AFTER.toSeconds() + "s");
+    }
+  }
+
   public Path configs() {
     return directory.resolve("config");
   }
@@ -126,21 +140,28 @@ public final class LocalCluster implements AutoCloseable {
     launcher = next;
   }
 
-  private void configure(Node node, String field, String value) {
+  private void configure(Node node, String field, @Nullable String value) {
     Path config = config(node);
     try {
       var lines = new ArrayList<>(Files.readAllLines(config));
       lines.removeIf(line -> line.startsWith(field + ":"));
-      lines.add(field + ": " + value);
+      if (value != null) {
+        lines.add(field + ": " + value);
+      }
       Files.write(config, lines);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** {@code up} cannot with TLS. And a growth would be over before its nodes could be cut off. */
+  /**
+   * {@code up} cannot with TLS. And nodes that it starts cannot be cut off until they have
+   * restarted.
+   */
   private boolean startsItsOwn() {
-    return setup.tls() || (setup.growing() && setup.needs().contains(FaultKind.Need.PARTITIONS));
+    return setup.tls()
+        || setup.hasRegions()
+        || (setup.growing() && setup.needs().contains(FaultKind.Need.PARTITIONS));
   }
 
   /** Starts a cluster that is down. */

@@ -71,7 +71,8 @@ public final class Nemesis {
 
   private void deal(List<FaultKind> kinds, Random random, long meanGapMillis, long end) {
     var injector =
-        new Injector(cluster, api, random, () -> Clock.await(RECOVERY_LIMIT, this::allReady));
+        new Injector(
+            cluster, api, recorder, random, () -> Clock.await(RECOVERY_LIMIT, this::allReady));
     var deck = new ArrayList<FaultKind>();
     while (!kinds.isEmpty()) {
       Clock.sleep(random.nextLong(meanGapMillis / 2, meanGapMillis * 3 / 2));
@@ -83,7 +84,7 @@ public final class Nemesis {
         Collections.shuffle(deck, random);
       }
       FaultKind kind = deck.removeLast();
-      if (kind.sparesReplicas() || kind.runsUp()) {
+      if (kind.sparesReplicas() || kind.runsUp() || kind.strikesARegion()) {
         workers.lock();
         try {
           play(kind, injector);

@@ -3,8 +3,10 @@ package dev.forkline.faults.cluster;
 import static java.util.stream.Collectors.partitioningBy;
 
 import dev.forkline.faults.clients.Api;
+import dev.forkline.faults.clients.Stopwatch;
 import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Fault;
+import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.Recorder;
 import dev.forkline.faults.record.Rule;
 import java.time.Duration;
@@ -75,12 +77,26 @@ public final class RollingUpgrade {
         .forEach(worker -> restart(worker, launcher));
     cluster.launchWith(launcher);
     onUpgraded.run();
+    if (cluster.setup().hasRegions()) {
+      long began = Clock.now();
+      api.insist("PUT", "/v1/cluster/placement", Json.object().put("replicas", 5));
+      try (var _ = new Stopwatch(api, recorder)) {
+        new RegionWatch(cluster, api, recorder).awaitSpread();
+      }
+      recorder.add(new Fault("FIVE_REPLICAS", "all", began, Clock.now(), false, true));
+      log.accept(
+          "Upgrade: five replicas over three regions took %.1f s"
+              .formatted((Clock.now() - began) / 1e6));
+    }
     nemesis.run(kinds, seed, Duration.ofNanos(1000 * (end - Clock.now())));
   }
 
   private void restart(Node node, String launcher) {
     long began = Clock.now();
     node.terminate();
+    if (cluster.setup().hasRegions() && !node.isOfPool()) {
+      cluster.nameRegion(node, !launcher.equals(cluster.launcher()));
+    }
     node.launchWith(List.of(launcher, "node", cluster.config(node).toString()));
     node.start();
     check(Clock.await(LIMIT, () -> isUp(node)), node.id() + " is up with " + launcher);

@@ -27,6 +27,11 @@ public record Setup(
   public static final Setup PLAIN =
       new Setup(0, 3, 3, false, false, false, Duration.ZERO, Set.of());
 
+  /** Whether it spans two big regions and a witness. */
+  public boolean hasRegions() {
+    return needs.contains(FaultKind.Need.REGIONS);
+  }
+
   /** How many replicas may fail at once. */
   int minority() {
     return replicas / 2;

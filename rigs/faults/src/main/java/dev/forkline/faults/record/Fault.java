@@ -1,5 +1,7 @@
 package dev.forkline.faults.record;
 
+import java.util.List;
+
 /**
  * A fault, from its start until the cluster was whole again.
  *
@@ -29,7 +31,8 @@ public record Fault(
 
   /** Whether it may have lost the worker of this name. */
   public boolean loses(String worker) {
-    return losesWorkers && (!kind.endsWith("_WORKER") || node.equals(worker));
+    boolean namesThem = kind.endsWith("_WORKER") || kind.endsWith("_REGION");
+    return losesWorkers && (!namesThem || List.of(node.split(" ")).contains(worker));
   }
 
   public boolean overlaps(long from, long to) {

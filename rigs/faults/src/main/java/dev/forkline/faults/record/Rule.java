@@ -80,6 +80,10 @@ public enum Rule {
   BLOCKS_RUN_AS_WRITTEN("-", "Only the rounds that run have entries and writes, each once"),
   NO_BUG_IN_LOGS("-", "No node logs that it met a bug"),
   NO_STALL("-", "While a majority is well, no shard stands still for over 5 s"),
+  REGIONS_ARE_SPREAD("-", "With all regions up, none has a majority, and the cluster says so"),
+  REGION_LOSS_IS_TOLD("-", "With a region lost, the cluster says that it can spare no other"),
+  WITNESS_HANDS_OVER("-", "With a region lost, every group is led in a big one that is left"),
+  REGION_IS_REBUILT("-", "A lost region's replicas are rebuilt, and then a machine may reboot"),
   NODES_RECOVER("-", "After each fault, the cluster becomes ready by itself");
 
   private final String promise;
@@ -96,6 +100,10 @@ public enum Rule {
 
   public String text() {
     return text;
+  }
+
+  public boolean needsRegions() {
+    return EnumSet.range(REGIONS_ARE_SPREAD, REGION_IS_REBUILT).contains(this);
   }
 
   /** Whether it can be checked only by a run that starts the cluster and knows each fault. */

@@ -366,6 +366,10 @@ class CheckerTest {
           COMMAND_IS_WHOLE,
           NODES_STAY_UP,
           NODES_RECOVER,
+          REGIONS_ARE_SPREAD,
+          REGION_LOSS_IS_TOLD,
+          WITNESS_HANDS_OVER,
+          REGION_IS_REBUILT,
           RESTORE_KEEPS_SHOWN,
           RESTORE_RENEWS_KEYS,
           RESTORE_HOLDS_WRITES ->
