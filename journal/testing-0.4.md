@@ -81,3 +81,11 @@ A model that had written none of it put pools' workers behind throttling proxies
 - With a round trip of 3.6 s, an idle worker dials again without end, since it gives a heartbeat's answer 2.5 s. No page states that limit.
 
 The one run with workers of 0.3 and 0.4 in one pool was cut short on overloaded cores. No worker was killed.
+
+## The main job, from a real alert
+
+On `93032186`, with three coordinators and two workers: Prometheus 2.42 scraped three services, and fired through Alertmanager 0.25 with the shipped `alertmanager.yml`, less its TLS.
+The route started the shipped `error-triage`, whose tools had only their `url` changed. PagerDuty, Loki and Slack were stand-ins.
+
+Two services began to fail. Each got one workflow, one page and one message with its three worst pods' logs, though every alert went to all three coordinators and was repeated.
+The third got nothing. After a recovery and a relapse, each of the two paged once more. The first pages came 2.6 s after the alerts fired, on cold nodes and four shared cores.

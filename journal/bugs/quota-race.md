@@ -5,9 +5,10 @@
 - **Harm.** A few more workflows run than the quota allows. None is lost, repeated or answered wrongly.
 - **Test.** `QuotaKeeperTest.twoNodesDoNotBothTakeTheLastPlace` is marked.
 
-We weighed two fixes on paper, and built neither.
+We weighed three fixes on paper, and built none.
 
 | Fix | Why not |
 | --- | --- |
 | Each node holds a share of the room | With one place left, only one node has it. The others refuse a namespace that is under its quota, which is [LE3](LE3.md) again, and puts off an alert's page. |
 | Near the limit, ask one node before each admission | It is the right design. A leader admits without waiting today, so it needs reservations that outlive their node, and refusals during each election. That is a new protocol on every submission's path, and there was no time left to test one. |
+| Announce each admission, and wait until every live node has heard | It is exact, and needs no reservation that outlives its node. But one paused coordinator would then hold up every submission of the namespace, an alert's too, until it is missed. That is worse than a few workflows too many. |
