@@ -25,3 +25,18 @@ Approvals' messages are on every replica, but only a leader takes room for them.
 - One body's tree may take half the heap, and counts for a twelfth at most. One expression's value may take half, less what the budgets hold past 40%, and is always allowed a fifth.
 - Memory is not taken back. A tenant that holds the common part for long, with doubts or approvals, leaves the other budgets only their own parts. Reads then have a sixth of their usual room.
 - Live workflows are bounded by admission, from the measured heap. Workers' budgets are as they were.
+
+## Values that a workflow computes
+
+In each run, 2,000 workflows built 3.8 MB at the same moment, on three coordinators of 1 GiB and eight busy cores. Each place ran once, for 45 s, before the plan.
+
+| Where the value is built | Result |
+| --- | --- |
+| An `end` step's output | **Two coordinators died.** [Mended](bugs/end-steps-output.md). |
+| A dry run's `would_write` | **All three died.** [Mended](bugs/dry-runs-arguments.md). |
+| The runbook's output, also with a long poll on each workflow; an `end` step's reason | They lived. |
+| The list of a `for_each` of reads, of writes, and of writes `at_once` | They lived. |
+| An `include`'s arguments, and its output | They lived. |
+| The arguments of an undo, a hint, a `together`, `on_end`, and a write with a shared key | They lived. |
+
+Not tried: a `settle`'s arguments, an `until`, and the rounds of a `repeat`.
