@@ -1,6 +1,7 @@
 package dev.forkline.replication;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.replication.GroupStatus.Role;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,29 @@ class MarkTest extends ClusterStory {
       cluster.start(node);
       cluster.assertNothingLost("a", "b");
     }
+  }
+
+  /** A second would be given a new ticket, which voids the first's, and so on without end. */
+  @Test
+  void aFarPeerIsToldOfAMarkByOneCheckInAtATime() throws Exception {
+    Set<List<String>> open = ConcurrentHashMap.newKeySet();
+    var overlaps = new AtomicInteger();
+    cluster.wires.add(
+        (call, delivery) -> {
+          if (call.request() instanceof Message.CheckIn) {
+            var pair = List.of(call.from(), call.to());
+            overlaps.addAndGet(open.add(pair) ? 0 : 1);
+            LockSupport.parkNanos(MILLISECONDS.toNanos(800));
+            open.remove(pair);
+          }
+          return delivery.deliver();
+        });
+
+    cluster.found("a", "b", "c");
+    awaitKnown("a", "b", "c");
+    awaitKnown("b", "a", "c");
+
+    assertThat(overlaps).hasValue(0);
   }
 
   @Test

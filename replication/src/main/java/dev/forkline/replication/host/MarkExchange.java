@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
@@ -33,6 +34,11 @@ final class MarkExchange {
   private final Map<String, Long> tickets = new ConcurrentHashMap<>();
 
   private final Map<String, Long> lastTried = new ConcurrentHashMap<>();
+
+  /**
+   * A second check-in would get a new ticket and void the first's, over and over on a slow line.
+   */
+  private final Set<String> beingTold = ConcurrentHashMap.newKeySet();
 
   private int repeatsLeft = 5;
 
@@ -86,7 +92,9 @@ final class MarkExchange {
   List<Member> due(List<Member> others) {
     long now = System.nanoTime();
     lastTried.values().removeIf(tried -> now - tried > EVERY_NANOS);
-    return others.stream().filter(peer -> !lastTried.containsKey(peer.id())).toList();
+    return others.stream()
+        .filter(peer -> !lastTried.containsKey(peer.id()) && !beingTold.contains(peer.id()))
+        .toList();
   }
 
   MarkStamp nextStamp() throws IOException {
@@ -96,8 +104,10 @@ final class MarkExchange {
   /** Only if the replica was whole, with settled members, after it had taken the stamp. */
   void checkIn(Standing own, List<Member> due, MarkStamp stamp) {
     for (Member peer : due) {
-      lastTried.put(peer.id(), stamp.nanos());
-      Thread.ofPlatform().daemon().name("check-in").start(() -> checkIn(own, peer, stamp));
+      if (beingTold.add(peer.id())) {
+        lastTried.put(peer.id(), stamp.nanos());
+        Thread.ofPlatform().daemon().name("check-in").start(() -> checkIn(own, peer, stamp));
+      }
     }
   }
 
@@ -114,6 +124,8 @@ final class MarkExchange {
       }
     } catch (IOException e) {
       LOG.trace("{} has not heard of the mark of group {}", peer.id(), peers.group(), e);
+    } finally {
+      beingTold.remove(peer.id());
     }
   }
 
