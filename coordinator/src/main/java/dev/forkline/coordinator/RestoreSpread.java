@@ -7,7 +7,7 @@ import dev.forkline.coordinator.placement.Assignment;
 import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.state.Restore;
-import dev.forkline.store.Retention;
+import dev.forkline.store.expiry.Retention;
 import java.time.Duration;
 import java.util.List;
 

@@ -11,7 +11,7 @@ import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.ToolEffect;
-import dev.forkline.store.Query;
+import dev.forkline.store.listing.Query;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

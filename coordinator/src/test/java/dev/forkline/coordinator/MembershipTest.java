@@ -14,7 +14,7 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
 import dev.forkline.replication.GroupStatus.Role;
-import dev.forkline.store.Query;
+import dev.forkline.store.listing.Query;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,6 +1,12 @@
 package dev.forkline.store;
 
 import dev.forkline.core.state.Program;
+import dev.forkline.store.expiry.Retention;
+import dev.forkline.store.expiry.SpareReceipts;
+import dev.forkline.store.failure.StoreFailedException;
+import dev.forkline.store.rocks.RocksOptions;
+import dev.forkline.store.tables.Ages;
+import dev.forkline.store.tables.CopyRoom;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,6 +2,7 @@ package dev.forkline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.store.rocks.RocksOptions;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

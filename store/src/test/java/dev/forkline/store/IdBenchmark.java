@@ -6,6 +6,7 @@ import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Json;
+import dev.forkline.store.expiry.Retention;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -15,6 +15,8 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
+import dev.forkline.store.listing.Query;
+import dev.forkline.store.listing.Summary;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

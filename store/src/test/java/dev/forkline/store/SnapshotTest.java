@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Json;
+import dev.forkline.store.expiry.Retention;
+import dev.forkline.store.failure.CorruptStoreException;
+import dev.forkline.store.history.StoreSnapshots;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.store.listing.Query;
+import dev.forkline.store.listing.Span;
+import dev.forkline.store.listing.Summary;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.forkline.store;
 
+import dev.forkline.store.expiry.Retention;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -8,7 +8,7 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Names;
-import dev.forkline.store.Summary;
+import dev.forkline.store.listing.Summary;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 

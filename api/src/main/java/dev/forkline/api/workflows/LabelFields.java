@@ -7,7 +7,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.runbook.Labels;
 import dev.forkline.runbook.Names;
 import dev.forkline.runbook.json.HalfPairs;
-import dev.forkline.store.Label;
+import dev.forkline.store.listing.Label;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -18,7 +18,7 @@ import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.store.ShardStore;
-import dev.forkline.store.Summary;
+import dev.forkline.store.listing.Summary;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;

@@ -1,7 +1,7 @@
 package dev.forkline.coordinator.routing;
 
 import dev.forkline.core.state.Phase;
-import dev.forkline.store.Summary;
+import dev.forkline.store.listing.Summary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.forkline.coordinator.shard;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.core.shard.Quarantine;
 import dev.forkline.core.shard.WorkflowBug;
-import dev.forkline.store.StoreFailedException;
+import dev.forkline.store.failure.StoreFailedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

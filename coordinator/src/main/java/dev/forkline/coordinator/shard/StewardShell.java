@@ -20,7 +20,7 @@ import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Descent;
 import dev.forkline.core.state.Store;
 import dev.forkline.replication.Log;
-import dev.forkline.store.StoreFailedException;
+import dev.forkline.store.failure.StoreFailedException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

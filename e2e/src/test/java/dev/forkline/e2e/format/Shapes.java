@@ -67,14 +67,14 @@ final class Shapes {
         "core.state.Batch",
         "coordinator.metadata.Update",
         "coordinator.backup.Manifest",
-        "store.Ending",
-        "store.Expiry$Due",
-        "store.Expiry$FiringDue",
+        "store.listing.Ending",
+        "store.expiry.Expiry$Due",
+        "store.expiry.Expiry$FiringDue",
         "coordinator.catalog.VolumeIndex",
-        "store.Marks",
-        "store.Programs$Use",
-        "store.ProgramUsers$User",
-        "store.Summary");
+        "store.tables.Marks",
+        "store.tables.Programs$Use",
+        "store.tables.ProgramUsers$User",
+        "store.listing.Summary");
   }
 
   /** By the name of the link, topic or question that carries them. */
