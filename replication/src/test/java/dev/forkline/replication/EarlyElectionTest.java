@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.replication.wire.Message;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -54,6 +55,40 @@ class EarlyElectionTest extends ClusterStory {
 
     cluster.commit("after");
     cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  void aFollowerOverthrowsNobodyWhileARivalStands() throws Exception {
+    cluster.electionMillis = 2_000;
+    cluster.found("a", "b", "c");
+    cluster.assertNothingLost("a", "b", "c");
+    var asked = new CompletableFuture<Void>();
+    var candidates = ConcurrentHashMap.<String>newKeySet();
+    // The leader does not hear of b's term, and b's calls for votes wait, as for a slow sync.
+    cluster.wires.drop(call -> call.between("a", "b"));
+    cluster.wires.add(
+        (call, delivery) -> {
+          if (call.isRealVote()) {
+            candidates.add(call.from());
+            asked.join();
+          }
+          return delivery.deliver();
+        });
+
+    try {
+      cluster.await("b to stand", () -> overthrowsA("b") && candidates.contains("b"));
+      cluster.assertStays("c holds back", () -> overthrowsA("c") && !candidates.contains("c"));
+    } finally {
+      asked.complete(null);
+    }
+
+    cluster.wires.heal();
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  private boolean overthrowsA(String node) throws Exception {
+    cluster.ledger(node).log.overthrow("a");
+    return true;
   }
 
   private void foundWithVotersThatSay(boolean granted) throws Exception {

@@ -154,6 +154,7 @@ class MembershipTest extends ClusterStory {
             });
     assertThat(succeeds(removal)).isFalse();
     cluster.commit("without a");
+    cluster.await("a's machine to be told", () -> !cluster.leaders().contains("a"));
     cluster.wires.drop(call -> !call.between("a", "c"));
     cluster.wires.remove(cut);
     cluster.assertStays("a does not lead", () -> !cluster.leaders().contains("a"));

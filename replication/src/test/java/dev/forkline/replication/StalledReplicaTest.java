@@ -28,8 +28,9 @@ class StalledReplicaTest extends ClusterStory {
     cluster.found("a", "b", "c");
     var behind = cluster.wires.drop(call -> call.to().equals("c") && call.carriesEntries());
     cluster.commit("on a and b");
-    Path draft = cluster.files("b", "raft-meta").getFirst().resolveSibling("raft-meta.tmp");
-    Files.createFile(Files.createDirectory(draft).resolve("in the way"));
+    Path vote = cluster.files("b", "raft-meta").getFirst();
+    Files.delete(vote);
+    Files.createFile(Files.createDirectory(vote).resolve("in the way"));
     long term = cluster.status("b").term();
     cluster.wires.drop(call -> call.from().equals("c") && call.request() instanceof Message.Vote);
 
@@ -41,7 +42,7 @@ class StalledReplicaTest extends ClusterStory {
     cluster.await("b to try", () -> cluster.status("b").term() > term);
     cluster.kill("a");
     cluster.assertStays("nobody leads", () -> cluster.leaders().isEmpty());
-    FileUtils.deleteFully(draft);
+    FileUtils.deleteFully(vote);
     cluster.wires.remove(behind);
 
     cluster.assertNothingLost("b", "c");

@@ -3,9 +3,13 @@ package dev.forkline.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.replication.wire.Message;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import jdk.jfr.Event;
@@ -75,8 +79,9 @@ class SyncTest extends ClusterStory {
   }
 
   @Test
-  void aVoteIsSyncedUnderItsNameBeforeItIsGiven() throws Exception {
+  void aVoteIsSyncedInPlaceBeforeItIsGiven() throws Exception {
     cluster.found("a", "b");
+    List<Object> named = voteFiles();
     Path file = root.resolve("syncs.jfr");
     try (var recording = new Recording()) {
       recording.enable("jdk.FileForce").withThreshold(Duration.ZERO).withoutStackTrace();
@@ -101,7 +106,77 @@ class SyncTest extends ClusterStory {
     assertThat(events.stream().filter(event -> event.getEventType().getName().equals(VOTE)))
         .isNotEmpty()
         .allSatisfy(
-            vote -> assertThat(syncsOf("", "/current")).anyMatch(sync -> within(sync, vote)));
+            vote -> assertThat(syncsOf("", "/raft-meta")).anyMatch(sync -> within(sync, vote)));
+    assertThat(voteFiles()).as("the files whose names the start has synced").isEqualTo(named);
+    assertThat(syncsOf("", "/raft-meta\\..*")).as("drafts, and Ratis's file of members").isEmpty();
+  }
+
+  @Test
+  void aTermsSegmentIsMadeAndNamedWhileTheVoteIsOpen() throws Exception {
+    cluster.electionMillis = 1_000;
+    cluster.found("a", "b");
+    cluster.assertNothingLost("a", "b");
+    String next = "log_inprogress_" + (cluster.status("a").appliedIndex() + 1);
+    var counted = new CompletableFuture<Void>();
+    cluster.wires.add(
+        (call, delivery) -> {
+          Message.Reply reply = delivery.deliver();
+          if (call.isRealVote()) {
+            counted.join();
+          }
+          return reply;
+        });
+
+    try {
+      var _ = cluster.ledger("a").log.transferLeadership("b");
+      for (String node : List.of("a", "b")) {
+        cluster.await(node + "'s next segment", () -> namedSegment(node).contains(next));
+      }
+    } finally {
+      counted.complete(null);
+    }
+
+    cluster.assertNothingLost("a", "b");
+  }
+
+  @Test
+  void replicasThatAllStopWithAnEmptySegmentLoseNothing() throws Exception {
+    cluster.found("a", "b");
+    cluster.assertNothingLost("a", "b");
+    var lost =
+        cluster.wires.add(
+            (call, delivery) -> {
+              Message.Reply reply = delivery.deliver();
+              if (call.isRealVote()) {
+                throw new IOException("the vote is lost");
+              }
+              return reply;
+            });
+    long term = cluster.status("a").term();
+    cluster.latestLeader().ifPresent(leader -> leader.log.resign(leader.term));
+    cluster.await("failed elections", () -> cluster.status("a").term() > term + 1);
+
+    cluster.kill("a", "b");
+    cluster.wires.remove(lost);
+    cluster.start("a", "b");
+
+    cluster.assertNothingLost("a", "b");
+    assertThat(cluster.files("a", "damaged/.*")).isEmpty();
+  }
+
+  private String namedSegment(String node) throws Exception {
+    Object log = cluster.inside(node, "supervisor", "trustFilter", "engine", "log");
+    synchronized (log) {
+      return String.valueOf(Cluster.partOf(log, "namedSegment"));
+    }
+  }
+
+  private List<Object> voteFiles() throws IOException {
+    var inodes = new ArrayList<Object>();
+    for (Path file : cluster.files("", "raft-meta")) {
+      inodes.add(Files.getAttribute(file, "fileKey"));
+    }
+    return inodes;
   }
 
   private Stream<RecordedEvent> syncsOf(String node, String ending) {

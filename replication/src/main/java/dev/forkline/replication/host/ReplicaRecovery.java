@@ -74,16 +74,10 @@ final class ReplicaRecovery {
 
   Trust trust(Engine engine) {
     Trust now = trust.get();
-    if (now instanceof Trust.Bound
-        && now.holding(engine.term(), engine.last()) instanceof Trust.Whole) {
-      try {
-        long synced = engine.syncVote();
-        return trust.updateAndGet(t -> t.holding(synced, engine.last()));
-      } catch (IOException e) {
-        return now; // The next look tries again.
-      }
-    }
-    return now;
+    return now instanceof Trust.Bound
+        ? trust.updateAndGet(
+            it -> it.holding(Math.min(engine.term(), engine.syncedTerm()), engine.last()))
+        : now;
   }
 
   long floor() {

@@ -86,6 +86,11 @@ final class Voting {
         vote.granted() && !trustFilter.isShut(), vote.term(), recovery.incarnation());
   }
 
+  /** Whether this replica has lately backed another for that term. */
+  boolean givesWay(long term) {
+    return rivalry.givesWay(term);
+  }
+
   private boolean outranks(RequestVoteRequestProto rival) {
     return !engine.last().reaches(Protos.position(rival.getCandidateLastEntry()))
         || rival.getServerRequest().getRequestorId().toStringUtf8().compareTo(self) < 0;

@@ -2,6 +2,7 @@ package dev.forkline.replication.ratis;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.replication.disk.VoteFile;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -21,23 +22,26 @@ final class ElectionLock {
   private final RaftServer.Division division;
   private final Object election;
   private final Object adapter;
-  private volatile VoteRound round = new VoteRound();
+  private final VoteFile vote;
+  private volatile VoteRound round;
 
-  private ElectionLock(RaftServer.Division division, Object election) {
+  private ElectionLock(RaftServer.Division division, Object election, VoteFile vote) {
     this.division = division;
+    this.vote = vote;
+    round = new VoteRound(vote.lastWriteMillis()); // One that is told to stand has voted already.
     this.election = election;
     adapter = RatisInternals.adapterOf(election);
   }
 
   /** Call this before the division starts. */
-  static void install(RaftServer.Division division) {
+  static void install(RaftServer.Division division, VoteFile vote) {
     RatisInternals.beforeEachElection(
         division,
         () -> {
           synchronized (division) {
             Object election = RatisInternals.electionOfThisThread(division);
             if (election != null) { // Otherwise it has been ended already, and will do nothing.
-              new ElectionLock(division, election).interpose();
+              new ElectionLock(division, election, vote).interpose();
             }
           }
         });
@@ -54,8 +58,10 @@ final class ElectionLock {
   private @Nullable Object on(Method method, Object @Nullable [] args) throws Throwable {
     return switch (method.getName()) {
       case "initElection" -> {
-        round = new VoteRound();
-        yield underLock(method, args);
+        Object termAndMembers = underLock(method, args);
+        boolean isPreVote = requireNonNull(args)[0].toString().equals("PRE_VOTE");
+        round = new VoteRound(isPreVote ? 0 : vote.lastWriteMillis());
+        yield termAndMembers;
       }
       case "rejected", "changeToLeader" -> underLock(method, args);
       case "getRandomElectionTimeout" ->

@@ -10,7 +10,7 @@ import org.apache.ratis.util.TimeDuration;
 
 /**
  * Ratis's time-outs, with an upper end that grows while elections fail. Each vote needs a sync at
- * the candidate and two at the voter, so no fixed time-out suits every disk. A replica that knows
+ * the candidate and one at the voter, so no fixed time-out suits every disk. A replica that knows
  * its leader keeps the short one, and notices a dead leader as quickly as ever.
  *
  * <p>The upper end also outlasts a majority's answers. Ratis ends a pre-vote by it, which raises no

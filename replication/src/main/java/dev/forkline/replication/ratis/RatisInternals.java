@@ -6,8 +6,10 @@ import static dev.forkline.replication.ratis.Reflection.get;
 import static dev.forkline.replication.ratis.Reflection.method;
 import static dev.forkline.replication.ratis.Reflection.set;
 
+import java.io.File;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,10 +20,15 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.storage.ForklineStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadataFile;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MemoizedCheckedSupplier;
 import org.apache.ratis.util.MemoizedSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +38,14 @@ final class RatisInternals {
 
   static void useTimeouts(RaftServer.Division division, DivisionProperties timeouts) {
     set(division, "divisionProperties", timeouts);
+  }
+
+  /** Call this before the division starts. */
+  static void useStorage(RaftServer.Division division, File dir, RaftStorageMetadataFile vote) {
+    set(
+        get(division, "state"),
+        "raftStorage",
+        MemoizedCheckedSupplier.valueOf(() -> ForklineStorage.open(dir, vote)));
   }
 
   /** Until its first election is over, Ratis uses other time-outs, which are fixed. */
@@ -183,6 +198,26 @@ final class RatisInternals {
       return true;
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Ratis has changed: see how it closes a segment", e);
+    }
+  }
+
+  /**
+   * Closes the open segment and begins the next, as Ratis does before a new term's first entry.
+   * Returns the index that the next begins at, or nothing if the open one will do for that term.
+   */
+  static OptionalLong rollSegment(RaftLog log, long term) throws IOException {
+    try (var _ = ((RaftLogBase) log).writeLock()) {
+      Object cache = get(log, "cache");
+      if (!((RaftLogBase) log).isOpened()
+          || !(call(cache, "getOpenSegment") instanceof LogSegment open)
+          || !(call(open, "getLastTermIndex") instanceof TermIndex last)
+          || last.getTerm() >= term) {
+        return OptionalLong.empty();
+      }
+      call(cache, "rollOpenSegment", true);
+      call(get(log, "fileLogWorker"), "rollLogSegment", open);
+      ((AwaitToRun) get(log, "cacheEviction")).signal();
+      return OptionalLong.of(last.getIndex() + 1);
     }
   }
 

@@ -20,20 +20,32 @@ import org.apache.ratis.util.function.CheckedSupplier;
 final class VoteRound {
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(25);
 
+  /** A voter may be saving the term when it is asked, and then has to save its vote. */
+  private static final int SYNCS_OF_A_VOTER = 2;
+
+  private static final long LONGEST_SYNC_MILLIS = 8_000;
+
+  private final long longerMillis;
   private final Set<Thread> asking = new HashSet<>();
   private volatile boolean refused;
   private boolean over;
+
+  /** The voters' disks are taken to be as slow as this one has just been. */
+  VoteRound(long syncMillis) {
+    longerMillis =
+        Owner.LONGEST_ANSWER_MILLIS + SYNCS_OF_A_VOTER * Math.min(syncMillis, LONGEST_SYNC_MILLIS);
+  }
 
   /** Takes the time-out that Ratis has drawn, and gives the one that it is to use. */
   TimeDuration stretch(TimeDuration usual, CheckedSupplier<Boolean, IOException> stands) {
     long due = System.nanoTime() + usual.toLong(NANOSECONDS);
     Thread.ofPlatform().daemon().name("vote-round").start(() -> watch(due, stands));
-    return usual.add(Owner.LONGEST_ANSWER_MILLIS, MILLISECONDS);
+    return usual.add(longerMillis, MILLISECONDS);
   }
 
   /** A candidate that has heard of a leader takes its entries only once the round has ended. */
   private void watch(long due, CheckedSupplier<Boolean, IOException> stands) {
-    long longer = MILLISECONDS.toNanos(Owner.LONGEST_ANSWER_MILLIS);
+    long longer = MILLISECONDS.toNanos(longerMillis);
     try {
       while (System.nanoTime() - due < (refused ? 0 : longer) && stands.get()) {
         LockSupport.parkNanos(LOOK_NANOS);

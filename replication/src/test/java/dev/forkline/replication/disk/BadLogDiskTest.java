@@ -113,7 +113,7 @@ class BadLogDiskTest {
 
     group.open();
 
-    assertThat(vote).content().startsWith("term=1\n");
+    assertThat(vote).content().matches("# *\nterm=1\nvotedFor=\n");
   }
 
   @Test
