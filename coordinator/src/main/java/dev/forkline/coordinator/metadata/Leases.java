@@ -9,9 +9,9 @@ import java.util.stream.Stream;
  * The metadata leader's record of which copies may be believed current. Times are its monotonic
  * clock's.
  *
- * <p>A lease ends at most {@link Sync#LEASE_MILLIS} after the start of an append that succeeded. A
- * later leader is elected after that start, so it need only assume a full lease, for every node,
- * from the moment that it took over.
+ * <p>A lease ends at most {@link Sync#LEASE_MILLIS} after the start of a round in which a majority
+ * followed this leader. A later leader is elected after that start, so it need only assume a full
+ * lease, for every node, from the moment that it took over.
  */
 final class Leases {
   private record Holder(long version, long until) {}
@@ -25,8 +25,8 @@ final class Leases {
     grantableUntil = now;
   }
 
-  void confirmed(long appendStartedAt) {
-    grantableUntil = appendStartedAt + Sync.LEASE_MILLIS;
+  void confirmed(long roundStartedAt) {
+    grantableUntil = Math.max(grantableUntil, roundStartedAt + Sync.LEASE_MILLIS);
   }
 
   void acknowledged(String node, long version) {

@@ -35,12 +35,15 @@ final class MetadataLeader {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataLeader.class);
   private static final int MAX_QUEUED = 10_000;
 
-  /** Bounds on the proposals that share a round, which renews the leases and so must be quick. */
+  /** Bounds on the proposals that share a round, which every other change waits for. */
   private static final int MAX_IN_ROUND = 256;
 
   private static final int MAX_BYTES_IN_ROUND = 4 << 20;
 
   private record Queued(Function<Metadata, Decision> decide, CompletableFuture<Verdict> answer) {}
+
+  /** An append, or a question to the group. Either shows that this was its latest leader. */
+  private record Round(long number, long startedAt) {}
 
   private record Spreading(long version, Verdict verdict, CompletableFuture<Verdict> answer) {}
 
@@ -71,6 +74,7 @@ final class MetadataLeader {
   private @Nullable Metadata state;
   private long rounds;
   private boolean appending;
+  private boolean confirming;
   private boolean over;
 
   MetadataLeader(
@@ -114,6 +118,9 @@ final class MetadataLeader {
   void tend() {
     if (state != null) {
       absences.count(state.topology().staying(), seeds.mesh().live());
+    }
+    if (appending || rounds == 0) {
+      confirmLead(); // The disks may be slow, and the leases must not wait for them.
     }
     queue.addAll(chores.stream().filter(chore -> !queue.contains(chore)).toList());
     appendNext();
@@ -237,9 +244,8 @@ final class MetadataLeader {
   }
 
   private void append(byte[] entry, Runnable onCommit) {
-    long startedAt = ClusterClock.monotonicMillis();
+    Round round = nextRound();
     appending = true;
-    rounds++;
     log.append(term, entry)
         .thenApply(_ -> applied.get())
         .whenCompleteAsync(
@@ -250,24 +256,45 @@ final class MetadataLeader {
               }
               state = after;
               onCommit.run();
-              committed(startedAt);
+              appending = false;
+              renewLeases(round);
+              appendNext();
             },
             thread);
   }
 
-  private void committed(long startedAt) {
-    appending = false;
-    leases.confirmed(startedAt);
+  private void confirmLead() {
+    if (confirming || over || state == null) {
+      return;
+    }
+    Round round = nextRound();
+    confirming = true;
+    log.confirmLead(term)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              confirming = false;
+              if (failure == null && !over) {
+                renewLeases(round);
+              }
+            },
+            thread);
+  }
+
+  private Round nextRound() {
+    return new Round(++rounds, ClusterClock.monotonicMillis());
+  }
+
+  private void renewLeases(Round round) {
+    leases.confirmed(round.startedAt());
     // A copy that seems to be of lost entries may instead be a later leader's. Only a round that
     // began after its question shows that there was none, and so that it may be set back.
     List<Parked> due =
         parked.stream()
-            .filter(asked -> !isWithheld() && (asked.known() || asked.round() < rounds))
+            .filter(asked -> !isWithheld() && (asked.known() || asked.round() < round.number()))
             .toList();
     parked.removeAll(due);
     due.forEach(this::answer);
     answerSpread();
-    appendNext();
   }
 
   private void answer(Parked question) {

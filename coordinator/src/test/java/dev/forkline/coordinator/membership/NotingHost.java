@@ -80,6 +80,11 @@ final class NotingHost implements Host {
     }
 
     @Override
+    public CompletableFuture<Void> confirmLead(long term) {
+      return begin("confirm");
+    }
+
+    @Override
     public void resign(long term) {
       notes.add("resign");
     }

@@ -17,7 +17,10 @@ public final class LoneLog {
         Proxy.newProxyInstance(
             Log.class.getClassLoader(),
             new Class<?>[] {Log.class},
-            (_, _, append) -> {
+            (_, method, append) -> {
+              if (method.getName().equals("confirmLead")) {
+                return completedFuture(null);
+              }
               machine.get().apply(0, (byte[]) append[1]);
               return completedFuture(0L);
             });

@@ -47,6 +47,7 @@ class MetadataLeaderTest {
   @AutoClose private final Archive archive;
   private final ClusterClock clock = new ClusterClock(NOON, () -> 0);
   private final Queue<Runnable> rounds = new ArrayDeque<>();
+  private final Queue<CompletableFuture<Void>> confirmations = new ArrayDeque<>();
   private Metadata state = Metadata.founding(ALONE, CatalogState.initial());
 
   MetadataLeaderTest(@TempDir Path directory) throws IOException {
@@ -67,6 +68,64 @@ class MetadataLeaderTest {
     endRound();
 
     assertThat(answer.join().updates()).singleElement().isInstanceOf(Update.Whole.class);
+  }
+
+  @Test
+  void leasesAreRenewedWhileAnAppendWaitsForTheDisksButOnlyOnAMajoritysWord() {
+    MetadataLeader leader = lead();
+    leader.tend();
+    var answer = sync(leader, state);
+    confirmations.remove().completeExceptionally(new IOException("too few answered"));
+    assertThat(answer).isNotDone();
+
+    leader.tend();
+    confirmations.remove().complete(null);
+
+    assertThat(answer.getNow(null).leaseMillis()).isGreaterThanOrEqualTo(Sync.LEASE_MILLIS);
+  }
+
+  @Test
+  void aChangeOutwaitsALeaseThatWasGivenDuringItsAppend() {
+    MetadataLeader leader = lead();
+    Metadata before = state;
+    var verdict = propose(leader, making("new"));
+    var answer = sync(leader, before);
+    leader.tend();
+    confirmations.remove().complete(null);
+    assertThat(answer.getNow(null).updates()).isEmpty();
+
+    endRound();
+    assertThat(verdict).isNotDone();
+
+    sync(leader, state);
+    assertThat(verdict).isDone();
+  }
+
+  @Test
+  void aLeaderThatIsDeposedBeforeItIsConfirmedGivesNoLease() {
+    MetadataLeader leader = lead();
+    leader.tend();
+    var answer = sync(leader, state);
+
+    leader.stop();
+    confirmations.remove().complete(null);
+
+    assertThat(answer).isCompletedExceptionally();
+  }
+
+  @Test
+  void aCopyOfLostEntriesIsNotReplacedOnARoundThatALaterOneHasOvertaken() {
+    Metadata lost = after(state, making("lost"));
+    MetadataLeader leader = lead();
+    propose(leader, making("new"));
+    var answer = sync(leader, lost);
+    leader.tend();
+
+    endRound();
+    assertThat(answer).isNotDone();
+
+    confirmations.remove().complete(null);
+    assertThat(answer.getNow(null).updates()).singleElement().isInstanceOf(Update.Whole.class);
   }
 
   @Test
@@ -250,7 +309,8 @@ class MetadataLeaderTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Log.class},
-                (_, _, args) -> append((byte[]) args[1]));
+                (_, method, args) ->
+                    method.getName().equals("append") ? append((byte[]) args[1]) : confirmLead());
     return new MetadataLeader(
         log,
         1,
@@ -272,6 +332,12 @@ class MetadataLeaderTest {
           committed.complete(0L);
         });
     return committed;
+  }
+
+  private CompletableFuture<Void> confirmLead() {
+    var confirmed = new CompletableFuture<Void>();
+    confirmations.add(confirmed);
+    return confirmed;
   }
 
   private void endRound() {

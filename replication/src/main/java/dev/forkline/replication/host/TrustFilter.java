@@ -319,6 +319,20 @@ final class TrustFilter {
     return answers;
   }
 
+  /**
+   * Whether a majority has voted in no later term. A replica that has not recovered may have
+   * forgotten a vote, and one that has answers with the last term in which it may have given one.
+   */
+  boolean isBackedIn(long term) throws InterruptedException {
+    Roster roster = engine.provenRoster();
+    List<String> backers =
+        ask(roster.all()).stream()
+            .filter(answer -> answer.whole() && answer.term() <= term)
+            .map(Standing::id)
+            .toList();
+    return roster.quorum(backers::contains);
+  }
+
   /** Whether the others could go on without this replica, and hold all that it has applied. */
   boolean isDispensable() throws InterruptedException {
     long applied = engine.appliedIndex();
