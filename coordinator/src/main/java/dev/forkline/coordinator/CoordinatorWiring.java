@@ -260,7 +260,7 @@ final class CoordinatorWiring {
 
     follow(founding);
     network.listen(duties.listen(), new ByRole(mesh, shards.workers()));
-    var witnesses = new OldDiskWitnesses(mesh, metadata, seeds, removedSeeds, origin(founding));
+    var witnesses = new OldDiskWitnesses(mesh, metadata, seeds, removedSeeds, health.disks(), origin(founding));
     host =
         own(
             Hosts.start(
@@ -361,7 +361,7 @@ final class CoordinatorWiring {
   private void schedule(Pulse pulse) {
     var gauges = new Gauges(data.root());
     pulse.every(Pulse.MILLIS, mesh::findSilent);
-    pulse.every(Pulse.MILLIS, new EarlyElections(host, mesh)::check);
+    pulse.every(Pulse.MILLIS, new EarlyElections(host, mesh, health.disks())::check);
     pulse.every(Pulse.MILLIS, shards.workers()::check);
 
     pulse.every(WorkerSilence.EVERY_MILLIS, workerSilence::check);

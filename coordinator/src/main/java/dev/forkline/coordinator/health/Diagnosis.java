@@ -3,6 +3,7 @@ package dev.forkline.coordinator.health;
 import java.util.Collection;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * cluster does much better. So fewer than half can ail in one way, and none if all are busy.
  */
 record Diagnosis(Vitals own, Collection<Vitals> peers) {
-  private static final int TIMES_SLOWER = 4;
+  static final int TIMES_SLOWER = 4;
   private static final int WAITS_PER_SYNC = 4;
 
   /** A process that has more of its cores than this may be waiting for its own threads. */
@@ -19,7 +20,7 @@ record Diagnosis(Vitals own, Collection<Vitals> peers) {
   /** Below these, being slower than the others does no harm. */
   private static final long HARMFUL_DELAY_MILLIS = 100;
 
-  private static final long HARMFUL_SYNC_MILLIS = 100;
+  static final long HARMFUL_SYNC_MILLIS = 100;
 
   /** Unless real work shows that it keeps up, as it does while a host steals a core or two. */
   private static final long HARMFUL_CPU_WAIT_MILLIS = 60;
@@ -48,7 +49,7 @@ record Diagnosis(Vitals own, Collection<Vitals> peers) {
     if (own.heapFull() && most(Vitals::hasRoom)) {
       return Ailment.FULL_HEAP;
     }
-    return behind && !own.light() && anyHasRoom() ? Ailment.BEHIND : null;
+    return behind && !own.light() && !waitsForDisks() && anyHasRoom() ? Ailment.BEHIND : null;
   }
 
   /**
@@ -62,6 +63,14 @@ record Diagnosis(Vitals own, Collection<Vitals> peers) {
 
   boolean anyHasRoom() {
     return peers.stream().anyMatch(Vitals::hasRoom);
+  }
+
+  /** A commit can do without one slow disk, and not without two. Nor could the next leader's. */
+  private boolean waitsForDisks() {
+    return Stream.concat(Stream.of(own), peers.stream())
+            .filter(node -> WAITS_PER_SYNC * node.syncMillis() >= own.delayMillis())
+            .count()
+        >= 2;
   }
 
   /** A short wait alone says little: a healthy node that is busy has those too. */

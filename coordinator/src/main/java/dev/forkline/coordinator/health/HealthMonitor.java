@@ -61,6 +61,7 @@ public final class HealthMonitor implements AutoCloseable {
   private final Headroom headroom = new Headroom();
   private final HealthVerdict illness = new HealthVerdict(ClusterClock.monotonicMillis());
   private final LastingDelay lastingDelay = new LastingDelay();
+  private final DiskSpeeds disks = new DiskSpeeds();
   private final LeaseLapse lapse = new LeaseLapse();
   private final Map<String, Vitals> others = new ConcurrentHashMap<>();
   private volatile Shedding shedding = Shedding.NONE;
@@ -78,7 +79,16 @@ public final class HealthMonitor implements AutoCloseable {
     this.peers = peers;
     this.metadata = metadata;
     this.admission = admission;
-    peers.listen(VITALS, others::put);
+    peers.listen(VITALS, this::hear);
+  }
+
+  private void hear(String peer, Vitals vitals) {
+    disks.read(peer, vitals.syncMillis(), ClusterClock.monotonicMillis());
+    others.put(peer, vitals.withSyncMillis(disks.syncMillis(peer)));
+  }
+
+  public DiskSpeeds disks() {
+    return disks;
   }
 
   /**
@@ -111,6 +121,8 @@ public final class HealthMonitor implements AutoCloseable {
     Load last = load;
     List<String> live = peers.live();
     others.keySet().retainAll(live);
+    disks.retain(live);
+    disks.read(peers.self(), syncMillis, ClusterClock.monotonicMillis());
     Collection<Vitals> known = List.copyOf(others.values());
     var own =
         new Vitals(

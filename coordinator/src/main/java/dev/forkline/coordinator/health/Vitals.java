@@ -36,6 +36,10 @@ public record Vitals(
   /** Leaves enough for one more shard, where the kernel and other programs take their part. */
   private static final double ROOMY_SHARE = 0.8;
 
+  Vitals withSyncMillis(long millis) {
+    return new Vitals(millis, cpuWaitMillis, delayMillis, light, busyShare, machineShare, diskFull, heapFull, strained, refusing, leased);
+  }
+
   boolean isCrowded() {
     return machineShare >= CROWDED_SHARE;
   }

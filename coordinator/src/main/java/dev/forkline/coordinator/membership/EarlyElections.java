@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.membership;
 
 import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.coordinator.health.DiskSpeeds;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Host;
@@ -36,11 +37,13 @@ public final class EarlyElections {
 
   private final Host host;
   private final Mesh mesh;
+  private final DiskSpeeds disks;
 
   private final Map<String, Long> unheardSince = new HashMap<>();
   private long pulse;
 
-  public EarlyElections(Host host, Mesh mesh) {
+  public EarlyElections(Host host, Mesh mesh, DiskSpeeds disks) {
+    this.disks = disks;
     this.host = host;
     this.mesh = mesh;
   }
@@ -51,9 +54,10 @@ public final class EarlyElections {
     if (quiet.isEmpty()) {
       return;
     }
+    List<String> heard = mesh.live().stream().filter(id -> !quiet.containsKey(id)).toList();
     // A lost region takes heirs with it, whose turns would pass unused.
     var order =
-        Comparator.<String, Boolean>comparing(quiet::containsKey).thenComparing(mesh::leadRank);
+        Comparator.<String, Boolean>comparing(quiet::containsKey).thenComparing(mesh::leadRank).thenComparing(disks.quickestFirst(heard));
     for (Log log : host.logs()) {
       GroupStatus status = log.status();
       String leader = status.leader();

@@ -22,6 +22,7 @@ import dev.forkline.replication.Member;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -206,9 +207,11 @@ public final class Mover implements AutoCloseable {
     String heir =
         wanted.members().stream()
             .filter(id -> canInherit(id, status, fitMillis) && suits.test(id))
+            .filter(id -> mustGo || atOnce || isQuickToInherit(id, status))
             .filter(id -> mustGo || !rank.isBefore(topology.leadRank(id)))
             .min(
                 Comparator.comparing(topology::leadRank)
+                    .thenComparing(health.disks().quickestFirst(others(wanted)))
                     .thenComparing(id -> !mesh.hasBeenFit(id, FIT_MILLIS))
                     .thenComparing(id -> !id.equals(wanted.leader()))
                     .thenComparingLong(id -> shardsOf(id, topology)))
@@ -249,7 +252,7 @@ public final class Mover implements AutoCloseable {
       return; // The group has gone on without it, and must not be sent its log.
     }
     if (goesToItsLeader(log, status, wanted)) {
-      if (!isBusy(log) || leadRequests.isInvited(group)) {
+      if ((!isBusy(log) || leadRequests.isInvited(group)) && isQuickToInherit(wanted.leader(), status)) {
         handOver(log, wanted.leader());
       }
       return;
@@ -269,6 +272,15 @@ public final class Mover implements AutoCloseable {
     heirs.put(log.group(), heir);
     moves.remove(log.group());
     step(log.group(), log.transferLeadership(heir));
+  }
+
+  private List<String> others(Assignment wanted) {
+    return wanted.members().stream().filter(id -> !id.equals(mesh.self())).toList();
+  }
+
+  /** On slow disks, a hand-over that can wait would turn a slow shard into one that stands. */
+  private boolean isQuickToInherit(String heir, GroupStatus status) {
+    return health.disks().allowAHandOver(heir, status.members().stream().map(Member::id).toList());
   }
 
   private boolean standsIn(Assignment wanted) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.Metadata;
+import dev.forkline.coordinator.health.DiskSpeeds;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.peers.PeerQuestion;
@@ -46,10 +47,12 @@ public final class OldDiskWitnesses implements Witnesses {
   private final MetadataCopy metadata;
   private final Seeds seeds;
   private final RemovedSeeds removed;
+  private final DiskSpeeds disks;
   private volatile Origin origin;
 
   public OldDiskWitnesses(
-      Mesh mesh, MetadataCopy metadata, Seeds seeds, RemovedSeeds removed, Origin origin) {
+      Mesh mesh, MetadataCopy metadata, Seeds seeds, RemovedSeeds removed, DiskSpeeds disks, Origin origin) {
+    this.disks = disks;
     this.mesh = mesh;
     intactDisks = new IntactDisks(mesh);
     this.metadata = metadata;
@@ -132,7 +135,7 @@ public final class OldDiskWitnesses implements Witnesses {
   @Override
   public List<String> bestLeaders(List<String> nodes) {
     Topology topology = metadata.topology();
-    return topology == null ? nodes : topology.bestLeaders(nodes);
+    return disks.quickest(topology == null ? nodes : topology.bestLeaders(nodes));
   }
 
   @Override

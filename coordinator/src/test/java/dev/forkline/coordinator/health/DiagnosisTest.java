@@ -58,6 +58,14 @@ class DiagnosisTest {
   }
 
   @Test
+  void aNodeIsNotBehindWhileItsCommitsWaitForSlowDisks() {
+    Vitals slow = vitals(2_200, 0, 0, false);
+    assertThat(among(vitals(2_200, 0, 4_000, false), slow, slow)).isNull();
+    assertThat(among(vitals(2, 0, 4_000, false), slow, slow)).isNull();
+    assertThat(among(vitals(2, 0, 4_000, false), slow, WELL)).isEqualTo(Ailment.BEHIND);
+  }
+
+  @Test
   void aSlowDiskIsLeftEvenForBusyPeers() {
     assertThat(among(vitals(300, 0, 900, false), FULL, FULL)).isEqualTo(Ailment.SLOW_DISK);
   }

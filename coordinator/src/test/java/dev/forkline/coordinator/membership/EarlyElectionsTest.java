@@ -3,6 +3,7 @@ package dev.forkline.coordinator.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.coordinator.health.DiskSpeeds;
 import dev.forkline.coordinator.peers.Trio;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.replication.GroupStatus;
@@ -73,7 +74,7 @@ class EarlyElectionsTest {
       var host = new NotingHost();
       host.hold(status(0, "x", List.of("b", "c", "x")));
       host.hold(status(1, "a", MEMBERS));
-      var succession = new EarlyElections(host, trio.mesh("b"));
+      var succession = new EarlyElections(host, trio.mesh("b"), new DiskSpeeds());
 
       for (int pulse = 0; pulse < Pulse.count(4_500); pulse++) {
         trio.pulse(1);
