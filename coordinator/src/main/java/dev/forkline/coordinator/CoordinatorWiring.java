@@ -260,7 +260,8 @@ final class CoordinatorWiring {
 
     follow(founding);
     network.listen(duties.listen(), new ByRole(mesh, shards.workers()));
-    var witnesses = new OldDiskWitnesses(mesh, metadata, seeds, removedSeeds, health.disks(), origin(founding));
+    var witnesses =
+        new OldDiskWitnesses(mesh, metadata, seeds, removedSeeds, health.disks(), origin(founding));
     host =
         own(
             Hosts.start(

@@ -13,10 +13,16 @@ import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.growth.Growth;
+import dev.forkline.core.growth.Growth.GrowthStage;
 import dev.forkline.core.growth.Headway;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +44,11 @@ public final class Grower {
   private static final PeerQuestion<HowFar, SoFar> HEADWAY =
       new PeerQuestion<>("headway", HowFar.class, SoFar.class);
 
-  /** A paused node must not keep a seal from being lifted. */
-  private static final long ASK_MILLIS = 400;
+  /** A little over the slowest answers with which a cluster still works. */
+  private static final long ASK_MILLIS = 2_500;
+
+  /** A paused node must not keep a seal that is overdue from being lifted. */
+  private static final long LAST_ASK_MILLIS = 400;
 
   private final Peers peers;
   private final MetadataCopy metadata;
@@ -72,7 +81,7 @@ public final class Grower {
         && topology.hasGrowthToTend()
         && asking.isDone()
         && peers.self().equals(peers.leader(Topology.METADATA))) {
-      asking = headway(topology.generations()).thenAccept(reports -> advance(topology, reports));
+      asking = advance(topology);
     }
   }
 
@@ -82,29 +91,75 @@ public final class Grower {
     if (growth == null) {
       return completedFuture(Optional.empty());
     }
-    CompletableFuture<List<Headway>> reports =
-        growth.isUnderWay() ? headway(generations()) : completedFuture(List.of());
-    return reports.thenApply(all -> Optional.of(GrowthReport.of(growth, all)));
-  }
-
-  /** Of every group whose leader answers at once, and would know if it had been placed anew. */
-  private CompletableFuture<List<Headway>> headway(int generations) {
+    if (!growth.isUnderWay()) {
+      return completedFuture(Optional.of(GrowthReport.of(growth, List.of(), List.of())));
+    }
+    int generations = generations();
+    List<String> asked = peers.live();
     return peers
         .askAll(HEADWAY, new HowFar(), ASK_MILLIS)
         .thenApply(
-            all ->
-                all.values().stream()
-                    .filter(it -> requireNonNullElse(it.generations(), 0) == generations)
-                    .flatMap(it -> it.groups().stream())
-                    .toList());
+            answers -> {
+              List<String> silent = asked.stream().filter(id -> !answers.containsKey(id)).toList();
+              return Optional.of(
+                  GrowthReport.of(growth, headway(answers.values(), generations), silent));
+            });
   }
 
-  private void advance(Topology topology, List<Headway> reports) {
+  /** Of every group whose leader would know if it had been placed anew. */
+  private static List<Headway> headway(Collection<SoFar> answers, int generations) {
+    return answers.stream()
+        .filter(it -> requireNonNullElse(it.generations(), 0) == generations)
+        .flatMap(it -> it.groups().stream())
+        .toList();
+  }
+
+  private CompletableFuture<?> advance(Topology topology) {
     Growth growth = requireNonNull(topology.growth());
-    Growth next = growth.next(reports, topology.shardGroups(), clock.now());
-    if (!next.equals(growth)) {
-      // Its answer would wait for a dead node's lease, and the next stage cannot.
-      var _ = metadata.propose(new Proposal.AdvanceGrowth(growth, next));
-    }
+    Function<Collection<SoFar>, Growth> after =
+        answers ->
+            growth.next(
+                headway(answers, topology.generations()), topology.shardGroups(), clock.now());
+    long left = growth.since() + Growth.MAX_SEAL_MILLIS - clock.now();
+    long millis =
+        growth.stage() == GrowthStage.SEALING
+            ? Math.clamp(left, LAST_ASK_MILLIS, ASK_MILLIS)
+            : ASK_MILLIS;
+    return askUntil(answers -> isProgress(growth, after.apply(answers)), millis)
+        .thenApply(after)
+        .thenAccept(
+            next -> {
+              if (!next.equals(growth)) {
+                // Its answer would wait for a dead node's lease, and the next stage cannot.
+                var _ = metadata.propose(new Proposal.AdvanceGrowth(growth, next));
+              }
+            });
+  }
+
+  /** A seal is not given up before all have had their time to answer. */
+  private static boolean isProgress(Growth growth, Growth next) {
+    return !next.equals(growth)
+        && (growth.stage() != GrowthStage.SEALING || next.stage() == GrowthStage.DONE);
+  }
+
+  /** A node that is slow, and leads nothing, holds up no stage. */
+  private CompletableFuture<Collection<SoFar>> askUntil(
+      Predicate<Collection<SoFar>> enough, long millis) {
+    var answers = new CopyOnWriteArrayList<SoFar>();
+    var heard = new CompletableFuture<Collection<SoFar>>();
+    Consumer<SoFar> take =
+        answer -> {
+          answers.add(answer);
+          if (enough.test(answers)) {
+            heard.complete(answers);
+          }
+        };
+    var _ =
+        CompletableFuture.allOf(
+                peers.live().stream()
+                    .map(id -> peers.ask(id, HEADWAY, new HowFar(), millis).thenAccept(take))
+                    .toArray(CompletableFuture<?>[]::new))
+            .whenComplete((_, _) -> heard.complete(answers));
+    return heard;
   }
 }

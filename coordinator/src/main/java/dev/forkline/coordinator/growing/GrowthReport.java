@@ -22,7 +22,7 @@ public record GrowthReport(
     @Nullable Long copiedWorkflows,
     @Nullable String waitingFor,
     @Nullable String setback) {
-  static GrowthReport of(Growth growth, List<Headway> all) {
+  static GrowthReport of(Growth growth, List<Headway> all, List<String> silent) {
     List<Headway> copies = all.stream().filter(it -> it.attempt() == growth.attempt()).toList();
     String waitingFor =
         switch (growth.stage()) {
@@ -37,6 +37,9 @@ public record GrowthReport(
               lacking(growth.from(), copies, Headway::delivered, "the last of the copy");
           case DONE, ABANDONED -> null;
         };
+    if (waitingFor != null && !silent.isEmpty()) {
+      waitingFor = "an answer from " + String.join(", ", silent);
+    }
     Long copied =
         copies.isEmpty() ? null : Long.valueOf(copies.stream().mapToLong(Headway::workflows).sum());
     return new GrowthReport(

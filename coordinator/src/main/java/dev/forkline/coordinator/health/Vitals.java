@@ -37,7 +37,18 @@ public record Vitals(
   private static final double ROOMY_SHARE = 0.8;
 
   Vitals withSyncMillis(long millis) {
-    return new Vitals(millis, cpuWaitMillis, delayMillis, light, busyShare, machineShare, diskFull, heapFull, strained, refusing, leased);
+    return new Vitals(
+        millis,
+        cpuWaitMillis,
+        delayMillis,
+        light,
+        busyShare,
+        machineShare,
+        diskFull,
+        heapFull,
+        strained,
+        refusing,
+        leased);
   }
 
   boolean isCrowded() {

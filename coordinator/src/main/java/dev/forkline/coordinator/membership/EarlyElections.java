@@ -57,7 +57,9 @@ public final class EarlyElections {
     List<String> heard = mesh.live().stream().filter(id -> !quiet.containsKey(id)).toList();
     // A lost region takes heirs with it, whose turns would pass unused.
     var order =
-        Comparator.<String, Boolean>comparing(quiet::containsKey).thenComparing(mesh::leadRank).thenComparing(disks.quickestFirst(heard));
+        Comparator.<String, Boolean>comparing(quiet::containsKey)
+            .thenComparing(mesh::leadRank)
+            .thenComparing(disks.quickestFirst(heard));
     for (Log log : host.logs()) {
       GroupStatus status = log.status();
       String leader = status.leader();

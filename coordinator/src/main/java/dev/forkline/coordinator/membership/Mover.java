@@ -252,7 +252,8 @@ public final class Mover implements AutoCloseable {
       return; // The group has gone on without it, and must not be sent its log.
     }
     if (goesToItsLeader(log, status, wanted)) {
-      if ((!isBusy(log) || leadRequests.isInvited(group)) && isQuickToInherit(wanted.leader(), status)) {
+      if ((!isBusy(log) || leadRequests.isInvited(group))
+          && isQuickToInherit(wanted.leader(), status)) {
         handOver(log, wanted.leader());
       }
       return;

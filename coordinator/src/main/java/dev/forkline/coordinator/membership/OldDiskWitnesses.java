@@ -3,8 +3,8 @@ package dev.forkline.coordinator.membership;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.forkline.coordinator.clock.ClusterClock;
-import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.health.DiskSpeeds;
+import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.peers.PeerQuestion;
@@ -51,7 +51,12 @@ public final class OldDiskWitnesses implements Witnesses {
   private volatile Origin origin;
 
   public OldDiskWitnesses(
-      Mesh mesh, MetadataCopy metadata, Seeds seeds, RemovedSeeds removed, DiskSpeeds disks, Origin origin) {
+      Mesh mesh,
+      MetadataCopy metadata,
+      Seeds seeds,
+      RemovedSeeds removed,
+      DiskSpeeds disks,
+      Origin origin) {
     this.disks = disks;
     this.mesh = mesh;
     intactDisks = new IntactDisks(mesh);
