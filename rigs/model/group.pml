@@ -1,5 +1,5 @@
 /*
- * Writes side by side (GroupTurn): three items, two at a time, with failover, a stop, several
+ * Writes side by side (WriteTurn): three items, two at a time, with failover, a stop, several
  * doubts at once, and a resume. write.pml has the way of each attempt, which is one step here.
  *
  * A person's word names an index and an attempt, is true when it is spoken, and stays deliverable

@@ -1,5 +1,6 @@
 package dev.forkline.runbook;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,22 @@ public sealed interface Demand {
       public boolean hasCall() {
         return call >= 0;
       }
+    }
+
+    /** A group's own demand, or one step's calls with a member for each item. */
+    public static Group of(Demand demand) {
+      if (!(demand instanceof Calls calls)) {
+        return (Group) demand;
+      }
+      ItemRows roster = calls.roster();
+      int size = roster == null ? calls.items().size() : roster.items().size();
+      var members = new ArrayList<Member>(size);
+      int call = 0;
+      for (int place = 0; place < size; place++) {
+        String error = roster == null ? null : roster.items().get(place).error();
+        members.add(error == null ? new Member(call++, null) : Member.uncalled(error));
+      }
+      return new Group(calls, members);
     }
 
     public int firstCalled() {

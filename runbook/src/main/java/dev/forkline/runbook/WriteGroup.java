@@ -68,15 +68,7 @@ public record WriteGroup(List<Step> steps, int width) {
     } catch (ExpressionException e) {
       return new Demand.Invalid(e.getMessage());
     }
-    var members = new ArrayList<Demand.Group.Member>();
-    int calls = 0;
-    for (ItemRows.Item item : requireNonNull(each.roster()).items()) {
-      members.add(
-          item.error() == null
-              ? new Demand.Group.Member(calls++, null)
-              : Demand.Group.Member.uncalled(item.error()));
-    }
     return new Demand.Group(
-        step.continuesPerItem() ? each : new Demand.Calls(each.items(), true), members);
+        step.continuesPerItem() ? each : new Demand.Calls(each.items(), true), Demand.Group.of(each).members());
   }
 }

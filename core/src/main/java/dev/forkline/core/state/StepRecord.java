@@ -49,6 +49,11 @@ public record StepRecord(
     return result == Result.FAILED && !carriedOn;
   }
 
+  /** Of a write's record: whether it was stopped before it took effect. */
+  public boolean wasStopped() {
+    return args == null;
+  }
+
   /** The same, as a step that its workflow does not carry on from. */
   public StepRecord ending() {
     return new StepRecord(

@@ -2,6 +2,8 @@ package dev.forkline.core.shard.turns;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.state.Resolution;
@@ -19,13 +21,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the one record of a step with {@code at_once}. Each reply is at its item's index, so that a
+ * Makes the one record of a write step with a {@code for_each}. Each reply is at its item's index, so that a
  * failed step still shows which writes were made.
  *
  * @param reached how many items were in the batches that have had their turn
  */
 record ListRecord(
-    Prefix prefix, StepRecorder entry, GroupRecords records, Demand.Calls demand, int reached) {
+    Prefix prefix, StepRecorder entry, WriteRecords records, Demand.Calls demand, int reached) {
+  static final String DIVERGED = "its list no longer has the items that it has begun";
+  private static final String TOO_LARGE = "its writes' replies are too large together";
+
   StepRecord make() {
     List<StepRecord> items = load();
     var args = new ArrayList<Json>();
@@ -34,11 +39,20 @@ record ListRecord(
       Invocation call = records.callAt(place, demand);
       args.add(sent != null ? sent : call != null ? call.args() : Json.NULL);
     }
+    boolean inOrder = !records.areSideBySide();
+    StepRecord last = records.haveDiverged() ? null : records.unlogged();
     // These are no error of the step's, so on_error does not apply: items are still owed.
     boolean cutShort =
-        records.haveDiverged() || IntStream.range(0, reached).anyMatch(records::isUnsent);
+        records.haveDiverged()
+            || (last != null && last.wasStopped())
+            || IntStream.range(0, reached).anyMatch(records::isUnsent);
     boolean failed =
-        cutShort || records.areTooLarge() || items.stream().anyMatch(StepRecord::endsWorkflow);
+        cutShort
+            || (inOrder
+                ? records.haveJustEnded() || reached < records.size()
+                : records.areTooLarge() || items.stream().anyMatch(StepRecord::endsWorkflow));
+    List<StepRecord> tried =
+        Stream.concat(items.stream(), Stream.ofNullable(cutShort ? null : last)).toList();
     StepRecord.Result result =
         failed
             ? StepRecord.Result.FAILED
@@ -51,12 +65,12 @@ record ListRecord(
                 result,
                 Json.array(args),
                 output(items),
-                failed ? failure(items) : remark(items),
+                !failed ? remark(items) : inOrder ? failureInOrder(items, last) : failure(items),
                 first(items, StepRecord::sharedFrom),
-                resolutions(items),
-                timing(items))
+                resolutions(tried),
+                timing(tried))
             .withSettledBy(first(items, StepRecord::settledBy));
-    if (failed && entry.step().undo() != null) {
+    if (failed && !inOrder && entry.step().undo() != null) {
       record = record.withGaps(placesOf(items, StepRecord.Result.FAILED));
     }
     return cutShort ? record.ending() : record;
@@ -108,15 +122,31 @@ record ListRecord(
     return failures != null ? failures : first(items, StepRecord::error);
   }
 
+  private String failureInOrder(List<StepRecord> items, @Nullable StepRecord last) {
+    String cause =
+        records.haveDiverged()
+            ? "its list no longer begins with the items that it has begun, so the rest are not sent"
+            : last == null ? TOO_LARGE : last.wasStopped() ? "it was stopped" : last.error();
+    long made = items.stream().filter(item -> item.args() != null).count();
+    String total = records.haveDiverged() ? "its" : Integer.toString(demand.items().size());
+    String error = "after %d of %s items: %s".formatted(made, total, cause);
+    // A failed step's status no longer says that items are in doubt, and nor do their outputs.
+    List<Integer> doubted = placesOf(items, StepRecord.Result.IN_DOUBT);
+    return doubted.isEmpty() || demand.roster() != null
+        ? error
+        : "%s; items %s are in doubt, the first because: %s"
+            .formatted(error, doubted, items.get(doubted.getFirst()).error());
+  }
+
   private String failure(List<StepRecord> items) {
     List<Integer> failed = placesOf(items, StepRecord.Result.FAILED);
     List<Integer> doubted = placesOf(items, StepRecord.Result.IN_DOUBT);
     var causes = new ArrayList<String>();
     if (records.haveDiverged()) {
-      causes.add(BegunList.DIVERGED + ", so the rest are not sent");
+      causes.add(DIVERGED + ", so the rest are not sent");
     }
     if (records.areTooLarge()) {
-      causes.add("its writes' replies are too large together");
+      causes.add(TOO_LARGE);
     }
     describe(
         items,
@@ -168,17 +198,25 @@ record ListRecord(
   private StepRecord.Timing timing(List<StepRecord> items) {
     long now = entry.context().now();
     int attempts = items.stream().mapToInt(item -> item.timing().attempts()).sum();
-    var spans = new CallSpans(prefix.submission().startedAt());
-    long overlap = items.stream().mapToLong(item -> spans.add(item.timing())).sum();
-    long firstAt = items.stream().mapToLong(item -> item.timing().sentAt()).min().orElse(now);
+    List<StepRecord.Timing> calls =
+        items.stream()
+            .filter(item -> records.areSideBySide() || item.args() != null)
+            .map(StepRecord::timing)
+            .toList();
+    LongStream sent = calls.stream().mapToLong(StepRecord.Timing::sentAt);
+    long firstAt = (records.areSideBySide() ? sent.min() : sent.findFirst()).orElse(now);
     // Items that a resumed workflow inherits were sent before its start.
-    StepRecord.Timing timing =
-        entry.timing(
-            Math.max(entry.readyAt(), firstAt),
-            now,
-            attempts,
-            false,
-            new StepRecord.Sums(spans.toolMillis(), 0));
-    return entry.context().hasFormat(Formats.FIFTH) ? timing.overlapping(overlap) : timing;
+    long sentAt = Math.max(entry.readyAt(), firstAt);
+    if (!records.areSideBySide()) {
+      long toolMillis = calls.stream().mapToLong(StepRecord.Timing::toolMillis).sum();
+      return entry
+          .timing(sentAt, now, attempts, false, new StepRecord.Sums(toolMillis, 0))
+          .afterFailuresOf(calls.stream().mapToLong(StepRecord.Timing::failedMillisOrZero).sum());
+    }
+    var spans = new CallSpans(prefix.submission().startedAt());
+    long overlap = calls.stream().mapToLong(spans::add).sum();
+    return entry
+        .timing(sentAt, now, attempts, false, new StepRecord.Sums(spans.toolMillis(), 0))
+        .overlapping(overlap);
   }
 }

@@ -20,7 +20,7 @@ public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMai
    * evaluation.
    */
   public @Nullable Demand loggedDemand() {
-    BegunStep logged = begunStep();
+    BegunWrites logged = begunWrites();
     if (logged != null) {
       return logged.needsNoEvaluation() ? logged.demand() : null;
     }
@@ -34,15 +34,11 @@ public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMai
 
   /** Whether the log has a write of the next step. */
   public boolean hasLoggedWrite() {
-    return host.progress().members() != null || begunStep() != null;
+    return begunWrites() != null;
   }
 
-  private @Nullable BegunStep begunStep() {
-    return group() != null ? null : BegunStep.of(host.prefix(), host.progress().items(), writes);
-  }
-
-  private @Nullable WriteGroup group() {
-    return host.prefix().runbook().groupOf(host.prefix().next());
+  private @Nullable BegunWrites begunWrites() {
+    return BegunWrites.of(host.prefix(), host.progress(), writes);
   }
 
   /** The turn that follows the last step's, in a workflow that takes back its writes. */
@@ -61,14 +57,9 @@ public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMai
     var entry = new StepRecorder(context, prefix);
     Step step = entry.step();
     var parts = new TurnParts(context, host, writes, mail);
-    WriteGroup group = group();
-    if (group != null
-        && (host.progress().members() != null || !host.progress().items().isEmpty())) {
-      return new GroupTurn(parts, entry, group, demand);
-    }
-    BegunStep logged = begunStep();
+    BegunWrites logged = begunWrites();
     if (logged != null) {
-      return WriteTurn.goingOnWith(logged, parts, entry, demand);
+      return new WriteTurn(parts, entry, demand, logged);
     }
     return switch (demand) {
       case Demand.Pass(int end) -> new PassingTurn(end);
@@ -85,13 +76,12 @@ public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMai
           new ReadTurn(host, entry, calls, requireNonNull(kept));
       case Demand.Calls calls when prefix.submission().dryRun() && !calls.items().isEmpty() ->
           () -> new Turn.Verdict.WouldWrite(step, calls.items().getFirst().args());
-      case Demand.Calls calls -> new WriteTurn(parts, entry, calls, true);
       case Demand.Group all when prefix.submission().dryRun() && !all.calls().items().isEmpty() ->
           () ->
               new Turn.Verdict.WouldWrite(
-                  requireNonNull(group).stepAt(all.firstCalled()),
+                  requireNonNull(prefix.runbook().groupOf(step)).stepAt(all.firstCalled()),
                   all.calls().items().getFirst().args());
-      case Demand.Group all -> new GroupTurn(parts, entry, requireNonNull(group), all);
+      case Demand.Calls _, Demand.Group _ -> new WriteTurn(parts, entry, demand, null);
     };
   }
 }

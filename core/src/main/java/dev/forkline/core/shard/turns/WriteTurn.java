@@ -1,161 +1,84 @@
 package dev.forkline.core.shard.turns;
 
-import static java.util.Objects.requireNonNull;
-
+import static java.util.Objects.requireNonNullElse;
 import dev.forkline.core.protocol.Reply;
-import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
-import dev.forkline.core.state.Resolution;
+import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Demand;
-import dev.forkline.runbook.Invocation;
-import dev.forkline.runbook.ItemRows;
-import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.OutputCheck;
-import dev.forkline.runbook.Scope;
-import dev.forkline.runbook.Step;
+import dev.forkline.runbook.WriteGroup;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A write step. It exists only once every earlier step is confirmed, and its intents follow those
- * steps in the log, so no write can rest on a guess. The items of a {@code for_each} go one at a
- * time, and each is logged before the next.
+ * The turn of a write step, or of a group of them. It exists only once every earlier step is
+ * confirmed, and its intents follow those steps in the log, so no write can rest on a guess.
+ *
+ * <p>The writes go in batches. A batch begins in one move, so that one commit carries all its
+ * intents, and only when the batch before it is settled. A lone write is a group of one, and a plain
+ * {@code for_each} has batches of one. No step is confirmed before every write is settled, so nothing
+ * later can start beside them.
  */
-final class WriteTurn implements Turn, WriteInTurn {
-  private static final String STOPPED = "it was stopped";
-
-  private static final String TOO_LARGE = "its writes' replies are too large together";
-  private static final String DIVERGED =
-      "its list no longer begins with the items that it has begun, so the rest are not sent";
-
+final class WriteTurn implements Turn {
+  private final TurnParts parts;
   private final TurnHost host;
   private final StepRecorder entry;
-  private final Step step;
   private final KeptCalls calls;
-  private final int items;
+  private final WriteRecords records;
+  private final WriteGroup group;
 
-  /** The places in the list of the items that have no call, in order. */
-  private final int[] uncalled;
+  /** The unsettled writes of the batch in hand, in written order. */
+  private final List<OpenWrite> open = new ArrayList<>(1);
 
-  private final TurnParts parts;
+  /** The place at which the next batch begins. Each place before it is open or has its record. */
+  private int reached;
 
-  /** That of the item whose turn it is. */
-  private StepWrite write;
-
+  /** Once it is set, no write begins. */
   private boolean stopping;
 
-  /** Set if the log and the evaluation disagree. The demand then holds only what is logged. */
-  private boolean diverged;
-
-  WriteTurn(TurnParts parts, StepRecorder entry, Demand.Calls demand, boolean evaluated) {
+  /** {@code begun} is null unless the log has some of its writes. */
+  WriteTurn(TurnParts parts, StepRecorder entry, Demand evaluated, @Nullable BegunWrites begun) {
     this.parts = parts;
     this.entry = entry;
     host = parts.host();
-    step = entry.step();
-    calls = host.keep(demand, evaluated);
-    items = demand.items().size();
-    List<ItemRows.Item> listed = demand.roster() == null ? List.of() : demand.roster().items();
-    uncalled =
-        listed.isEmpty()
-            ? new int[0]
-            : IntStream.range(0, listed.size())
-                .filter(i -> listed.get(i).error() != null)
-                .toArray();
-    write = nextItem(demand);
-  }
-
-  private StepWrite nextItem(Demand.Calls demand) {
-    int item = done().size();
-    return new StepWrite(
-        parts,
-        new SolePlace(host, calls, item),
-        entry,
-        item,
-        item < items ? demand.items().get(item) : null);
-  }
-
-  /** The turn of a step that has begun, and that is now evaluated as {@code demand}. */
-  static WriteTurn goingOnWith(
-      BegunStep logged, TurnParts parts, StepRecorder entry, Demand demand) {
-    WriteDriver open = logged.open();
-    // With no stop, it was halted by a leader whose evaluation did not fit.
-    boolean halted =
-        open != null && open.state().halted() && parts.host().progress().stop() == null;
-    if (!halted && logged.fits(demand)) {
-      return new WriteTurn(parts, entry, (Demand.Calls) demand, true);
+    Demand demand = evaluated;
+    boolean fits = true;
+    if (begun != null && !begun.fits(evaluated)) {
+      fits = false;
+      demand = begun.demand();
+      stopping = begun.haltIfAList();
     }
-    var turn = new WriteTurn(parts, entry, logged.demand(), false);
-    turn.diverged = entry.step().isForEach();
-    if (turn.diverged && open != null) {
-      open.halt(false);
-    }
-    return turn;
+    Demand.Group all = Demand.Group.of(demand);
+    calls = host.keep(all.calls(), fits);
+    records = new WriteRecords(parts, entry, all.members(), stopping);
+    group = records.group();
+    openNextBatch(all.calls());
   }
 
-  @Override
-  public List<WriteInTurn> writes() {
-    return List.of(this);
+  private boolean hasNextBatch() {
+    return reached < records.size() && !records.barBatchAt(reached);
   }
 
-  @Override
-  public StepWrite write() {
-    return write;
-  }
-
-  @Override
-  public Reply.@Nullable Retrying retrying() {
-    return write.retrying();
-  }
-
-  @Override
-  public @Nullable Integer items() {
-    return step.isForEach() && !diverged ? Integer.valueOf(items) : null;
-  }
-
-  @Override
-  public int rows() {
-    return items + uncalled.length;
-  }
-
-  @Override
-  public int row() {
-    return rowOf(done().size());
-  }
-
-  private int rowOf(int call) {
-    int row = call;
-    for (int place : uncalled) {
-      row += place <= row ? 1 : 0;
-    }
-    return row;
-  }
-
-  @Override
-  public OutputCheck outputCheck() {
-    List<ItemRows.Row> earlier =
-        host.prefix().stored().load(done()).stream().map(StepRecorder::row).toList();
-    Scope scope = host.prefix().scope();
-    // A later item with the same key will get this very output.
-    var twins = new HashSet<Integer>();
-    if (step.isForEach()
-        && step.evaluate(scope) instanceof Demand.Calls all
-        && earlier.size() < all.items().size()) {
-      String key = all.items().get(earlier.size()).sharedKey();
-      for (int call = earlier.size(); key != null && call < all.items().size(); call++) {
-        if (key.equals(all.items().get(call).sharedKey())) {
-          twins.add(rowOf(call));
+  /** Passes over those that an earlier leader or an earlier run has settled. */
+  private void openNextBatch(Demand.Calls demand) {
+    while (open.isEmpty() && hasNextBatch()) {
+      long cameAt = records.settledBy(reached);
+      int end = Math.min(records.size(), reached + group.width());
+      for (; reached < end; reached++) {
+        if (records.awaitsWrite(reached)) {
+          open.add(new OpenWrite(parts, records, calls, demand, reached, cameAt));
         }
       }
     }
-    return parts.outputCheck(step, scope, new OutputCheck.Place(row(), earlier).sharedWith(twins));
+  }
+
+  @Override
+  public Nature nature() {
+    return Nature.WRITES;
   }
 
   @Override
@@ -165,187 +88,150 @@ final class WriteTurn implements Turn, WriteInTurn {
   }
 
   @Override
-  public Nature nature() {
-    return Nature.WRITES;
-  }
-
-  @Override
   public Verdict poll() {
-    Verdict verdict = step.isForEach() ? pollItems() : pollItem();
-    if (verdict instanceof Verdict.Pending) {
-      calls.putDown(step.isForEach() || !write.isLogged());
-      return verdict;
-    }
-    write.finish();
-    return diverged ? ending(requireNonNull(calls.take()), DIVERGED) : verdict;
-  }
-
-  private Verdict pollItems() {
     while (true) {
-      int index = done().size();
-      // A resume inherits the replies that were too large, and must not add to them.
-      boolean full =
-          isTooLarge() && parts.writes().get(host.prefix().writeId(step.id(), index)) == null;
-      Verdict verdict = index == items || full ? null : pollItem();
-      if (verdict instanceof Verdict.Pending
-          || (verdict instanceof Verdict.Abandoned && index == 0)) {
-        return verdict;
+      Phase phase = pollBatch();
+      if (records.areSideBySide()) {
+        host.progressLog().noteMembers(open.stream().map(OpenWrite::member).toList());
+      }
+      if (!open.isEmpty()) {
+        calls.putDown(!records.isLone() || !open.getFirst().write().isLogged());
+        return new Verdict.Pending(phase);
+      }
+      StepRecord last = records.unlogged();
+      if (last != null && needsNoCalls(last)) {
+        return last.wasStopped() ? new Verdict.Abandoned() : new Verdict.Confirmed(last);
       }
       Demand.Calls demand = calls.take();
       if (demand == null) {
         return Verdict.RUNNING;
       }
-      if (verdict == null && host.progress().owedNotice() != null) {
-        return Verdict.RUNNING; // That notice must not see this step's rows.
-      }
-      if (verdict == null) {
-        return index == items ? whole(demand) : all(demand, StepRecord.Result.FAILED, TOO_LARGE);
-      }
-      if (!(verdict instanceof Verdict.Confirmed(StepRecord item, _))) {
-        return ending(demand, STOPPED);
-      }
-      if (item.result() == StepRecord.Result.FAILED && !step.continuesPerItem()) {
-        return all(demand, StepRecord.Result.FAILED, item.error(), item);
-      }
-      write.finish();
-      host.progressLog().addItem(item);
-      write = nextItem(demand);
-      if (isTooLarge()) {
-        return all(demand, StepRecord.Result.FAILED, TOO_LARGE);
+      openNextBatch(demand);
+      if (open.isEmpty()) {
+        return conclude(demand);
       }
     }
   }
 
-  private Verdict whole(Demand.Calls demand) {
-    boolean doubt = done().stream().anyMatch(item -> item.result() == StepRecord.Result.IN_DOUBT);
-    return all(demand, doubt ? StepRecord.Result.IN_DOUBT : StepRecord.Result.COMPLETED, null);
+  /** Whether this write's record tells all about its step. */
+  private boolean needsNoCalls(StepRecord record) {
+    return records.isLone()
+        || (record.wasStopped() && host.progress().items().isEmpty() && !records.haveDiverged());
   }
 
-  /** It is no error of the step's, so {@code on_error} does not apply: items are still owed. */
-  private Verdict ending(Demand.Calls demand, String reason) {
-    return new Verdict.Confirmed(all(demand, StepRecord.Result.FAILED, reason).record().ending());
+  private Phase pollBatch() {
+    boolean serial = host.prefix().submission().mode() == Mode.SERIAL && !stopping;
+    var doubts = new ArrayList<ShownDoubt>(0);
+    Phase pending = null;
+    for (OpenWrite member : List.copyOf(open)) {
+      if (serial && !member.write().listen() && pending != null) {
+        continue;
+      }
+      Phase phase =
+          switch (member.poll(stopping)) {
+            case StepWrite.Standing.Pending(Phase it) -> it;
+            case StepWrite.Standing.Settled(StepRecord record) -> settle(member, record);
+            case StepWrite.Standing.Stopped() -> settle(member, member.write().unsent(whyStopped()));
+            case StepWrite.Standing.Doubted(Doubt doubt) -> onDoubt(member, doubt, doubts);
+          };
+      pending = (pending == null || phase instanceof Phase.Running) ? phase : pending;
+    }
+    return !doubts.isEmpty() ? Phase.Doubting.of(doubts) : requireNonNullElse(pending, Phase.RUNNING);
   }
 
-  /** Its own arguments are within their bound, but an item can hold those of a key's holder. */
-  private boolean isTooLarge() {
-    long args = done().stream().mapToLong(item -> requireNonNull(item.args()).size()).sum();
-    long outputs = done().stream().mapToLong(StepRecord::bytes).sum() - args;
-    return Math.max(args, outputs) > Limits.MAX_FOR_EACH_BYTES;
-  }
-
-  private List<StepRecord> done() {
-    return host.progress().items();
-  }
-
-  private Verdict pollItem() {
-    // A failure's notice would have no place to wait in.
-    boolean owes = host.progress().owedNotice() != null;
-    return switch (write.poll(stopping)) {
-      case StepWrite.Standing.Pending(Phase phase) -> new Verdict.Pending(phase);
-      case StepWrite.Standing.Doubted(Doubt doubt) -> inDoubt(doubt);
-      case StepWrite.Standing.Settled(StepRecord record) ->
-          owes && record.result() == StepRecord.Result.FAILED
-              ? Verdict.RUNNING
-              : new Verdict.Confirmed(record);
-      case StepWrite.Standing.Stopped() -> owes ? Verdict.RUNNING : new Verdict.Abandoned();
-    };
-  }
-
-  private Verdict inDoubt(Doubt doubt) {
+  /** Null if the write is settled, or its doubt is added to those of its group. */
+  private @Nullable Phase onDoubt(OpenWrite member, Doubt doubt, List<ShownDoubt> doubts) {
+    StepWrite write = member.write();
     boolean waits = write.waitsFor(doubt);
     // Only its logged item tells a new leader that the notice has been sent.
-    if (!waits && step.isForEach() && calls.take() == null) {
-      return Verdict.RUNNING;
+    if ((!waits && !records.isLone() && lacksCallsToGoOn()) || !write.notice(doubt)) {
+      return Phase.RUNNING;
     }
-    if (!write.notice(doubt)) {
-      return Verdict.RUNNING;
+    if (!waits) {
+      if (!records.areSideBySide()) {
+        host.progressLog().carryOnPast(doubt);
+      }
+      return settle(member, write.carryOn(doubt));
     }
-    if (waits) {
-      return new Verdict.Pending(host.progressLog().doubting(step.id(), doubt, write::sentArgs));
+    if (!records.areSideBySide()) {
+      return host.progressLog().doubting(write.step().id(), doubt, write::sentArgs);
     }
-    host.progressLog().carryOnPast(doubt);
-    return new Verdict.Confirmed(write.carryOn(doubt));
-  }
-
-  private Verdict.Confirmed all(
-      Demand.Calls demand, StepRecord.Result result, @Nullable String error) {
-    return all(demand, result, error, null);
+    doubts.add(member.show(doubt));
+    return null;
   }
 
   /**
-   * A {@code for_each} step's record. Its output shows the writes made, even if it failed.
-   *
-   * @param failed the item that fails it, which is not logged, so that a resume sends it again
+   * Null unless it must stay open. Once a write is let go, only its record keeps a new leader from
+   * sending it again. So one whose record may not be logged stays until its step can be confirmed.
    */
-  private Verdict.Confirmed all(
-      Demand.Calls demand,
-      StepRecord.Result result,
-      @Nullable String error,
-      @Nullable StepRecord failed) {
-    var args = new ArrayList<>(demand.items().stream().map(Invocation::args).toList());
-    var outputs = new ArrayList<Json>();
-    String sharedFrom = null;
-    String settledBy = null;
-    List<StepRecord> finished = host.prefix().stored().load(done());
-    for (StepRecord item : finished) {
-      args.set(outputs.size(), requireNonNull(item.args()));
-      outputs.add(Objects.requireNonNullElse(item.output(), Json.NULL));
-      sharedFrom = sharedFrom != null ? sharedFrom : item.sharedFrom();
-      settledBy = settledBy != null ? settledBy : item.settledBy();
-      error = error != null ? error : item.error();
+  private @Nullable Phase settle(OpenWrite member, StepRecord record) {
+    // A failure's notice would have no place to wait in.
+    boolean failsTooSoon =
+        !records.areSideBySide()
+            && record.result() == StepRecord.Result.FAILED
+            && host.progress().owedNotice() != null;
+    if (failsTooSoon || (!needsNoCalls(record) && lacksCallsToGoOn())) {
+      return Phase.RUNNING;
     }
-    ItemRows roster = demand.roster();
-    List<ItemRows.Row> rows = finished.stream().map(StepRecorder::row).toList();
-    if (result == StepRecord.Result.FAILED) {
-      String total = diverged ? "its" : Integer.toString(args.size());
-      error = "after %d of %s items: %s".formatted(outputs.size(), total, error);
-      error += roster == null ? doubts(finished) : "";
-    } else if (roster != null && roster.failures(rows) != null) {
-      error = roster.failures(rows);
+    open.remove(member);
+    member.write().finish();
+    records.add(member.row(), record);
+    if (stopping && !open.isEmpty()) {
+      host.wake(); // An earlier member may wait for this one.
     }
-    Json output = roster == null ? Json.array(outputs) : roster.output(rows);
-    long now = entry.context().now();
-    List<StepRecord> tried = Stream.concat(finished.stream(), Stream.ofNullable(failed)).toList();
-    int attempts = tried.stream().mapToInt(item -> item.timing().attempts()).sum();
-    long toolMillis = tried.stream().mapToLong(item -> item.timing().toolMillis()).sum();
-    // Items that a resumed workflow inherits were sent before its start.
-    long firstAt =
-        tried.isEmpty() ? now : Math.max(entry.readyAt(), tried.getFirst().timing().sentAt());
-    var timing =
-        entry
-            .timing(firstAt, now, attempts, false, new StepRecord.Sums(toolMillis, 0))
-            .afterFailuresOf(
-                tried.stream().mapToLong(item -> item.timing().failedMillisOrZero()).sum());
-    return new Verdict.Confirmed(
-        entry
-            .of(result, demand.args(args), output, error, sharedFrom, resolutions(tried), timing)
-            .withSettledBy(settledBy));
+    return null;
   }
 
-  /** The first, which lists them all. */
-  private @Nullable Resolution resolutions(List<StepRecord> tried) {
-    Resolution first = null;
-    var all = new ArrayList<Resolution.Item>();
-    for (int call = 0; call < tried.size(); call++) {
-      Resolution word = tried.get(call).resolved();
-      if (word != null) {
-        first = first != null ? first : word;
-        all.add(word.ofItem(rowOf(call)));
+  private boolean lacksCallsToGoOn() {
+    return !records.areSideBySide() && calls.take() == null;
+  }
+
+  private String whyStopped() {
+    if (host.progress().stop() == null) {
+      return ListRecord.DIVERGED;
+    }
+    return host.progress().wasCancelled()
+        ? "its workflow was cancelled"
+        : "its workflow ran out of time";
+  }
+
+  private Verdict conclude(Demand.Calls demand) {
+    if (records.areSideBySide() && host.progress().stop() != null && !records.hasAnyLeft()) {
+      return new Verdict.Abandoned();
+    }
+    // The notice must see the steps that its cause saw.
+    if (host.progress().owedNotice() != null && !records.haveJustEnded()) {
+      if (!records.areSideBySide()) {
+        calls.putDown(true);
       }
+      return Verdict.RUNNING;
     }
-    return first == null ? null : first.withItems(List.copyOf(all));
+    if (group.isList()) {
+      return new Verdict.Confirmed(
+          new ListRecord(host.prefix(), entry, records, demand, records.shown(reached)).make());
+    }
+    int next = host.prefix().length();
+    int place = next - group.steps().getFirst().index();
+    // Large replies are brought back from the store one commit at a time.
+    if (records.areTooLarge() && !host.progressLog().awaitCommit(host.prefix().entryOf(next - 1))) {
+      return Verdict.RUNNING;
+    }
+    boolean last = place == records.size() - 1;
+    return new Verdict.Grouped(
+        records.entryOf(place, demand), last, last ? records.firstFailure() : null);
   }
 
-  /** A failed step's status no longer says that items are in doubt, and nor do their outputs. */
-  private static String doubts(List<StepRecord> items) {
-    List<Integer> doubted =
-        IntStream.range(0, items.size())
-            .filter(item -> items.get(item).result() == StepRecord.Result.IN_DOUBT)
-            .boxed()
-            .toList();
-    return doubted.isEmpty()
-        ? ""
-        : "; items %s are in doubt, the first because: %s"
-            .formatted(doubted, items.get(doubted.getFirst()).error());
+  @Override
+  public List<WriteInTurn> writes() {
+    return List.copyOf(open);
+  }
+
+  @Override
+  public Reply.@Nullable Retrying retrying() {
+    return open.stream()
+        .map(member -> member.write().retrying())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 }

@@ -3,6 +3,9 @@ package dev.forkline.core.shard.turns;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import com.google.common.collect.Lists;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.GroupMember;
 import dev.forkline.core.state.StepRecord;
@@ -24,40 +27,100 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What has become of each member of a group, by its place. What is logged of a member outranks what
- * it is evaluated as, since another release may have evaluated it otherwise.
+ * What has become of each write of a turn, by its place. What is logged of a write outranks what it
+ * is evaluated as, since another release may have evaluated it otherwise.
+ *
+ * <p>The log has two layouts, and this class hides them:
+ *
+ * <ul>
+ *   <li><b>Side by side</b>, for {@code together} and {@code at_once}. Each write is logged as an
+ *       item, with its place, when it is settled. The open ones are the progress's members.
+ *   <li><b>In order</b>, for any other step. The items are its first calls, and the next call is the
+ *       open one. A write that ends the step is no item: the step's record follows in the same move.
+ *       So a lone write is logged only once, and a resume sends a failed item again.
+ * </ul>
  */
-final class GroupRecords {
+final class WriteRecords {
   private final TurnParts parts;
   private final TurnHost host;
   private final StepRecorder entry;
   private final WriteGroup group;
+  private final boolean sideBySide;
   private final List<Demand.Group.Member> members;
   private final boolean diverged;
 
   /** By place, where its record is among the progress's items, or -1. */
   private final int[] logged;
 
+  /** In order: the write that has ended the step. */
+  private @Nullable StepRecord unlogged;
+
+  /** In order: whether a reply of this turn has passed the bound. A resume inherits such replies. */
+  private boolean overflowed;
+
   /** With {@code diverged}, the members are only those that the log has. */
-  GroupRecords(
-      TurnParts parts,
-      StepRecorder entry,
-      WriteGroup group,
-      List<Demand.Group.Member> members,
-      boolean diverged) {
+  WriteRecords(
+      TurnParts parts, StepRecorder entry, List<Demand.Group.Member> members, boolean diverged) {
     this.parts = parts;
     this.entry = entry;
-    this.group = group;
     this.members = members;
     this.diverged = diverged;
     host = parts.host();
+    WriteGroup declared = host.prefix().runbook().groupOf(entry.step());
+    sideBySide = declared != null;
+    group = declared != null ? declared : new WriteGroup(List.of(entry.step()), 1);
     logged = new int[members.size()];
-    Arrays.fill(logged, -1);
-    List<String> ids = group.steps().stream().map(Step::id).toList();
-    for (int at = 0; at < items().size(); at++) {
+    Arrays.setAll(
+        logged, place -> !sideBySide && itemAt(place) < items().size() ? itemAt(place) : -1);
+    for (int at = 0; sideBySide && at < items().size(); at++) {
       StepRecord item = items().get(at);
-      logged[group.isList() ? requireNonNull(item.item()) : ids.indexOf(item.id())] = at;
+      logged[group.isList() ? requireNonNull(item.item()) : placeOfStep(item.id())] = at;
     }
+  }
+
+  private int placeOfStep(String id) {
+    return Lists.transform(group.steps(), Step::id).indexOf(id);
+  }
+
+  WriteGroup group() {
+    return group;
+  }
+
+  boolean areSideBySide() {
+    return sideBySide;
+  }
+
+  boolean isLone() {
+    return !sideBySide && !group.isList();
+  }
+
+  @Nullable StepRecord unlogged() {
+    return unlogged;
+  }
+
+  /** Whether the step has ended in a way that the log does not show, so must be confirmed now. */
+  boolean haveJustEnded() {
+    return unlogged != null || overflowed;
+  }
+
+  /** As its write's id has it. In order, only the items that have a call are counted. */
+  int itemAt(int place) {
+    return !sideBySide ? members.get(place).call() : group.isList() ? place : 0;
+  }
+
+  /** How many of these first places the step's record shows. */
+  int shown(int reached) {
+    return sideBySide
+        ? reached
+        : IntStream.range(0, size()).filter(this::awaitsWrite).findFirst().orElse(size());
+  }
+
+  /** Null unless it is a list whose length is known. */
+  @Nullable Integer itemCount() {
+    if (!group.isList() || (diverged && !sideBySide)) {
+      return null;
+    }
+    return sideBySide ? size() : (int) members.stream().filter(it -> it.hasCall()).count();
   }
 
   private List<StepRecord> items() {
@@ -94,16 +157,24 @@ final class GroupRecords {
   }
 
   private boolean hasWrite(int place) {
-    GroupMember member = memberAt(place);
-    return parts.writes().get(host.prefix().writeId(member.step(), member.item())) != null;
+    return parts.writes().get(host.prefix().writeId(group.stepAt(place).id(), itemAt(place))) != null;
   }
 
   void add(int place, StepRecord record) {
-    boolean failedItem =
-        group.isList() && record.result() == StepRecord.Result.FAILED && record.args() != null;
+    boolean failed = record.result() == StepRecord.Result.FAILED;
+    boolean failedItem = group.isList() && failed && !record.wasStopped();
     boolean carriedOn = failedItem ? group.stepAt(place).continuesPerItem() : record.carriedOn();
+    if (isLone() || (!sideBySide && failed && !carriedOn)) {
+      unlogged = record;
+      return;
+    }
     logged[place] = items().size();
-    host.progressLog().addMember(record.asItem(memberAt(place).item(), carriedOn));
+    if (sideBySide) {
+      host.progressLog().addMember(record.asItem(memberAt(place).item(), carriedOn));
+    } else {
+      host.progressLog().addItem(record);
+      overflowed = areTooLarge();
+    }
   }
 
   /** Of a member that awaits no write. It may hold stand-ins. */
@@ -158,7 +229,7 @@ final class GroupRecords {
 
   /** Whether it was stopped before it took effect. */
   boolean isUnsent(int place) {
-    return logged[place] >= 0 && at(place).args() == null;
+    return logged[place] >= 0 && at(place).wasStopped();
   }
 
   /** Whether a stop must show the group's steps. */
@@ -169,6 +240,10 @@ final class GroupRecords {
 
   /** Whether the members before this place keep the batch that begins there from being sent. */
   boolean barBatchAt(int place) {
+    if (!sideBySide) {
+      return haveJustEnded()
+          || (!items().isEmpty() && awaitsWrite(place) && areTooLarge() && !hasWrite(place));
+    }
     List<StepRecord> earlier = IntStream.range(0, place).mapToObj(this::at).toList();
     return !diverged && (isTooMuch(earlier) || earlier.stream().anyMatch(StepRecord::endsWorkflow));
   }
@@ -187,6 +262,9 @@ final class GroupRecords {
 
   /** When all that comes before this place was settled. */
   long settledBy(int place) {
+    if (!sideBySide) {
+      return items().isEmpty() ? host.prefix().confirmedAt() : items().getLast().timing().confirmedAt();
+    }
     return IntStream.range(0, place)
         .filter(earlier -> logged[earlier] >= 0)
         .mapToLong(earlier -> at(earlier).timing().confirmedAt())
@@ -211,8 +289,7 @@ final class GroupRecords {
     var spans = new CallSpans(host.prefix().submission().startedAt());
     IntStream.range(0, place).forEach(earlier -> spans.add(at(earlier).timing()));
     StepRecord.Timing timing = record.timing().confirmed(parts.context().now());
-    return record.asStep(
-        parts.context().hasFormat(Formats.FIFTH) ? timing.overlapping(spans.add(timing)) : timing);
+    return record.asStep(timing.overlapping(spans.add(timing)));
   }
 
   private StepRecord loaded(int place) {
@@ -223,6 +300,12 @@ final class GroupRecords {
   OutputCheck outputCheck(int place) {
     Scope scope = host.prefix().scope();
     Step step = group.stepAt(place);
+    if (!sideBySide) {
+      List<ItemRows.Row> earlier =
+          host.prefix().stored().load(items()).stream().map(StepRecorder::row).toList();
+      return parts.outputCheck(
+          step, scope, new OutputCheck.Place(place, earlier).sharedWith(laterTwins(place)));
+    }
     IntPredicate known = other -> logged[other] >= 0 && !at(other).endsWorkflow();
     int others = areTooLarge() ? 0 : size();
     if (group.isList()) {
@@ -254,5 +337,19 @@ final class GroupRecords {
               member.index(), member.view(requireNonNullElse(loaded(other).output(), Json.NULL)));
     }
     return parts.outputCheck(step, scope, new OutputCheck.Place(0, List.of()));
+  }
+
+  /** In order, this item and each later one with the same key get the very same output. */
+  private Set<Integer> laterTwins(int place) {
+    if (!group.isList()
+        || diverged
+        || !(entry.step().evaluate(host.prefix().scope()) instanceof Demand.Calls all)) {
+      return Set.of();
+    }
+    List<String> key = keyAt(place, all);
+    return IntStream.range(place, size())
+        .filter(other -> !key.isEmpty() && keyAt(other, all).equals(key))
+        .boxed()
+        .collect(Collectors.toSet());
   }
 }

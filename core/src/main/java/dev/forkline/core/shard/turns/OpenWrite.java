@@ -13,20 +13,22 @@ import dev.forkline.runbook.OutputCheck;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A member of a group, from the start of its batch until it is settled. */
-final class OpenMember implements WritePlace, WriteInTurn {
+/** One write of a {@link WriteTurn}, from the start of its batch until it is settled. */
+final class OpenWrite implements WritePlace, WriteInTurn {
   private final TurnHost host;
-  private final GroupRecords records;
+  private final WriteRecords records;
   private final KeptCalls calls;
   private final int place;
   private final long cameAt;
   private final StepWrite write;
   private final List<Integer> twins;
-  private GroupMember logged;
 
-  OpenMember(
+  /** What the log keeps for it. Null if writes go in order: the progress itself then has that. */
+  private @Nullable GroupMember logged;
+
+  OpenWrite(
       TurnParts parts,
-      GroupRecords records,
+      WriteRecords records,
       KeptCalls calls,
       Demand.Calls demand,
       int place,
@@ -37,18 +39,18 @@ final class OpenMember implements WritePlace, WriteInTurn {
     this.cameAt = cameAt;
     host = parts.host();
     twins = records.twinsOf(place, demand);
-    GroupMember fresh = records.memberAt(place);
-    logged =
-        host.progress().openMembers().stream()
-            .filter(it -> it.is(fresh.step(), fresh.item()))
-            .findFirst()
-            .orElse(fresh);
-    if (!host.isCleared()) {
-      logged = logged.askingAfter(parts.context().restoreId());
+    if (records.areSideBySide()) {
+      GroupMember fresh = records.memberAt(place);
+      GroupMember known =
+          host.progress().openMembers().stream()
+              .filter(it -> it.is(fresh.step(), fresh.item()))
+              .findFirst()
+              .orElse(fresh);
+      logged = host.isCleared() ? known : known.askingAfter(parts.context().restoreId());
     }
     write =
         new StepWrite(
-            parts, this, records.recorderAt(place), fresh.item(), records.callAt(place, demand));
+            parts, this, records.recorderAt(place), records.itemAt(place), records.callAt(place, demand));
   }
 
   /** A stop does not disown a write that another member has made under this one's key. */
@@ -64,12 +66,12 @@ final class OpenMember implements WritePlace, WriteInTurn {
     return twins.stream().anyMatch(records::isWriting) ? StepWrite.Standing.RUNNING : standing;
   }
 
-  GroupMember logged() {
-    return logged;
+  GroupMember member() {
+    return requireNonNull(logged);
   }
 
   ShownDoubt show(Doubt doubt) {
-    logged = logged.doubting(doubt);
+    logged = member().doubting(doubt);
     return logged.show(doubt);
   }
 
@@ -87,7 +89,7 @@ final class OpenMember implements WritePlace, WriteInTurn {
   @Override
   public @Nullable Doubt shownDoubt() {
     return host.progress().doubts().stream()
-        .filter(shown -> shown.isAt(logged.step(), logged.index()))
+        .filter(shown -> logged == null || shown.isAt(logged.step(), logged.index()))
         .map(ShownDoubt::ofWrite)
         .findFirst()
         .orElse(null);
@@ -95,23 +97,27 @@ final class OpenMember implements WritePlace, WriteInTurn {
 
   @Override
   public @Nullable Long keyWaitedSince() {
-    return logged.keyWaitSince();
+    return logged == null ? host.progressLog().keyWaitedSince() : logged.keyWaitSince();
   }
 
   @Override
   public void noteKeyWait(@Nullable Long since) {
-    logged = logged.waitingSince(since);
+    if (logged == null) {
+ host.progressLog().noteKeyWait(since);
+ } else {
+ logged = logged.waitingSince(since);
+ }
   }
 
   @Override
   public boolean isCleared() {
-    return logged.askAfter() == null;
+    return logged == null ? host.isCleared() : logged.askAfter() == null;
   }
 
   /** The others spread out, so that one worker's death does not put them all in doubt. */
   @Override
   public @Nullable WorkerId preferredWorker() {
-    return place == 0 ? host.warmWorker() : null;
+    return (logged == null || place == 0) ? host.warmWorker() : null;
   }
 
   @Override
@@ -121,7 +127,7 @@ final class OpenMember implements WritePlace, WriteInTurn {
 
   @Override
   public @Nullable Integer items() {
-    return logged.index() == null ? null : Integer.valueOf(rows());
+    return records.itemCount();
   }
 
   @Override
