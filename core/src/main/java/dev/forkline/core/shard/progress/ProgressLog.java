@@ -382,7 +382,6 @@ public final class ProgressLog {
       Status status,
       @Nullable Json output,
       @Nullable String error,
-      boolean unrecorded,
       List<Phase.Discarded> discarded,
       long savedByGuessing,
       @Nullable Step unfinished) {
@@ -405,7 +404,7 @@ public final class ProgressLog {
             discarded,
             List.copyOf(committedAt),
             savedByGuessing,
-            status == Status.FAILED ? Boolean.valueOf(unrecorded) : null,
+            status == Status.FAILED ? Boolean.FALSE : null,
             null,
             stopped));
   }

@@ -1,5 +1,6 @@
 package dev.forkline.core.shard.requests;
 
+import java.util.Optional;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.term.Context;
@@ -50,13 +51,6 @@ record Cancelling(Context context, Runs runs, Writes writes) {
   }
 
   private void stop(Request.Cancel cancel, boolean undo) {
-    Run run = runs.get(cancel.key());
-    if (run != null) {
-      run.stop(cancel.by(), undo);
-    }
-    ParkedRun parked = runs.parked(cancel.key());
-    if (parked != null) {
-      parked.cancel(cancel.by(), undo);
-    }
+    Optional.ofNullable(runs.lifecycle(cancel.key())).ifPresent(it -> it.stop(cancel.by(), undo));
   }
 }

@@ -110,8 +110,7 @@ public final class LockBids {
     }
     log.passLockTo(news.successor());
     String by = "recovery";
-    Optional.ofNullable(runs.get(key)).ifPresent(run -> run.stop(by, false));
-    Optional.ofNullable(runs.parked(key)).ifPresent(parked -> parked.cancel(by, false));
+    Optional.ofNullable(runs.lifecycle(key)).ifPresent(it -> it.stop(by, false));
   }
 
   /** Whether another workflow may hold the lock under which this one would write. */

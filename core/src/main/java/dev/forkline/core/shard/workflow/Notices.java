@@ -23,59 +23,29 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Tells someone, through a runbook's own tool, that a workflow has failed, is in doubt or has
- * ended. The batch of its cause logs the notice as a write of its own or, while that is being
- * worked out, as owed.
- */
-final class Notices {
-  private final ProgressLog progressLog;
+/** Works out a loaded workflow's notices, and begins each as a write of its own. */
+final class Notices implements Notifier {
   private final OffThreadEvals offThreadEvals;
   private final LogRoom room;
   private final RunParts parts;
   private final Context context;
   private final Prefix prefix;
 
-  /** An inherited one may have been owed in a backup too, and sent by its cluster. */
-  private boolean owedHere;
-
   /** The last two wake the workflow. */
   Notices(
       RunParts parts,
       Prefix prefix,
-      ProgressLog progressLog,
       OffThreadEvals offThreadEvals,
       LogRoom room) {
     this.room = room;
     this.prefix = prefix;
-    this.progressLog = progressLog;
     this.offThreadEvals = offThreadEvals;
     this.parts = parts;
     context = parts.context();
   }
 
-  static boolean isSame(@Nullable Doubt noticed, Doubt doubt) {
-    return noticed != null
-        && noticed.write().equals(doubt.write())
-        && noticed.attempt() == doubt.attempt();
-  }
-
-  /**
-   * Its own write is in doubt for what this cluster did. Another's may have been told of before.
-   */
-  OwedNotice of(String step, Doubt doubt) {
-    boolean own = doubt.write().workflow().equals(prefix.submission().key());
-    return new OwedNotice(false, step, doubt.reason(), own || progressLog.isCleared());
-  }
-
-  /** If not, the workflow is woken once it is. */
-  boolean isWorkedOut(OwedNotice news) {
-    Notice notice = noticeOf(news);
-    return notice == null || args(notice, news) != null;
-  }
-
-  /** Whether it is worked out, and has room. If not, the workflow is woken to ask again. */
-  boolean isReady(OwedNotice news) {
+  @Override
+ public   boolean isReady(OwedNotice news) {
     Notice notice = noticeOf(news);
     if (notice == null) {
       return true;
@@ -88,39 +58,13 @@ final class Notices {
     return args != null;
   }
 
-  /** Returns false if the notice is owed instead. The workflow is then woken to {@link #pay} it. */
-  boolean send(OwedNotice news) {
-    invariant(
-        progressLog.progress().owedNotice() == null, "one notice is owed at most", news.step());
-    if (!isReady(news)) {
-      owedHere = true;
-      progressLog.owe(news);
-      return false;
-    }
-    sendNow(news);
-    return true;
-  }
+  @Override
+  public void giveBack() {
+ room.giveBack();
+ }
 
-  void sendNow(OwedNotice news) {
-    begin(news, news.cleared());
-  }
-
-  /** Sends the notice that is owed, if it has been worked out. */
-  boolean pay(OwedNotice news) {
-    boolean ready = isReady(news);
-    if (ready) {
-      payNow(news);
-    }
-    return ready;
-  }
-
-  /** The same, however long that holds the leader. */
-  void payNow(OwedNotice news) {
-    begin(news, progressLog.isCleared() || (owedHere && news.cleared()));
-    progressLog.owe(null);
-  }
-
-  private void begin(OwedNotice news, boolean cleared) {
+  @Override
+  public void send(OwedNotice news, boolean cleared) {
     Notice notice = noticeOf(news);
     if (notice == null) {
       return;
@@ -148,8 +92,8 @@ final class Notices {
     parts.writes().begin(prefix.order(name, 0, tool, args.value(), null), true, cleared);
   }
 
-  /** Whether its runbook would tell anybody of this. */
-  boolean isWanted(OwedNotice news) {
+  @Override
+  public boolean isWanted(OwedNotice news) {
     return noticeOf(news) != null;
   }
 

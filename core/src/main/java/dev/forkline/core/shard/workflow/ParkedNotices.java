@@ -1,5 +1,7 @@
 package dev.forkline.core.shard.workflow;
 
+import dev.forkline.core.state.Submission;
+import org.jspecify.annotations.Nullable;
 import dev.forkline.core.shard.Quarantine;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.progress.ProgressLog;
@@ -10,41 +12,50 @@ import dev.forkline.core.state.Progress.OwedNotice;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 
-/** The notices of a parked workflow. They may be where its bug lies, and are then reported lost. */
-final class ParkedNotices {
+/**
+ * The notices of a parked workflow. They may be where its bug lies, or its runbook may not load. They
+ * are then reported lost.
+ */
+final class ParkedNotices implements Notifier {
   private final Context context;
   private final Quarantine quarantine;
-  private final Prefix prefix;
   private final WorkflowKey key;
-  private final Notices notices;
-  private final LogRoom room;
+  private final String nonce;
+  private final UnloadedProgram unloaded;
+  private final long deadline;
+
+  /** Null if the workflow cannot be loaded. */
+  private final @Nullable Notices notices;
+
   private boolean muted;
 
   /** Set once a notice of this round must wait. */
   private boolean waiting;
 
-  ParkedNotices(RunParts parts, Prefix prefix, ProgressLog progressLog, Runnable wake) {
-    this.prefix = prefix;
+  ParkedNotices(RunParts parts, Submission workflow, @Nullable Prefix prefix, UnloadedProgram unloaded, long deadline, Runnable wake) {
+    this.unloaded = unloaded;
+    this.deadline = deadline;
     context = parts.context();
     quarantine = context.node.quarantine();
-    key = prefix.submission().key();
-    room = new LogRoom(context, parts.portions(), prefix.submission(), wake);
+    key = workflow.key();
+    nonce = workflow.nonce();
+    var room = new LogRoom(context, parts.portions(), workflow, wake);
     notices =
-        new Notices(parts, prefix, progressLog, parts.offThreadEvals(key.namespace(), wake), room);
+        prefix == null ? null : new Notices(parts, prefix, parts.offThreadEvals(key.namespace(), wake), room);
     muted = quarantine.mutes(key);
   }
 
-  /** Returns false if the workflow must ask again when it is woken. */
-  boolean send(OwedNotice news) {
-    if (!isReady(news)) {
-      return false;
-    }
-    sendNow(news);
-    return true;
+  @Override
+  public boolean isWanted(OwedNotice news) {
+    return notices == null ? unloaded.wants(news) : notices.isWanted(news);
   }
 
-  /** Whether it is worked out, and has room. If not, the workflow is woken to ask again. */
-  boolean isReady(OwedNotice news) {
+  @Override
+  public boolean isReady(OwedNotice news) {
+    if (notices == null) {
+      // Until its deadline, a failure or a doubt is left to a leader that can load it.
+      return news.ending() != null || context.now() >= deadline;
+    }
     waiting =
         waiting
             || (!muted
@@ -52,19 +63,25 @@ final class ParkedNotices {
     return !waiting;
   }
 
-  void sendNow(OwedNotice news) {
-    if (!muted) {
-      quarantine.blaming(key, null, () -> notices.sendNow(news));
-    } else if (notices.isWanted(news)) {
-      WriteId notice = prefix.writeId(WriteId.NOTICE_PREFIX + context.nextName(), 0);
-      LostNotices.loseUnsent(context, notice, null, "it makes its leader meet a bug");
+  @Override
+  public void send(OwedNotice news, boolean cleared) {
+    if (notices != null && !muted) {
+      quarantine.blaming(key, null, () -> notices.send(news, cleared));
+    } else if (isWanted(news)) {
+      String name =
+          notices == null && news.ending() != null
+              ? WriteId.END_NOTICE
+              : WriteId.NOTICE_PREFIX + context.nextName();
+      String why = notices == null ? "its workflow cannot be loaded" : "it makes its leader meet a bug";
+      LostNotices.loseUnsent(context, new WriteId(key, nonce, name, 0), null, why);
     }
   }
 
   /** The workflow has asked for every notice that it still wants. */
-  void endRound() {
-    if (!waiting) {
-      room.giveBack();
+  @Override
+  public void giveBack() {
+    if (notices != null && !waiting) {
+      notices.giveBack();
     }
     waiting = false;
   }

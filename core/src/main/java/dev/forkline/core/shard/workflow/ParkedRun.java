@@ -2,6 +2,7 @@ package dev.forkline.core.shard.workflow;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.runbook.Json;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.ValueId;
 import dev.forkline.core.protocol.KeyMessage;
@@ -42,9 +43,8 @@ import org.jspecify.annotations.Nullable;
  * no step's write, and leaves that to a leader that can. A plain cancel ends it, and so does its
  * deadline, unless an undoing is under way or asked for.
  */
-public final class ParkedRun {
+public final class ParkedRun implements Lifecycle.Stepper {
   private static final String ITEMS_SHOWN = "; the writes of its next step are under \"members\"";
-  private static final String ITEMS_UNSHOWN = "; its next step has made writes that are not shown";
 
   private final Context context;
   private final Writes writes;
@@ -58,10 +58,9 @@ public final class ParkedRun {
   private final String reason;
   private final long deadline;
   private final Alarms.Alarm alarm;
-  private final @Nullable ParkedNotices notices;
+  private final ParkedNotices notices;
+  final Lifecycle lifecycle;
   private final @Nullable Runbook runbook;
-  private final UnloadedProgram unloaded;
-  private final String nonce;
   private final Runnable onEndCommitted;
 
   /** Another leader may yet use these, so only its end gives them back. */
@@ -77,9 +76,7 @@ public final class ParkedRun {
       String cause,
       Runnable onEndCommitted) {
     this.onEndCommitted = onEndCommitted;
-    this.unloaded = unloaded;
     runbook = prefix == null ? null : prefix.runbook();
-    nonce = submission.nonce();
     context = parts.context();
     writes = parts.writes();
     mail = parts.mail();
@@ -94,14 +91,11 @@ public final class ParkedRun {
     // No workflow fails while its write's outcome is unknown, and a parked write learns nothing.
     deadline = writes.hasParkedUnknown(submission) ? Alarms.NEVER : due;
     alarm = context.alarms.make(this::review);
-    notices = prefix == null ? null : new ParkedNotices(parts, prefix, progressLog, this::wake);
+    notices = new ParkedNotices(parts, submission, prefix, unloaded, deadline, this::wake);
+    lifecycle = new Lifecycle(parts, key, progressLog, notices, this);
     alarm.ringBy(deadline);
     writes.of(key).forEach(write -> write.watch(this::wake));
     wake();
-  }
-
-  ProgressLog progressLog() {
-    return progressLog;
   }
 
   public Reply.Retrying why() {
@@ -112,43 +106,28 @@ public final class ParkedRun {
   /** Returns false if it has no use for the key. */
   public boolean keeps(KeyMessage.Granted grant) {
     grants.add(grant);
-    return !isEnded();
+    return !lifecycle.isEnded();
   }
 
-  public void cancel(String by, boolean undo) {
-    if (!progressLog.progress().wasCancelledPlainly() && !isEnded()) {
-      progressLog.stop(by, undo);
-      writes.halt(key, progressLog.progress());
-      wake();
-    }
-  }
-
-  private boolean isEnded() {
-    return progressLog.progress().status().isEnded();
-  }
-
-  private void wake() {
+  @Override
+  public void wake() {
     context.soon(this::review);
   }
 
   private void review() {
-    move();
-    if (notices != null) {
-      notices.endRound();
+    if (!lifecycle.isEnded() && lifecycle.settleOwedNotice()) {
+      move();
     }
+    notices.giveBack();
   }
 
   private void move() {
-    if (isEnded() || !settleOwedNotice()) {
-      return;
-    }
     List<WriteDriver> open =
         writes.of(key).stream().filter(write -> !write.state().detached()).toList();
     Progress progress = progressLog.progress();
     boolean late = context.now() >= deadline && progress.undoing() == null && !progress.asksUndo();
-    if (late && !open.isEmpty() && progressLog.progress().stop() == null) {
-      progressLog.stop(null, false);
-      open.forEach(write -> write.halt(false));
+    if (!open.isEmpty()) {
+      lifecycle.heedDeadline(deadline);
     }
     boolean cancelled = progress.wasCancelledPlainly();
     List<WriteDriver> doubted =
@@ -159,46 +138,10 @@ public final class ParkedRun {
     if (!doubted.isEmpty()) {
       show(doubted);
     } else if ((cancelled || late) && open.stream().noneMatch(WriteDriver::isUnderWay)) {
-      stop(open);
+      endAside(open);
     } else if (!open.isEmpty() && progressLog.progress().doubt() != null) {
       progressLog.enter(Phase.RUNNING);
     }
-  }
-
-  /** Returns whether it may go on. */
-  private boolean settleOwedNotice() {
-    OwedNotice owed = progressLog.progress().owedNotice();
-    if (owed == null) {
-      return true;
-    }
-    if (owed.ofFailure() && !mayTellOfEnd(owed.step(), owed.reason())) {
-      return false;
-    }
-    if (owed.ending() == null
-        && !progressLog.progress().silences(owed.step())
-        && !tell(false, owed.ofFailure(), owed.step(), owed.reason())) {
-      return false;
-    }
-    progressLog.owe(null);
-    if (owed.ofFailure()) {
-      end(owed.step(), owed.reason(), false);
-    }
-    return !isEnded();
-  }
-
-  /** Returns false if the notice is still to be sent. */
-  private boolean tell(boolean cleared, boolean ofFailure, String at, String why) {
-    var news = new OwedNotice(ofFailure, at, why, cleared || progressLog.isCleared());
-    if (notices != null) {
-      return notices.send(news);
-    }
-    // Until its deadline, that is left to a leader that can load it.
-    boolean late = context.now() >= deadline;
-    if (late && unloaded.wants(news)) {
-      var notice = new WriteId(key, nonce, WriteId.NOTICE_PREFIX + context.nextName(), 0);
-      LostNotices.loseUnsent(context, notice, null, "its workflow cannot be loaded");
-    }
-    return late;
   }
 
   private void show(List<WriteDriver> doubted) {
@@ -231,7 +174,7 @@ public final class ParkedRun {
     var numbered = new ArrayList<GroupMember>();
     var shown = new ArrayList<ShownDoubt>();
     for (GroupMember member : members) {
-      WriteDriver write = writes.get(new WriteId(key, nonce, member.step(), member.item()));
+      WriteDriver write = writes.get(new WriteId(key, submission.nonce(), member.step(), member.item()));
       Doubt doubt = (write != null && doubted.contains(write)) ? write.doubt() : null;
       if (doubt != null && isTold(member.step(), doubt)) {
         numbered.add(member.doubting(doubt));
@@ -244,94 +187,46 @@ public final class ParkedRun {
     progressLog.enter(shown.isEmpty() ? Phase.RUNNING : Phase.Doubting.of(shown));
   }
 
-  /** A later leader takes a doubt that is shown for one that has had its notice. */
+  /** It owes none, since a notice that no leader can send would hold up all that follows. */
   private boolean isTold(String at, Doubt doubt) {
-    boolean untold =
-        !progressLog.progress().silences(at)
-            && progressLog.progress().doubts().stream()
-                .noneMatch(shown -> Notices.isSame(shown.ofWrite(), doubt))
-            && (doubt.restored() == null || progressLog.isCleared());
-    return !untold || tell(true, false, at, doubt.reason());
+    return (doubt.restored() != null && !progressLog.isCleared())
+        || lifecycle.noticeDoubt(at, doubt, false);
   }
 
-  private void stop(List<WriteDriver> open) {
+  /**
+   * Its notices are not owed, but sent in the move that ends it. A leader that can run it would end it
+   * after an owed one without showing its last writes, and a resume would then repeat those.
+   */
+  private void endAside(List<WriteDriver> open) {
     boolean unrecorded =
         hasParkedWrite
             || open.stream()
                 .anyMatch(write -> write.state().stage() instanceof Write.Stage.Applied);
-    boolean showsWrites = context.hasFormat(Formats.FIFTH);
     Map<WriteId, Write.State> made = writes.unrecorded(submission);
     boolean hasItems = !made.isEmpty() || !progressLog.progress().items().isEmpty();
-    String error = reason + (showsWrites ? (hasItems ? ITEMS_SHOWN : "") : unshown(unrecorded));
-    if (!progressLog.isCancelled()) {
-      error =
-          Run.DEADLINE_PASSED
-              + (mayHaveUndos ? ", and nothing was undone," : "")
-              + " while "
-              + error;
-    }
-    if (!mayTellOfEnd(step, error)
-        || (!progressLog.isCancelled() && !tell(false, true, step, error))) {
+    boolean fails = !progressLog.isCancelled();
+    String late = Lifecycle.DEADLINE_PASSED + (mayHaveUndos ? ", and nothing was undone," : "");
+    String error = (fails ? late + " while " : "") + reason + (hasItems ? ITEMS_SHOWN : "");
+    Status status = lifecycle.statusOfFailure();
+    OwedNotice ofEnd = OwedNotice.ofEnd(status, step, error, progressLog.isCleared());
+    OwedNotice ofFailure = lifecycle.newsOfFailure(step, error);
+    if (!notices.isReady(ofEnd) || (fails && !notices.isReady(ofFailure))) {
       return;
     }
-    if (showsWrites) {
-      boolean grouped = progressLog.progress().turn() instanceof TurnState.Grouped;
-      UnrecordedWrites.of(context, made, grouped).forEach(progressLog::addMember);
-      open.forEach(WriteDriver::detach);
-      tellOfEnd(step, error);
-      progressLog.endAside(endStatus(), withCaveat(error), unrecorded);
-      onEnded();
-    } else {
-      open.forEach(WriteDriver::detach);
-      end(step, error, unrecorded);
+    if (fails) {
+      notices.send(ofFailure, ofFailure.cleared());
     }
+    boolean grouped = progressLog.progress().turn() instanceof TurnState.Grouped;
+    UnrecordedWrites.of(context, made, grouped).forEach(progressLog::addMember);
+    open.forEach(WriteDriver::detach);
+    notices.send(ofEnd, ofEnd.cleared());
+    progressLog.endAside(status, fails ? error + progressLog.caveat() : error, unrecorded);
+    onEnded();
   }
 
-  /** All that an earlier format can say of its writes. */
-  private String unshown(boolean unrecorded) {
-    if (unrecorded) {
-      return OlderTexts.UNRECORDED;
-    }
-    return progressLog.progress().items().isEmpty() ? "" : ITEMS_UNSHOWN;
-  }
-
-  private Status endStatus() {
-    Progress progress = progressLog.progress();
-    return (progress.undoing() == null ? progress.wasCancelled() : progress.wasCancelledPlainly())
-        ? Status.CANCELLED
-        : Status.FAILED;
-  }
-
-  private String withCaveat(String error) {
-    return progressLog.isCancelled() ? error : error + progressLog.caveat();
-  }
-
-  private OwedNotice newsOfEnd(String at, String error) {
-    return OwedNotice.ofEnd(endStatus(), at, error, progressLog.isCleared());
-  }
-
-  /** It is asked before {@code on_failure} is sent, since the end must follow that at once. */
-  private boolean mayTellOfEnd(String at, String error) {
-    return notices == null || notices.isReady(newsOfEnd(at, error));
-  }
-
-  private void tellOfEnd(String at, String error) {
-    OwedNotice news = newsOfEnd(at, error);
-    if (notices != null) {
-      notices.sendNow(news);
-    } else if (unloaded.wants(news)) {
-      LostNotices.loseUnsent(
-          context,
-          new WriteId(key, nonce, WriteId.END_NOTICE, 0),
-          null,
-          "its workflow cannot be loaded");
-    }
-  }
-
-  private void end(String at, String error, boolean unrecorded) {
-    tellOfEnd(at, error);
-    progressLog.end(
-        endStatus(), null, unrecorded ? error : withCaveat(error), unrecorded, List.of(), 0, null);
+  @Override
+  public void close(Status status, @Nullable Json output, @Nullable String error) {
+    progressLog.end(status, output, error, List.of(), 0, null);
     onEnded();
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.base.Strings;
+import static dev.forkline.core.Invariants.invariant;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.Version;
@@ -51,10 +52,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One live workflow. It is the serial run: it evaluates the next step on the confirmed prefix,
  * waits for that step's {@link Turn} to settle, logs it, and goes on. Speculation only means that a
- * turn's results are often there already.
+ * turn's results are often there already. Its {@link Lifecycle} stops and ends it.
+ *
+ * <p>It has one turn at most, and that is of the first step that the prefix lacks. Only {@link #confirm}
+ * adds a step's result to the prefix.
  */
-public final class Run implements ReadsOwner, TurnHost {
-  static final String DEADLINE_PASSED = "its deadline passed";
+public final class Run implements ReadsOwner, TurnHost, Lifecycle.Stepper {
   private static final long MAX_HISTORY_BYTES = 192 << 20;
 
   /** A move looks at every open call, so a wide step takes its replies in batches. */
@@ -67,6 +70,7 @@ public final class Run implements ReadsOwner, TurnHost {
   private final WorkflowReads reads;
   private final ConnectionWarming warming;
   private final Notices notices;
+  final Lifecycle lifecycle;
   private final LogRoom room;
   private final MessageRoom messageRoom;
   private final TurnChoice turns;
@@ -89,9 +93,6 @@ public final class Run implements ReadsOwner, TurnHost {
 
   /** What the step whose turn it is asks for, if that is calls. */
   private @Nullable KeptCalls kept;
-
-  /** The doubts of this turn that have had their notice, and the last one before it. */
-  private List<Doubt> noticed;
 
   /** Set once one of its reads has met a bug. */
   private @Nullable String readsBug;
@@ -131,11 +132,6 @@ public final class Run implements ReadsOwner, TurnHost {
 
     this.onEndCommitted = onEndCommitted;
     progressLog = parts.progressLog(prefix.submission(), progress, this::wake);
-    noticed =
-        progress.doubt() == null
-            ? List.of()
-            : progress.doubts().stream().map(ShownDoubt::ofWrite).toList();
-
     alarm = context.alarms.make(this::wake);
     warming = new ConnectionWarming(context);
     reads =
@@ -150,7 +146,8 @@ public final class Run implements ReadsOwner, TurnHost {
     if (progress.phase() instanceof Phase.Approving logged) {
       messageRoom.hold(logged.message());
     }
-    notices = new Notices(parts, prefix, progressLog, reads.offThreadEvals(), room);
+    notices = new Notices(parts, prefix, reads.offThreadEvals(), room);
+    lifecycle = new Lifecycle(parts, prefix.submission().key(), progressLog, notices, this);
 
     turns = new TurnChoice(context, this, parts.writes(), parts.mail());
     claimant = parts.scheduler().enter(prefix.submission().key().namespace());
@@ -428,7 +425,7 @@ public final class Run implements ReadsOwner, TurnHost {
         heed(word);
         return true;
       }
-      case Turn.Verdict.Undone(var shortfall) -> endUndone(shortfall);
+      case Turn.Verdict.Undone(var shortfall) -> lifecycle.endUndone(shortfall);
       case Turn.Verdict.WouldWrite(Step step, Json args) -> endDryRun(step, args);
       case Turn.Verdict.BlockFailed(var failure) -> failOnceReady(failure);
       case Turn.Verdict.Passed(int end) -> {
@@ -458,25 +455,10 @@ public final class Run implements ReadsOwner, TurnHost {
    * so that the notice sees the steps that its cause saw.
    */
   private boolean settleOwedNotice() {
-    Progress.OwedNotice owed = progress().owedNotice();
-    if (owed == null) {
-      return true;
-    }
-    if (owed.ending() != null) {
-      endAsOwed(owed, owed.ending());
-      return false;
-    }
-    if (progress().silences(owed.step())) {
-      progressLog.owe(null);
-      room.giveBack();
-    } else if (!notices.pay(owed)) {
-      return !owed.ofFailure()
-          && (turn != null || isUndoing() || (!prefix.isWhole() && turns.hasLoggedWrite()));
-    }
-    if (owed.ofFailure()) {
-      endFailed(owed.step(), owed.reason());
-    }
-    return !isOver();
+    return lifecycle.settleOwedNotice()
+        || (progress().owedNotice() != null
+            && !isOver()
+            && (turn != null || isUndoing() || (!prefix.isWhole() && turns.hasLoggedWrite())));
   }
 
   /** Returns whether its turn is that question. */
@@ -492,7 +474,7 @@ public final class Run implements ReadsOwner, TurnHost {
     progressLog.enter(Phase.RUNNING);
     writesStand = word.approved();
     if (!writesStand) {
-      stop(word.by(), true);
+      lifecycle.stop(word.by(), true);
     }
   }
 
@@ -511,7 +493,7 @@ public final class Run implements ReadsOwner, TurnHost {
       return false;
     }
     progressLog.skipFor(holder);
-    notices.sendNow(news);
+    notices.send(news, news.cleared());
     close(Status.COMPLETED, Json.NULL, null);
     return true;
   }
@@ -564,13 +546,14 @@ public final class Run implements ReadsOwner, TurnHost {
     return kept;
   }
 
-  private void endTurn() {
+  @Override
+  public void endTurn() {
     turn = null;
     messageRoom.giveBack();
     if (undoRoom != null) {
       undoRoom.giveBack();
     }
-    noticed = noticed.size() > 1 ? List.of(noticed.getLast()) : noticed;
+    lifecycle.onTurnEnded();
     if (kept != null) {
       kept.close();
       kept = null;
@@ -578,6 +561,7 @@ public final class Run implements ReadsOwner, TurnHost {
   }
 
   private Turn begin(Demand demand) {
+    invariant(turn == null, "a workflow has one turn at most", prefix.submission().key());
     begun = true;
     turnAt = context.now();
     if (demand instanceof Demand.Approval approval) {
@@ -623,9 +607,9 @@ public final class Run implements ReadsOwner, TurnHost {
     if (failed != null && isCancelled()) {
       endStopped();
     } else if (failed != null) {
-      fail(failed.id(), failure(failed));
+      lifecycle.fail(failed.id(), failure(failed));
     } else if (prefix.bytes() > MAX_HISTORY_BYTES) {
-      fail(record.id(), "its steps hold more than " + MAX_HISTORY_BYTES + " bytes together");
+      lifecycle.fail(record.id(), "its steps hold more than " + MAX_HISTORY_BYTES + " bytes together");
     } else if (progress().owedNotice() == null) {
       room.giveBack(); // The step may have been about to fail, and have asked for its notice.
     }
@@ -638,9 +622,7 @@ public final class Run implements ReadsOwner, TurnHost {
 
   /** A failure waits for its notice's arguments, unless its turn would not give it again. */
   private boolean mayFail(String step, String error) {
-    return (turn != null && turn.nature().settlesOnce())
-        || isCancelled()
-        || notices.isReady(new Progress.OwedNotice(true, step, error, isCleared()));
+    return (turn != null && turn.nature().settlesOnce()) || lifecycle.isReadyToFail(step, error);
   }
 
   private void failOnceReady(Demand.BlockFails failure) {
@@ -649,55 +631,20 @@ public final class Run implements ReadsOwner, TurnHost {
 
   private void failOnceReady(String step, String error) {
     if (mayFail(step, error)) {
-      fail(step, error);
-    }
-  }
-
-  /**
-   * Releases no further step's write. The workflow ends once those already released are settled.
-   */
-  public void stop(@Nullable String by, boolean undo) {
-    // A cancel outranks a deadline that has passed, since it stops the notices too.
-    if (!over && !progress().wasCancelledPlainly()) {
-      progressLog.stop(by, undo);
-      parts.writes().halt(prefix.submission().key(), progress());
-      wake();
+      lifecycle.fail(step, error);
     }
   }
 
   private void checkDeadline() {
     long deadline = prefix.deadline();
-    if (deadline != Alarms.NEVER
-        && progress().stop() == null
-        && (awaitsLock || !prefix.isWhole())
-        && !isUndoing()) {
-      if (context.now() >= deadline) {
-        stop(null, false);
-      } else {
-        wakeAt(deadline);
-      }
+    if (deadline != Alarms.NEVER && (awaitsLock || !prefix.isWhole()) && lifecycle.heedDeadline(deadline)) {
+      wakeAt(deadline);
     }
   }
 
   @Override
   public boolean noticeDoubt(String step, Doubt doubt) {
-    if (!hasNoticed(doubt) && !progress().silences(step)) {
-      if (progress().owedNotice() != null) {
-        return false;
-      }
-      noticed =
-          Stream.concat(
-                  noticed.stream().filter(told -> !told.write().equals(doubt.write())),
-                  Stream.of(doubt))
-              .toList();
-      notices.send(notices.of(step, doubt));
-    }
-    return true;
-  }
-
-  private boolean hasNoticed(Doubt doubt) {
-    return noticed.stream().anyMatch(told -> Notices.isSame(told, doubt))
-        || progressLog.remembers(doubt);
+    return lifecycle.noticeDoubt(step, doubt, true);
   }
 
   @Override
@@ -732,10 +679,10 @@ public final class Run implements ReadsOwner, TurnHost {
       // Every step has done its work, so nothing is undone.
       String error = "output failed: " + output.error();
       if (mayFail("output", error)) {
-        tellAndFail("output", error);
+        lifecycle.failWithoutUndoing("output", error);
       }
     } else if (room.admits(output.value())) {
-      end(Status.COMPLETED, output.value(), null);
+      lifecycle.end(Status.COMPLETED, output.value(), null, "");
     } else {
       reads.offThreadEvals().forget(prefix.length());
     }
@@ -751,7 +698,7 @@ public final class Run implements ReadsOwner, TurnHost {
   }
 
   private void failLate(@Nullable Step step) {
-    failOnceReady(step == null ? "output" : step.id(), DEADLINE_PASSED + whatWasAwaited(step));
+    failOnceReady(step == null ? "output" : step.id(), Lifecycle.DEADLINE_PASSED + whatWasAwaited(step));
   }
 
   private String whatWasAwaited(@Nullable Step step) {
@@ -768,24 +715,18 @@ public final class Run implements ReadsOwner, TurnHost {
   private void endStopped() {
     stoppedAt = prefix.isWhole() ? null : prefix.next();
     if (isCancelled()) {
-      endCancelled();
+      lifecycle.endCancelled();
     } else {
       failLate(stoppedAt);
     }
   }
 
-  private void endCancelled() {
-    if (!progress().asksUndo() || !beginsUndoing(null)) {
-      end(Status.CANCELLED, null, progressLog.whyLockWasLost());
-    }
-  }
-
   private boolean isUndoing() {
-    return progress().undoing() != null;
+    return lifecycle.isUndoing();
   }
 
-  /** Returns false if there is nothing to undo. */
-  private boolean beginsUndoing(Undoing.@Nullable Failure cause) {
+  @Override
+  public boolean beginsUndoing(Undoing.@Nullable Failure cause) {
     if (!prefix.mayHaveUndos()) {
       return false;
     }
@@ -797,108 +738,19 @@ public final class Run implements ReadsOwner, TurnHost {
     return true;
   }
 
-  private void endUndone(@Nullable String shortfall) {
-    payDoubtsNotice();
-    Undoing.Failure cause = requireNonNull(progress().undoing()).cause();
-    if (cause == null) {
-      end(Status.CANCELLED, null, shortfall);
-      return;
-    }
-    String error = cause.reason() + (shortfall == null ? "" : "; " + shortfall);
-    if (isCancelled()) {
-      endFailed(cause.step(), error);
-    } else {
-      tellAndFail(cause.step(), error);
-    }
-  }
-
   private void endDryRun(Step step, Json args) {
     var write =
         JsonNodeFactory.instance.objectNode().put("step", step.id()).put("tool", step.tool());
-    end(Status.CANCELLED, Json.of(write.set("args", args.view())), null);
+    lifecycle.end(Status.CANCELLED, Json.of(write.set("args", args.view())), null, "");
   }
 
-  private void fail(String step, String error) {
-    if (!beginsUndoing(new Undoing.Failure(step, error))) {
-      tellAndFail(step, error);
-    }
-  }
-
-  private void tellAndFail(String step, String error) {
-    payDoubtsNotice();
-    if (notices.send(new Progress.OwedNotice(true, step, error, isCleared()))) {
-      endFailed(step, error);
-    } else {
-      endTurn();
-    }
-  }
-
-  private void payDoubtsNotice() {
-    Progress.OwedNotice doubt = progress().owedNotice();
-    if (doubt != null) {
-      notices.payNow(doubt);
-    }
-  }
-
-  private void endFailed(String step, String error) {
-    if (isCancelled() && !isUndoing()) {
-      endCancelled();
-    } else {
-      end(
-          progress().wasCancelledPlainly() ? Status.CANCELLED : Status.FAILED,
-          null,
-          error + progressLog.caveat(),
-          step);
-    }
-  }
-
-  private void end(Status status, @Nullable Json output, @Nullable String error) {
-    end(status, output, error, "");
-  }
-
-  private void endAsOwed(Progress.OwedNotice owed, Status ending) {
-    if (ending == Status.FAILED && isCancelled() && !isUndoing()) {
-      progressLog.owe(null);
-      endCancelled();
-    } else {
-      end(
-          progress().wasCancelledPlainly() ? Status.CANCELLED : ending,
-          null,
-          Strings.emptyToNull(owed.reason()),
-          owed.step());
-    }
-  }
-
-  /** Returns false if its end must wait while the notice is worked out. */
-  private boolean tellsOfEnd(Progress.OwedNotice news) {
-    Progress.OwedNotice owed = progress().owedNotice();
-    if (notices.isReady(news)) {
-      notices.payNow(news);
-      return true;
-    }
-    // A completion follows from its steps, so any leader comes to it again.
-    if (news.ending() != Status.COMPLETED && !news.equals(owed)) {
-      endTurn();
-      progressLog.owe(news);
-    }
-    return false;
-  }
-
-  private void end(
-      Status status, @Nullable Json output, @Nullable String error, String failedStep) {
-    if (prefix.runbook().onEnd() == null
-        || tellsOfEnd(Progress.OwedNotice.ofEnd(status, failedStep, error, isCleared()))) {
-      close(status, output, error);
-    }
-  }
-
-  private void close(Status status, @Nullable Json output, @Nullable String error) {
+  @Override
+  public void close(Status status, @Nullable Json output, @Nullable String error) {
     letGo();
     progressLog.end(
         status,
         output,
         error,
-        false,
         reads.discarded().stream().map(prefix::asShown).toList(),
         prefix.stopwatch().savedByGuessing(prefix::tool),
         stoppedAt);
@@ -965,8 +817,7 @@ public final class Run implements ReadsOwner, TurnHost {
 
   /** Whether nothing is left of it but its notices. */
   public boolean isOver() {
-    Progress.OwedNotice owed = progress().owedNotice();
-    return over || (owed != null && owed.ofFailure());
+    return over || lifecycle.isOver();
   }
 
   @Override

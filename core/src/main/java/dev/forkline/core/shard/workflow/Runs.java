@@ -232,10 +232,15 @@ public final class Runs {
   }
 
   /** Null unless the workflow is live, whether it runs or is parked. */
-  public @Nullable ProgressLog progressLog(WorkflowKey key) {
+  public @Nullable Lifecycle lifecycle(WorkflowKey key) {
     Run run = live.get(key);
-    ParkedRun aside = parked.get(key);
-    return run != null ? run.progressLog() : aside != null ? aside.progressLog() : null;
+    ParkedRun aside = run == null ? parked.get(key) : null;
+    return run != null ? run.lifecycle : aside != null ? aside.lifecycle : null;
+  }
+
+  public @Nullable ProgressLog progressLog(WorkflowKey key) {
+    Lifecycle lifecycle = lifecycle(key);
+    return lifecycle == null ? null : lifecycle.progressLog();
   }
 
   /** Null for one that is parked. */
