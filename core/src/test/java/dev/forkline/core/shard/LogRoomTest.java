@@ -131,6 +131,24 @@ class LogRoomTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"", ", for_each: [1], at_once: 2"})
+  void theArgumentsThatDryRunsShow(String list) {
+    Story story =
+        crowd("steps: [{id: look, tool: logs}, {id: act, tool: page, args: LARGE%s}]".formatted(list), 0);
+    for (int i = 0; i < WORKFLOWS; i++) {
+      Request.Submit real = submission(i);
+      story.ask(new Request.Submit(real.key(), "story", real.input(), real.mode(), true, "test", null));
+    }
+    story.pass(1);
+
+    assertLightWhileTheLogStalls(
+        story, () -> story.reads.forEach(read -> story.end(read, Story.success("{}"))));
+
+    assertThat(drain(story)).isZero();
+    assertThatAllAre(story, Status.CANCELLED);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void theOutputOfACommittedEndStepWhileItsWorkflowWaitsToEnd(boolean newLeader) {
     Story story = crowd("steps: [{id: nap, wait: 1s}, {id: done, end: completed, output: LARGE}]");

@@ -41,6 +41,21 @@ public record TurnChoice(Context context, TurnHost host, Writes writes, ShardMai
     return BegunWrites.of(host.prefix(), host.progress(), writes);
   }
 
+  /** The value with which this demand ends its workflow: an output, or a dry run's arguments. */
+  public @Nullable Json endingValue(@Nullable Demand demand) {
+    if (demand instanceof Demand.Finish(Json output)) {
+      return output;
+    }
+    Demand calls = demand instanceof Demand.Group group ? group.calls() : demand;
+    Prefix prefix = host.prefix();
+    return prefix.submission().dryRun()
+            && calls instanceof Demand.Calls(var items, _, _)
+            && !items.isEmpty()
+            && !prefix.isRead(prefix.next())
+        ? items.getFirst().args()
+        : null;
+  }
+
   /** The turn that follows the last step's, in a workflow that takes back its writes. */
   public Turn undoing(LogRoom room) {
     return new UndoTurn(new TurnParts(context, host, writes, mail), room);

@@ -214,10 +214,10 @@ public final class Run implements ReadsOwner, TurnHost, Lifecycle.Stepper {
   }
 
   private void beginNow() {
-    if (!parksAsSuspect() && !prefix.isRead(prefix.next())) {
+    if (!parksAsSuspect() && !prefix.isRead(prefix.next()) && !awaitsRoomToEnd()) {
       Demand demand =
           orPark(() -> requireNonNullElseGet(turns.loggedDemand(), this::evaluateAtOnce));
-      if (demand != null && !lacksRoomToAsk(demand)) {
+      if (demand != null && hasRoomFor(demand)) {
         begin(demand);
         claimant.insist(this::advance);
       }
@@ -228,10 +228,16 @@ public final class Run implements ReadsOwner, TurnHost, Lifecycle.Stepper {
     return !prefix.submission().dryRun() && progress().stop() == null;
   }
 
-  private boolean lacksRoomToAsk(@Nullable Demand demand) {
-    return showsApprovals()
-        && demand instanceof Demand.Approval it
-        && !messageRoom.admits(it.message());
+  /** Every turn that logs a large value at once begins only with room for that. */
+  private boolean hasRoomFor(@Nullable Demand demand) {
+    return demand instanceof Demand.Approval it
+        ? !showsApprovals() || messageRoom.admits(it.message())
+        : room.admits(turns.endingValue(demand));
+  }
+
+  /** While it does, there is no point in evaluating its next step. */
+  private boolean awaitsRoomToEnd() {
+    return room.isAwaited() && (prefix.next().isEnd() || prefix.submission().dryRun());
   }
 
   private Demand evaluateAtOnce() {
@@ -508,15 +514,11 @@ public final class Run implements ReadsOwner, TurnHost, Lifecycle.Stepper {
     if (logged != null) {
       return logged;
     }
-    if ((prefix.next().isEnd() && room.isAwaited())
-        || (showsApprovals() && messageRoom.isAwaited())) {
+    if (awaitsRoomToEnd() || (showsApprovals() && messageRoom.isAwaited())) {
       return null;
     }
     Demand demand = kept != null ? kept.take() : evaluate();
-    if (demand instanceof Demand.Finish(Json output) && !room.admits(output)) {
-      return null;
-    }
-    if (lacksRoomToAsk(demand)) {
+    if (!hasRoomFor(demand)) {
       return null;
     }
     if (kept == null && demand instanceof Demand.Calls calls && prefix.isRead(prefix.next())) {
