@@ -27,7 +27,6 @@ public final class LocalCatalog implements Catalog {
   private final IntSupplier format;
   private final BooleanSupplier isCurrent;
   private volatile BooleanSupplier unsafe = () -> false;
-  private volatile BiPredicate<String, String> noOlderKeys = (_, _) -> false;
   private volatile Function<String, Optional<Program>> storedPrograms = _ -> Optional.empty();
   private volatile boolean fresh;
   private volatile Index index = new Index(CatalogState.initial(), null);
@@ -66,16 +65,6 @@ public final class LocalCatalog implements Catalog {
   @Override
   public boolean mayHaveOlderKeys() {
     return !fresh;
-  }
-
-  /** {@code proof} takes a namespace and a tool. */
-  public void seeingNoOlderKeysIf(BiPredicate<String, String> proof) {
-    noOlderKeys = proof;
-  }
-
-  @Override
-  public boolean seesNoOlderKeys(String namespace, String tool) {
-    return noOlderKeys.test(namespace, tool);
   }
 
   @Override

@@ -70,8 +70,6 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private final SideThreads side;
   private final RestoreGate restoreGate;
   private final StoreReaders readers = new StoreReaders();
-  private final OlderKeysAtHand olderKeys =
-      new OlderKeysAtHand(this::caughtUp, readers.forPieces(""));
   private final LongPolls polls =
       new LongPolls(MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.POLLS_AT_LEADERS));
   private final LargeDefinitions definitions =
@@ -95,7 +93,6 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     side =
         new SideThreads(
             Math.max(1, Runtime.getRuntime().availableProcessors() / 2), node.admission()::used);
-    node.metadata().catalog().seeingNoOlderKeysIf(this::seesNoOlderKeys);
     node.metadata().catalog().findingProgramsIn(stores::program);
     node.mesh().answer(REQUEST, this::answer);
     node.mesh().answer(StewardShell.CONSIGN, this::take);
@@ -452,17 +449,6 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
       case Request.Submit _, Request.Inherit _, Request.Prepare _, Request.Look _ -> true;
       default -> false;
     };
-  }
-
-  private boolean seesNoOlderKeys(String namespace, String tool) {
-    long endedBy = node.clock().now() - ClusterClock.MAX_SKEW_MILLIS;
-    int count = node.metadata().requireTopology().shards();
-    return olderKeys.haveEndedBy(endedBy, namespace, tool, count);
-  }
-
-  private @Nullable Store caughtUp(int shard) {
-    ShardReplica replica = replicas.get(shard);
-    return replica != null && replica.isReady() ? stores.shard(shard) : null;
   }
 
   private void post(int shard, Event event) {

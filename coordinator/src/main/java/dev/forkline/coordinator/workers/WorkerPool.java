@@ -97,7 +97,6 @@ public final class WorkerPool implements Workers, Link.Handler {
   private final WorkerSubset subset;
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
   private final Map<WorkerId, WorkerLink> byId = new ConcurrentHashMap<>();
-  private final UnloggedDigests unlogged = new UnloggedDigests();
   private final LostWorkers departed = new LostWorkers();
   private final WorkerLosses losses = new WorkerLosses(ClusterClock::monotonicMillis);
   private Downlink.DigestKeys digestKeys;
@@ -236,11 +235,6 @@ public final class WorkerPool implements Workers, Link.Handler {
   @Override
   public List<SealKey> sealKeys() {
     return usesKeys ? sealKeys : List.of();
-  }
-
-  @Override
-  public @Nullable String unloggedDigest(CallId original) {
-    return unlogged.of(original);
   }
 
   @Override
@@ -414,12 +408,8 @@ public final class WorkerPool implements Workers, Link.Handler {
       case Uplink.Ties ties -> onTies(worker, ties);
       case Uplink.Pong(long sentAt) -> onPong(worker, sentAt);
       case Uplink.Exited(var other) -> departed.exited(other);
-      case Uplink.Fingerprint fingerprint -> {
-        keepIfUnlogged(fingerprint);
-        listener.digested(worker.id, fingerprint);
-      }
-      case Uplink.EarlierFingerprints(var earlier) ->
-          earlier.reversed().forEach(this::keepIfUnlogged);
+      case Uplink.Fingerprint fingerprint -> listener.digested(worker.id, fingerprint);
+      case Uplink.EarlierFingerprints _ -> {}
       case Uplink.Calling(var namespace, var tool) -> {
         String why = listener.whyBarred(namespace, tool);
         if (why != null) {
@@ -442,12 +432,6 @@ public final class WorkerPool implements Workers, Link.Handler {
     listener.reported(
         worker.id, report, portion.line().namespace(), () -> intake.onCommitted(portion, bytes));
     workerRelay.reported(worker.id, report);
-  }
-
-  private void keepIfUnlogged(Uplink.Fingerprint fingerprint) {
-    if (!usesKeys) {
-      unlogged.remember(fingerprint);
-    }
   }
 
   private void pass(WorkerId worker, FromWorker report) {

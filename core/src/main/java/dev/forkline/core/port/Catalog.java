@@ -133,11 +133,6 @@ public interface Catalog {
     return false;
   }
 
-  /** Whether this node's own replicas prove that no such key of a tool holds, in any shard. */
-  default boolean seesNoOlderKeys(String namespace, String tool) {
-    return false;
-  }
-
   /** Null unless the cluster was founded from a backup. It never changes. */
   default @Nullable Restore restore() {
     return null;

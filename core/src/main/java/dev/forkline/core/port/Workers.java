@@ -70,8 +70,4 @@ public interface Workers extends WorkerGroup {
    */
   List<SealKey> sealKeys();
 
-  /** What a worker told this node of an original while no log could hold it; or null. */
-  default @Nullable String unloggedDigest(CallId original) {
-    return null;
-  }
 }

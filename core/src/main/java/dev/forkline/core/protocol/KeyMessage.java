@@ -98,11 +98,6 @@ public sealed interface KeyMessage {
       return with(since, holder, restoredAt);
     }
 
-    public Claim unspelt() {
-      return new Claim(
-          key, claimant, windowMillis, runbook, since, former, doubted, restoredAt, null, included);
-    }
-
     private Claim with(@Nullable Long began, @Nullable WriteId holder, @Nullable Long at) {
       return new Claim(
           key, claimant, windowMillis, runbook, began, former, holder, at, spelling, included);

@@ -53,7 +53,6 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   boolean connected = true;
   boolean visitorsHaveCome = true;
-  final Map<CallId, String> unloggedDigests = new HashMap<>();
   List<SealKey> sealKeys = List.of(SealKey.PUBLIC);
   long othersDeadlineMillis = Long.MAX_VALUE;
 
@@ -79,7 +78,6 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   /** Whether the cluster may once have run release 0.1. */
   boolean upgraded;
 
-  boolean seesNoOlderKeys;
   boolean pausing;
   boolean stale;
   boolean workerStopped;
@@ -245,11 +243,6 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   }
 
   @Override
-  public boolean seesNoOlderKeys(String namespace, String tool) {
-    return seesNoOlderKeys;
-  }
-
-  @Override
   public int format() {
     return format;
   }
@@ -338,11 +331,6 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public List<SealKey> sealKeys() {
     return format >= Formats.FOURTH ? sealKeys : List.of();
-  }
-
-  @Override
-  public @Nullable String unloggedDigest(CallId original) {
-    return unloggedDigests.get(original);
   }
 
   @Override

@@ -111,16 +111,4 @@ class UnrecordedWritesTest {
     assertThat(items.getFirst().output()).isEqualTo(Story.json(large));
   }
 
-  @Test
-  void duringAnUpgradeItsErrorSaysWhatItLacks() {
-    Story story = story(EACH.formatted(""));
-    story.stage.format = Formats.FOURTH;
-    story.submit("a");
-    story.park("a");
-    story.endWrite(Story.success("1"));
-
-    cancel(story);
-
-    assertThat(end(story).error()).endsWith("writes that are not shown");
-  }
 }

@@ -87,32 +87,8 @@ public final class KeyClaim {
       claim = claim.waitingSince(since).fromBeforeRestore(restoredAt());
     }
     asked = true;
-    KeyMessage.Claim fit = fitForFormat();
-    if (fit == null) {
-      host.wakeAt(context.now() + Backoff.RECHECK_MILLIS);
-      return;
-    }
     sent = true;
-    mail.tellKeyShard(claim.key(), doubt == null ? fit : fit.showing(doubt.write()));
-  }
-
-  /**
-   * The third format cannot ask other shards about {@link OlderKeys}. Null while nothing else
-   * proves that there is none.
-   */
-  private KeyMessage.@Nullable Claim fitForFormat() {
-    KeyMessage.Spelling spelling = claim.spelling();
-    if (spelling == null || context.hasFormat(Formats.FOURTH)) {
-      return claim;
-    }
-    KeyId key = claim.key();
-    return !spelling.older() && context.node.catalog().seesNoOlderKeys(key.namespace(), key.tool())
-        ? claim.unspelt()
-        : null;
-  }
-
-  boolean awaitsUpgrade() {
-    return asked && !sent;
+    mail.tellKeyShard(claim.key(), doubt == null ? claim : claim.showing(doubt.write()));
   }
 
   /** No hold ends its wait for a write of the old cluster, if its turn had come there. */
@@ -144,7 +120,7 @@ public final class KeyClaim {
   /** A hold can outlast the receipt of a write that the cluster of a backup has made. */
   private void look() {
     Long restoredAt = looked ? null : restoredAt();
-    if (restoredAt != null && context.hasFormat(Formats.FIFTH)) {
+    if (restoredAt != null) {
       looked = true;
       mail.tellKeyShard(claim.key(), claim.looking(restoredAt));
     }

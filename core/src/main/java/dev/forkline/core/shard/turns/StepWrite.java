@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One write of a step, from its claim on a shared key until it has its record. */
 public final class StepWrite {
-  private static final String AWAITS_UPGRADE =
-      "Its computed key waits for the end of the upgrade, since it may repeat one of release 0.1.";
-
   /** Where a write stands. */
   sealed interface Standing {
     Pending RUNNING = new Pending(Phase.RUNNING);
@@ -165,7 +162,6 @@ public final class StepWrite {
       }
     }
     claim.ask();
-    retrying = claim.awaitsUpgrade() ? new Reply.Retrying(step.id(), 0, AWAITS_UPGRADE) : null;
     return doubt == null ? Standing.RUNNING : doubted(doubt);
   }
 
