@@ -282,8 +282,8 @@ public final class KeyLocks {
       slot.waiters.keySet().removeIf(waiter -> shardOf(waiter) == shard);
       if (slot.key != null && shardOf(slot.key.holder()) == shard) {
         slot.askHolder();
-        if (slot.echoes.giveUp()) {
-          slot.echoes.send(shard);
+        if (slot.probes.giveUp()) {
+          slot.probes.send(shard);
         }
       }
     }
@@ -330,7 +330,7 @@ public final class KeyLocks {
     private final KeyId id;
     private final SequencedMap<WriteId, Waiter> waiters = new LinkedHashMap<>();
     private final Set<KeyMessage.Claim> onlookers = new LinkedHashSet<>();
-    private final Echoes echoes;
+    private final HolderProbes probes;
     private @Nullable SharedKey key;
     private KeyMessage.@Nullable Unsettled news;
     private int changes;
@@ -342,7 +342,7 @@ public final class KeyLocks {
 
     Slot(KeyId id) {
       this.id = id;
-      echoes = new Echoes(context, mail, id);
+      probes = new HolderProbes(context, mail, id);
       key = setBack.stored(id);
     }
 
@@ -370,7 +370,7 @@ public final class KeyLocks {
         Waiter known = waiters.get(claimant);
         long since =
             known == null ? requireNonNullElse(claim.since(), context.now()) : known.since();
-        var waiter = new Waiter(claim, since, known == null ? echoes.next() : known.echo());
+        var waiter = new Waiter(claim, since, known == null ? probes.next() : known.echo());
         waiters.put(claimant, waiter);
         tellTaken(waiter);
       }
@@ -469,8 +469,8 @@ public final class KeyLocks {
     }
 
     void hearEcho(KeyMessage.Settled answer) {
-      long before = echoes.returned();
-      if (echoes.receive(answer)) {
+      long before = probes.returned();
+      if (probes.receive(answer)) {
         waiters.sequencedValues().reversed().stream()
             .takeWhile(waiter -> waiter.echo() > before)
             .toList()
@@ -480,9 +480,9 @@ public final class KeyLocks {
     }
 
     private void tellTaken(Waiter waiter) {
-      if (news != null && news.doubt() != null && waiter.echo() > echoes.returned()) {
+      if (news != null && news.doubt() != null && waiter.echo() > probes.returned()) {
         // It may have been settled before this claim was made, and a step may carry on past it.
-        echoes.send(shardOf(news.holder()));
+        probes.send(shardOf(news.holder()));
       } else if (news != null) {
         KeyMessage.Claim claim = waiter.claim();
         Doubt doubt = news.doubt();
@@ -554,7 +554,7 @@ public final class KeyLocks {
     private void change(@Nullable SharedKey changed) {
       key = changed;
       news = null;
-      echoes.giveUp();
+      probes.giveUp();
       changes++;
       SharedKey.Receipt receipt = changed == null ? null : changed.receipt();
       if (changed != null && receipt != null) {

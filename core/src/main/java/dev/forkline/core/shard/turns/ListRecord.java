@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param reached how many items were in the batches that have had their turn
  */
 record ListRecord(
-    Prefix prefix, StepRecorder entry, WriteRecords records, Demand.Calls demand, int reached) {
+    Prefix prefix, StepRecorder recorder, WriteRecords records, Demand.Calls demand, int reached) {
   static final String DIVERGED = "its list no longer has the items that it has begun";
   private static final String TOO_LARGE = "its writes' replies are too large together";
 
@@ -60,7 +60,7 @@ record ListRecord(
                 ? StepRecord.Result.COMPLETED
                 : StepRecord.Result.IN_DOUBT;
     StepRecord record =
-        entry
+        recorder
             .of(
                 result,
                 Json.array(args),
@@ -70,7 +70,7 @@ record ListRecord(
                 resolutions(tried),
                 timing(tried))
             .withSettledBy(first(items, StepRecord::settledBy));
-    if (failed && !inOrder && entry.step().undo() != null) {
+    if (failed && !inOrder && recorder.step().undo() != null) {
       record = record.withGaps(placesOf(items, StepRecord.Result.FAILED));
     }
     return cutShort ? record.ending() : record;
@@ -94,9 +94,9 @@ record ListRecord(
   }
 
   private Json output(List<StepRecord> items) {
-    ItemRows roster = demand.roster();
-    if (roster != null) {
-      return roster.output(rows(items, roster));
+    ItemRows table = demand.roster();
+    if (table != null) {
+      return table.output(rows(items, table));
     }
     int shown = items.size();
     while (shown > 0 && items.get(shown - 1).result() == StepRecord.Result.FAILED) {
@@ -109,16 +109,16 @@ record ListRecord(
             .toList());
   }
 
-  private static List<ItemRows.Row> rows(List<StepRecord> items, ItemRows roster) {
+  private static List<ItemRows.Row> rows(List<StepRecord> items, ItemRows table) {
     return IntStream.range(0, items.size())
-        .filter(place -> roster.items().get(place).error() == null)
+        .filter(place -> table.items().get(place).error() == null)
         .mapToObj(place -> StepRecorder.row(items.get(place)))
         .toList();
   }
 
   private @Nullable String remark(List<StepRecord> items) {
-    ItemRows roster = demand.roster();
-    String failures = roster == null ? null : roster.failures(rows(items, roster));
+    ItemRows table = demand.roster();
+    String failures = table == null ? null : table.failures(rows(items, table));
     return failures != null ? failures : first(items, StepRecord::error);
   }
 
@@ -186,9 +186,9 @@ record ListRecord(
   private static @Nullable Resolution resolutions(List<StepRecord> items) {
     var all = new ArrayList<Resolution.Item>();
     for (int place = 0; place < items.size(); place++) {
-      Resolution word = items.get(place).resolved();
-      if (word != null) {
-        all.add(word.ofItem(place));
+      Resolution answer = items.get(place).resolved();
+      if (answer != null) {
+        all.add(answer.ofItem(place));
       }
     }
     Resolution first = first(items, StepRecord::resolved);
@@ -196,7 +196,7 @@ record ListRecord(
   }
 
   private StepRecord.Timing timing(List<StepRecord> items) {
-    long now = entry.context().now();
+    long now = recorder.context().now();
     int attempts = items.stream().mapToInt(item -> item.timing().attempts()).sum();
     List<StepRecord.Timing> calls =
         items.stream()
@@ -206,16 +206,16 @@ record ListRecord(
     LongStream sent = calls.stream().mapToLong(StepRecord.Timing::sentAt);
     long firstAt = (records.areSideBySide() ? sent.min() : sent.findFirst()).orElse(now);
     // Items that a resumed workflow inherits were sent before its start.
-    long sentAt = Math.max(entry.readyAt(), firstAt);
+    long sentAt = calls.isEmpty() && !records.areSideBySide() ? now : Math.max(recorder.readyAt(), firstAt);
     if (!records.areSideBySide()) {
       long toolMillis = calls.stream().mapToLong(StepRecord.Timing::toolMillis).sum();
-      return entry
+      return recorder
           .timing(sentAt, now, attempts, false, new StepRecord.Sums(toolMillis, 0))
           .afterFailuresOf(calls.stream().mapToLong(StepRecord.Timing::failedMillisOrZero).sum());
     }
     var spans = new CallSpans(prefix.submission().startedAt());
     long overlap = calls.stream().mapToLong(spans::add).sum();
-    return entry
+    return recorder
         .timing(sentAt, now, attempts, false, new StepRecord.Sums(spans.toolMillis(), 0))
         .overlapping(overlap);
   }

@@ -50,23 +50,23 @@ public final class StepWrite {
   private final TurnParts parts;
   private final TurnHost host;
   private final WritePlace place;
-  private final StepRecorder entry;
+  private final StepRecorder recorder;
   private final Step step;
   private final WriteId id;
   private final @Nullable WantedKey sharedKey;
 
-  private @Nullable WriteDriver delivery;
+  private @Nullable WriteDriver driver;
   private @Nullable KeyClaim claim;
   private Reply.@Nullable Retrying retrying;
 
   /** {@code call} is null if only the log knows of it. */
   StepWrite(
-      TurnParts parts, WritePlace place, StepRecorder entry, int item, @Nullable Invocation call) {
+      TurnParts parts, WritePlace place, StepRecorder recorder, int item, @Nullable Invocation call) {
     this.parts = parts;
     this.place = place;
-    this.entry = entry;
+    this.recorder = recorder;
     host = parts.host();
-    step = entry.step();
+    step = recorder.step();
     id = host.prefix().writeId(step.id(), item);
     sharedKey = call == null ? null : WantedKey.of(parts.context(), host.prefix(), step, call);
   }
@@ -78,7 +78,7 @@ public final class StepWrite {
    * @return whether this leader or an earlier one has begun it
    */
   boolean listen() {
-    if (delivery != null || parts.writes().get(id) != null) {
+    if (driver != null || parts.writes().get(id) != null) {
       return true;
     }
     if (sharedKey != null && claim == null) {
@@ -89,16 +89,16 @@ public final class StepWrite {
 
   /** Does whatever is due. With {@code stopping}, it begins nothing. */
   Standing poll(boolean stopping) {
-    if (delivery == null) {
-      delivery = parts.writes().get(id);
-      if (delivery == null && stopping) {
+    if (driver == null) {
+      driver = parts.writes().get(id);
+      if (driver == null && stopping) {
         return new Standing.Stopped();
       }
-      if (delivery != null && stopping && !delivery.state().halted()) {
+      if (driver != null && stopping && !driver.state().halted()) {
         // The leader that took the stop had parked this write, and another kept its workflow alive.
-        delivery.halt(host.progress().wasCancelledPlainly());
+        driver.halt(host.progress().wasCancelledPlainly());
       }
-      if (delivery == null) {
+      if (driver == null) {
         listen();
         if (claim != null && claim.awaitsVerdict()) {
           return Standing.RUNNING;
@@ -110,13 +110,13 @@ public final class StepWrite {
         if (args == null) {
           return Standing.RUNNING;
         }
-        delivery = begin(args);
+        driver = begin(args);
       }
       Prefix prefix = host.prefix();
-      delivery.attach(
+      driver.attach(
           step, prefix.pinnedTool(step), prefix.deadline(), this::currentTool, host::wake);
     }
-    return pollDelivery(delivery);
+    return pollDriver(driver);
   }
 
   private WriteDriver begin(Json args) {
@@ -139,7 +139,7 @@ public final class StepWrite {
     if (shared != null) {
       SharedKey.Receipt receipt = shared.receipt();
       return new Standing.Settled(
-          entry
+          recorder
               .of(
                   StepRecord.Result.COMPLETED,
                   receipt.args(),
@@ -147,7 +147,7 @@ public final class StepWrite {
                   receipt.error(),
                   shared.holder().workflow().id(),
                   receipt.resolved(),
-                  entry.timing())
+                  recorder.timing())
               .withSettledBy(receipt.settledBy()));
     }
     Doubt doubt = claim.doubt();
@@ -155,7 +155,7 @@ public final class StepWrite {
     if (doubt == null) {
       boolean held = claim.isHeld();
       host.wakeAt(
-          entry.context().now() + (held ? Backoff.RECHECK_MILLIS : ShardMail.REPEAT_MILLIS));
+          recorder.context().now() + (held ? Backoff.RECHECK_MILLIS : ShardMail.REPEAT_MILLIS));
       if (held) {
         claim.onHeld();
         return held();
@@ -174,30 +174,30 @@ public final class StepWrite {
     return step.limits(host.prefix().tool(step)).tool();
   }
 
-  private Standing pollDelivery(WriteDriver delivery) {
-    Write.State state = delivery.state();
+  private Standing pollDriver(WriteDriver driver) {
+    Write.State state = driver.state();
     StepRecord.Timing timing = timing(state);
     if (state.stage() instanceof Write.Stage.Due due && !due.reason().isEmpty()) {
       retrying = new Reply.Retrying(step.id(), state.attempts(), due.reason());
     }
     if (state.stage() instanceof Write.Stage.Checking(String reason)) {
-      retrying = new Reply.Retrying(id.step(), state.attempts(), reason, delivery.checkName());
+      retrying = new Reply.Retrying(id.step(), state.attempts(), reason, driver.checkName());
     } else if (retrying != null && retrying.checkingWith() != null) {
       retrying = null;
     }
     return switch (state.stage()) {
-      case Write.Stage.Due _ when delivery.isHeld() -> held();
+      case Write.Stage.Due _ when driver.isHeld() -> held();
       case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.Checking _ -> Standing.RUNNING;
       case Write.Stage.InDoubt _
-          when host.progress().wasCancelledPlainly() && delivery.isInDoubtForItsKeyAlone() ->
+          when host.progress().wasCancelledPlainly() && driver.isInDoubtForItsKeyAlone() ->
           new Standing.Stopped();
-      case Write.Stage.InDoubt _ -> doubted(requireNonNull(delivery.doubt()));
+      case Write.Stage.InDoubt _ -> doubted(requireNonNull(driver.doubt()));
       case Write.Stage.Withdrawn _ -> new Standing.Stopped();
       case Write.Stage.Failed(String error) ->
           new Standing.Settled(
-              entry.of(
+              recorder.of(
                   StepRecord.Result.FAILED,
-                  delivery.args(),
+                  driver.args(),
                   null,
                   error,
                   null,
@@ -205,10 +205,10 @@ public final class StepWrite {
                   timing));
       case Write.Stage.Applied(Json output, var error, _, _, _, var settledBy) ->
           new Standing.Settled(
-              entry
+              recorder
                   .of(
                       StepRecord.Result.COMPLETED,
-                      delivery.args(),
+                      driver.args(),
                       output,
                       error,
                       null,
@@ -222,27 +222,27 @@ public final class StepWrite {
   private StepRecord.Timing timing(Write.State state) {
     List<WriteAttempt> tries = state.tries().all();
     long inVain = tries.stream().mapToLong(WriteAttempt::awaitedMillis).sum();
-    boolean shown = entry.context().hasFormat(Formats.SIXTH);
+    boolean shown = recorder.context().hasFormat(Formats.SIXTH);
     if (state.stage() instanceof Write.Stage.Applied applied
         && applied.settledBy() == null
         && (state.resolved() == null || !state.resolved().applied())) {
-      return entry
+      return recorder
           .timing(applied.sentAt(), applied.at(), state.attempts(), false, null)
           .afterFailuresOf(shown ? inVain : 0);
     }
     WriteAttempt last =
         tries.stream().filter(it -> it.intent() != null).reduce(null, (_, it) -> it);
-    long now = entry.context().now();
+    long now = recorder.context().now();
     Long sentAt = state.lastSentAt();
     return !shown || last == null || sentAt == null
-        ? entry.timing(now, now, state.attempts(), false, null)
-        : entry
+        ? recorder.timing(now, now, state.attempts(), false, null)
+        : recorder
             .timing(sentAt, sentAt + last.awaitedMillis(), state.attempts(), false, null)
             .afterFailuresOf(inVain - last.awaitedMillis());
   }
 
   private StepRecord.Timing timing() {
-    return delivery == null ? entry.timing() : timing(delivery.state());
+    return driver == null ? recorder.timing() : timing(driver.state());
   }
 
   private Standing held() {
@@ -265,14 +265,14 @@ public final class StepWrite {
     if (step.idempotencyWindowMillis() > 0) {
       host.progressLog().remember(id, doubt);
     }
-    String sharedFrom = delivery == null ? doubt.write().workflow().id() : null;
-    return entry.of(
+    String sharedFrom = driver == null ? doubt.write().workflow().id() : null;
+    return recorder.of(
         StepRecord.Result.IN_DOUBT, sentArgs(), null, doubt.reason(), sharedFrom, null, timing());
   }
 
   /** Of one that takes the reply which another member of its group has got. */
   StepRecord sharing(StepRecord twin) {
-    return entry
+    return recorder
         .of(
             StepRecord.Result.COMPLETED,
             twin.args(),
@@ -280,37 +280,37 @@ public final class StepWrite {
             twin.error(),
             requireNonNullElse(twin.sharedFrom(), id.workflow().id()),
             twin.resolved(),
-            entry.timing())
+            recorder.timing())
         .withSettledBy(twin.settledBy());
   }
 
   /** Of one that has been stopped. It alone of a write's records has no arguments. */
   StepRecord unsent(String why) {
-    Resolution word = delivery == null ? null : delivery.state().resolved();
+    Resolution answer = driver == null ? null : driver.state().resolved();
     String how =
-        (word != null || retrying != null)
+        (answer != null || retrying != null)
             ? "it was not sent again"
             : place.isCleared() ? "it was not sent" : GroupMember.UNASKED;
-    return entry
-        .of(StepRecord.Result.FAILED, null, null, how + ", since " + why, null, word, timing())
+    return recorder
+        .of(StepRecord.Result.FAILED, null, null, how + ", since " + why, null, answer, timing())
         .ending();
   }
 
   /** Its step waits for it no longer. */
   void finish() {
-    if (delivery != null) {
-      delivery.detach();
+    if (driver != null) {
+      driver.detach();
     }
     if (claim != null) {
       claim.withdraw();
     }
-    delivery = null;
+    driver = null;
     claim = null;
     retrying = null;
   }
 
   boolean isLogged() {
-    return delivery != null;
+    return driver != null;
   }
 
   Reply.@Nullable Retrying retrying() {
@@ -327,16 +327,16 @@ public final class StepWrite {
   }
 
   private Reply.@Nullable Awaited awaited() {
-    if (delivery == null) {
+    if (driver == null) {
       return claim == null ? null : claim.isHeld() ? Reply.Awaited.HOLD : Reply.Awaited.SHARED_KEY;
     }
-    if (!(delivery.state().stage() instanceof Write.Stage.Due)) {
+    if (!(driver.state().stage() instanceof Write.Stage.Due)) {
       return null;
     }
-    if (delivery.isHeld()) {
+    if (driver.isHeld()) {
       return Reply.Awaited.HOLD;
     }
-    if (!entry
+    if (!recorder
         .context()
         .node
         .workers()
@@ -368,25 +368,25 @@ public final class StepWrite {
 
   /** JSON's null unless the write is its own. */
   public Json sentArgs() {
-    return delivery == null ? Json.NULL : delivery.args();
+    return driver == null ? Json.NULL : driver.args();
   }
 
   public int sentBytes() {
-    return delivery == null ? 0 : delivery.order().args().size();
+    return driver == null ? 0 : driver.order().args().size();
   }
 
   /** Null until it is logged. */
   public NextStep.@Nullable Sending sending() {
-    if (delivery == null) {
+    if (driver == null) {
       return null;
     }
-    Write.State state = delivery.state();
+    Write.State state = driver.state();
     boolean mayHaveArrived = !state.tries().allow(Decision.RESEND);
     String text =
-        sharedKey != null && sharedKey.id().equals(delivery.order().sharedKey())
+        sharedKey != null && sharedKey.id().equals(driver.order().sharedKey())
             ? sharedKey.text()
             : null;
     return new NextStep.Sending(
-        delivery.order().idempotencyKey(), text, mayHaveArrived ? state.firstAt() : 0);
+        driver.order().idempotencyKey(), text, mayHaveArrived ? state.firstAt() : 0);
   }
 }

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteRecords {
   private final TurnParts parts;
   private final TurnHost host;
-  private final StepRecorder entry;
+  private final StepRecorder recorder;
   private final WriteGroup group;
   private final boolean sideBySide;
   private final List<Demand.Group.Member> members;
@@ -60,15 +60,15 @@ final class WriteRecords {
 
   /** With {@code diverged}, the members are only those that the log has. */
   WriteRecords(
-      TurnParts parts, StepRecorder entry, List<Demand.Group.Member> members, boolean diverged) {
+      TurnParts parts, StepRecorder recorder, List<Demand.Group.Member> members, boolean diverged) {
     this.parts = parts;
-    this.entry = entry;
+    this.recorder = recorder;
     this.members = members;
     this.diverged = diverged;
     host = parts.host();
-    WriteGroup declared = host.prefix().runbook().groupOf(entry.step());
+    WriteGroup declared = host.prefix().runbook().groupOf(recorder.step());
     sideBySide = declared != null;
-    group = declared != null ? declared : new WriteGroup(List.of(entry.step()), 1);
+    group = declared != null ? declared : new WriteGroup(List.of(recorder.step()), 1);
     logged = new int[members.size()];
     Arrays.setAll(
         logged, place -> !sideBySide && itemAt(place) < items().size() ? itemAt(place) : -1);
@@ -141,7 +141,7 @@ final class WriteRecords {
   }
 
   StepRecorder recorderAt(int place) {
-    return entry.forStep(group.stepAt(place));
+    return recorder.forStep(group.stepAt(place));
   }
 
   @Nullable Invocation callAt(int place, Demand.Calls demand) {
@@ -343,7 +343,7 @@ final class WriteRecords {
   private Set<Integer> laterTwins(int place) {
     if (!group.isList()
         || diverged
-        || !(entry.step().evaluate(host.prefix().scope()) instanceof Demand.Calls all)) {
+        || !(recorder.step().evaluate(host.prefix().scope()) instanceof Demand.Calls all)) {
       return Set.of();
     }
     List<String> key = keyAt(place, all);

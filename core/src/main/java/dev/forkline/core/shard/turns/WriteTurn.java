@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteTurn implements Turn {
   private final TurnParts parts;
   private final TurnHost host;
-  private final StepRecorder entry;
+  private final StepRecorder recorder;
   private final KeptCalls calls;
   private final WriteRecords records;
   private final WriteGroup group;
@@ -41,9 +41,9 @@ final class WriteTurn implements Turn {
   private boolean stopping;
 
   /** {@code begun} is null unless the log has some of its writes. */
-  WriteTurn(TurnParts parts, StepRecorder entry, Demand evaluated, @Nullable BegunWrites begun) {
+  WriteTurn(TurnParts parts, StepRecorder recorder, Demand evaluated, @Nullable BegunWrites begun) {
     this.parts = parts;
-    this.entry = entry;
+    this.recorder = recorder;
     host = parts.host();
     Demand demand = evaluated;
     boolean fits = true;
@@ -54,7 +54,7 @@ final class WriteTurn implements Turn {
     }
     Demand.Group all = Demand.Group.of(demand);
     calls = host.keep(all.calls(), fits);
-    records = new WriteRecords(parts, entry, all.members(), stopping);
+    records = new WriteRecords(parts, recorder, all.members(), stopping);
     group = records.group();
     openNextBatch(all.calls());
   }
@@ -176,7 +176,7 @@ final class WriteTurn implements Turn {
     open.remove(member);
     member.write().finish();
     records.add(member.row(), record);
-    if (stopping && !open.isEmpty()) {
+    if (stopping && records.areSideBySide()) {
       host.wake(); // An earlier member may wait for this one.
     }
     return null;
@@ -208,7 +208,7 @@ final class WriteTurn implements Turn {
     }
     if (group.isList()) {
       return new Verdict.Confirmed(
-          new ListRecord(host.prefix(), entry, records, demand, records.shown(reached)).make());
+          new ListRecord(host.prefix(), recorder, records, demand, records.shown(reached)).make());
     }
     int next = host.prefix().length();
     int place = next - group.steps().getFirst().index();

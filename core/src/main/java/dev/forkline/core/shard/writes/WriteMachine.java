@@ -201,7 +201,7 @@ final class WriteMachine {
     return patienceMillis(MOST_DOUBLINGS) + timeoutMillis + WorkerState.LATE_REPLY_MILLIS;
   }
 
-  /** An attempt that may have been made elsewhere gets a number for the person's word to name. */
+  /** An attempt that may have been made elsewhere gets a number for the person's answer to name. */
   void askPerson(Write.Stage.InDoubt question) {
     if (attempts.noneHasLeft()) {
       firstAt = 0; // The tool can remember none of this cluster's attempts.
@@ -623,7 +623,7 @@ final class WriteMachine {
 
   /**
    * The last moment at which any attempt can have taken effect. A shared key's window runs from
-   * then, and not from a person's word, which may come days later.
+   * then, and not from a person's answer, which may come days later.
    */
   private long appliedBy() {
     long sentBy = sentBy();
@@ -673,17 +673,17 @@ final class WriteMachine {
     lastSentAt = Math.min(sentBy(), noneAfter);
   }
 
-  void resolve(Request.Resolve word, long now) {
-    Json output = word.output();
-    boolean force = word.force();
-    String by = word.by();
+  void resolve(Request.Resolve answer, long now) {
+    Json output = answer.output();
+    boolean force = answer.force();
+    String by = answer.by();
     invariant(stage instanceof Write.Stage.InDoubt, "only a doubt is resolved", by);
     boolean stopped = !attempts.any(WriteAttempt::isOpen) && unloggedSender == null;
     boolean forced = output == null && !stopped;
     invariant(force || !forced, "a sender that may still send needs force", by);
-    invariant(word.newKey() == null || stopped, "a new key follows every sender", by);
+    invariant(answer.newKey() == null || stopped, "a new key follows every sender", by);
     long at = Math.min(now, appliedBy());
-    resolved = new Resolution(by, now, output != null, forced, null, word.newKey());
+    resolved = new Resolution(by, now, output != null, forced, null, answer.newKey());
     clearedFor = restoreId();
     if (output != null) {
       attempts = attempts.plus(WriteAttempt.withoutIntent(Result.APPLIED, Witness.PERSON));

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class Writes {
   private final WriteParts parts;
   private final Context context;
-  private final Map<WriteId, WriteDriver> deliveries = new LinkedHashMap<>();
+  private final Map<WriteId, WriteDriver> drivers = new LinkedHashMap<>();
   private final DigestWaits digestWaits = new DigestWaits();
   private final Map<WorkflowKey, List<WriteDriver>> byWorkflow = new HashMap<>();
 
@@ -138,24 +138,24 @@ public final class Writes {
    * @param cleared false if the cluster of a backup may have made it
    */
   public WriteDriver begin(Write.Order order, boolean notice, boolean cleared) {
-    invariant(!deliveries.containsKey(order.id()), "a write begins once", order.id());
+    invariant(!drivers.containsKey(order.id()), "a write begins once", order.id());
     var due =
         Write.State.at(new Write.Stage.Due(0, ""), notice, cleared ? context.restoreId() : null);
-    WriteDriver delivery = add(new Write(order, due), false);
-    delivery.log();
-    return delivery;
+    WriteDriver driver = add(new Write(order, due), false);
+    driver.log();
+    return driver;
   }
 
   private WriteDriver add(Write write, boolean stored) {
     WriteId id = write.order().id();
-    var delivery = new WriteDriver(parts, write, stored, digestWaits, () -> onForgotten(id));
-    deliveries.put(id, delivery);
-    byWorkflow.computeIfAbsent(id.workflow(), _ -> new ArrayList<>(1)).add(delivery);
-    return delivery;
+    var driver = new WriteDriver(parts, write, stored, digestWaits, () -> onForgotten(id));
+    drivers.put(id, driver);
+    byWorkflow.computeIfAbsent(id.workflow(), _ -> new ArrayList<>(1)).add(driver);
+    return driver;
   }
 
   private void onForgotten(WriteId id) {
-    WriteDriver forgotten = requireNonNull(deliveries.remove(id));
+    WriteDriver forgotten = requireNonNull(drivers.remove(id));
     digestWaits.forget(id);
     byWorkflow.computeIfPresent(
         id.workflow(), (_, its) -> its.remove(forgotten) && its.isEmpty() ? null : its);
@@ -166,7 +166,7 @@ public final class Writes {
   }
 
   public @Nullable WriteDriver get(WriteId id) {
-    return deliveries.get(id);
+    return drivers.get(id);
   }
 
   public List<WriteDriver> of(WorkflowKey workflow) {
@@ -189,18 +189,18 @@ public final class Writes {
 
   /** Those that the log says a step waits for. */
   public List<WriteDriver> attached() {
-    return deliveries.values().stream().filter(write -> !write.state().detached()).toList();
+    return drivers.values().stream().filter(write -> !write.state().detached()).toList();
   }
 
   /** Those that their tools' checks are looking for. */
   public Stream<Write.Order> beingChecked() {
-    return deliveries.values().stream()
+    return drivers.values().stream()
         .filter(write -> write.state().stage() instanceof Write.Stage.Checking)
         .map(WriteDriver::order);
   }
 
   public List<WriteDriver> unhaltedNotices() {
-    return deliveries.values().stream()
+    return drivers.values().stream()
         .filter(write -> write.order().id().isNotice() && !write.state().halted())
         .toList();
   }
@@ -224,9 +224,9 @@ public final class Writes {
     if (isParked(ended.write())) {
       return;
     }
-    WriteDriver delivery = deliveries.get(ended.write());
-    if (delivery != null) {
-      delivery.onEnded(ended);
+    WriteDriver driver = drivers.get(ended.write());
+    if (driver != null) {
+      driver.onEnded(ended);
     }
     acknowledge(worker, ended);
   }
@@ -239,47 +239,47 @@ public final class Writes {
   }
 
   public void onOpen(FromWorker.WriteOpen open) {
-    WriteDriver delivery = deliveries.get(open.write());
-    if (delivery != null) {
-      delivery.senders().onOpen(open.call(), open.toolMillis());
+    WriteDriver driver = drivers.get(open.write());
+    if (driver != null) {
+      driver.senders().onOpen(open.call(), open.toolMillis());
       if (open.reason() != null) {
-        delivery.onOutlived(open.call(), open.reason());
+        driver.onOutlived(open.call(), open.reason());
       }
     }
   }
 
   public void onDigest(WorkerId worker, Uplink.Fingerprint told) {
-    WriteDriver delivery = deliveries.get(digestWaits.writeOf(told.original()));
-    if (delivery != null) {
-      delivery.onDigest(worker, told);
+    WriteDriver driver = drivers.get(digestWaits.writeOf(told.original()));
+    if (driver != null) {
+      driver.onDigest(worker, told);
     }
   }
 
   public void onRecorded(WriteId holder) {
-    WriteDriver delivery = deliveries.get(holder);
-    if (delivery != null) {
-      delivery.onRecorded();
+    WriteDriver driver = drivers.get(holder);
+    if (driver != null) {
+      driver.onRecorded();
     }
   }
 
   public void onNewLeader(int shard) {
-    for (WriteDriver delivery : deliveries.values()) {
-      KeyId key = delivery.order().sharedKey();
+    for (WriteDriver driver : drivers.values()) {
+      KeyId key = driver.order().sharedKey();
       if (key != null && key.shard(context.seat.shards()) == shard) {
-        delivery.reportToKeyShard();
+        driver.reportToKeyShard();
       }
     }
   }
 
   public void onLost(WorkerId worker) {
-    deliveries.values().forEach(delivery -> delivery.senders().onLost(worker));
+    drivers.values().forEach(driver -> driver.senders().onLost(worker));
   }
 
   public void resign() {
-    deliveries.values().forEach(WriteDriver::resign);
+    drivers.values().forEach(WriteDriver::resign);
   }
 
   public int count() {
-    return deliveries.size();
+    return drivers.size();
   }
 }

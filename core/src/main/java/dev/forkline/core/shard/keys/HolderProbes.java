@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * it has proved that it still leads, and behind all its earlier reports. A report would not do as
  * the answer, since it does not say which question it follows.
  */
-final class Echoes {
+final class HolderProbes {
   private final Context context;
   private final ShardMail mail;
   private final KeyId key;
@@ -24,7 +24,7 @@ final class Echoes {
   private long sent;
   private long returned;
 
-  Echoes(Context context, ShardMail mail, KeyId key) {
+  HolderProbes(Context context, ShardMail mail, KeyId key) {
     this.context = context;
     this.mail = mail;
     this.key = key;

@@ -1,0 +1,45 @@
+# A write is a list of attempts
+
+## The problem
+
+A write's state had six stages and six flags. "Can this have taken effect?" had seven answers: `isUnsure`, `mayFail`,
+`mayBeWithdrawn`, `isRefuted`, `hasNeverLeft`, `WriteDriver.mayBeApplied` and `StepWrite.sending`. Two more turned up, in `Writes.isUnknown`
+and `isInDoubtForItsKeyAlone`. Each was a different formula over the flags, and nothing said why they differed.
+
+## What was chosen
+
+`WriteAttempts` is the list, and `effect` the one function. The first guess was that the seven were one question, asked sloppily. They
+are not. Four of them trust a refusal to different degrees, on purpose. But the degrees form a ladder, so each attempt has
+one caveat, each decision names the worst that it accepts, and the rule is a table of four rows. `hasNeverLeft` asks
+whether a byte has left, which is another question, and `mayBeApplied` only looked at the stage.
+
+| Option | Why not |
+| --- | --- |
+| One answer for all four decisions | It changes behaviour. The strictest would stop retries after a late 503, and the loosest would fail a doubted write. |
+| A second stored record for format 6 | Every store, the growth's export and the oracle would handle two kinds of write, for as long as 0.3 may read the log. |
+| A hook in the codec, so that only the new record exists in memory | Both encodings and `ShapesTest` would need it, for one record. |
+| Derive `firstAt` and `lastSentAt` from the list | They are bounds that also cover attempts which a restore has lost. |
+
+So `Write.State` keeps its flags, as a summary that only `OlderWrites` reads, and gains the list in format 6. The flags can go
+with the last release that upgrades from 0.3. Ended attempts are folded into one entry from the fifth on. `OpenTimes` went, since
+the attempts have their times. A refusal of a write carries its status. A 0.3 worker's 422 is still known by its words, in `OlderTexts`.
+
+Each move now checks that the new stage claims no more than the attempts prove.
+
+## How it was checked
+
+`write.pml` came first. It now checks the function itself against the tool's true effects.
+
+Commit `5b3b7a26` has both machines. There each move is made on the old one, the new one, and the new one after a trip through
+format 5. Every answer and state is compared, but for fields that no code reads at that stage.
+
+RESULTS
+
+`RandomMoves`, in the same commit, drives the machines alone, and so reaches lost majorities, which the simulator lacks. It found
+what the simulator's seeds and the stories had not: after a person's answer, the first draft forgot that an attempt had never left (14 of
+100,000 seeds). With that mended, 300,000 seeds differ in one way only, 1,343 times, and there the old machine was wrong. After
+a lost majority, a write that this cluster had never sent could be written off with force. The old machine then took it for never sent for good,
+so after a refusal it could follow a new definition of its tool. The new one keeps its definition.
+
+The simulator throws its planted exceptions from `Catalog.format()`, so a change in how often that is called tells other stories.
+With that one throw taken out, the whole traces of 1,600 seeds were the same before and after, line by line, with every timing.
