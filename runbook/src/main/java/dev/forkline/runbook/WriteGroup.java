@@ -69,6 +69,7 @@ public record WriteGroup(List<Step> steps, int width) {
       return new Demand.Invalid(e.getMessage());
     }
     return new Demand.Group(
-        step.continuesPerItem() ? each : new Demand.Calls(each.items(), true), Demand.Group.of(each).members());
+        step.continuesPerItem() ? each : new Demand.Calls(each.items(), true),
+        Demand.Group.of(each).members());
   }
 }

@@ -2,7 +2,6 @@ package dev.forkline.coordinator.shard;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.memory.MemoryPlan;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.peers.LinkedFutures;

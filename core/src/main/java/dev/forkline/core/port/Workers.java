@@ -2,13 +2,11 @@ package dev.forkline.core.port;
 
 import dev.forkline.core.room.ByteBudget;
 import dev.forkline.core.room.ReadRoom;
-import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Tool;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** The cluster's own workers that this node has links to, and the way to those of pools. */
 public interface Workers extends WorkerGroup {
@@ -69,5 +67,4 @@ public interface Workers extends WorkerGroup {
    * until the cluster has the fourth format.
    */
   List<SealKey> sealKeys();
-
 }

@@ -134,10 +134,13 @@ class LogRoomTest {
   @ValueSource(strings = {"", ", for_each: [1], at_once: 2"})
   void theArgumentsThatDryRunsShow(String list) {
     Story story =
-        crowd("steps: [{id: look, tool: logs}, {id: act, tool: page, args: LARGE%s}]".formatted(list), 0);
+        crowd(
+            "steps: [{id: look, tool: logs}, {id: act, tool: page, args: LARGE%s}]".formatted(list),
+            0);
     for (int i = 0; i < WORKFLOWS; i++) {
       Request.Submit real = submission(i);
-      story.ask(new Request.Submit(real.key(), "story", real.input(), real.mode(), true, "test", null));
+      story.ask(
+          new Request.Submit(real.key(), "story", real.input(), real.mode(), true, "test", null));
     }
     story.pass(1);
 

@@ -18,7 +18,6 @@ import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.speculation.Planner.Plan;
 import dev.forkline.core.speculation.Planner.Want;
-import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.Priority;

@@ -2,7 +2,6 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -110,5 +109,4 @@ class UnrecordedWritesTest {
     assertThat(items).extracting(StepRecord::item).containsExactly(0, 1, 2);
     assertThat(items.getFirst().output()).isEqualTo(Story.json(large));
   }
-
 }

@@ -1,16 +1,14 @@
 package dev.forkline.core.shard.requests;
 
-import java.util.Optional;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.term.Context;
-import dev.forkline.core.shard.workflow.ParkedRun;
-import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.shard.workflow.Runs;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Runbook;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a cancel, and passes it to its workflow. */

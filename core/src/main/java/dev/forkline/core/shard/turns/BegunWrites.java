@@ -2,14 +2,13 @@ package dev.forkline.core.shard.turns;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.state.Progress;
-import java.util.stream.Stream;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.progress.ResumeIds;
 import dev.forkline.core.shard.term.Digests;
 import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.ArgsPattern;
 import dev.forkline.runbook.Demand;
@@ -24,18 +23,23 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the log holds of a write turn that has begun: under an earlier leader, or in the workflow that
- * this one resumes. Another release may evaluate the step differently, and the log outranks any
- * evaluation. {@link WriteRecords} describes the log's two layouts.
+ * What the log holds of a write turn that has begun: under an earlier leader, or in the workflow
+ * that this one resumes. Another release may evaluate the step differently, and the log outranks
+ * any evaluation. {@link WriteRecords} describes the log's two layouts.
  *
  * @param items its finished writes, maybe with stand-ins
  * @param open its logged writes that are not among those
  */
 record BegunWrites(
-    Prefix prefix, boolean sideBySide, boolean stopped, List<StepRecord> items, List<WriteDriver> open) {
+    Prefix prefix,
+    boolean sideBySide,
+    boolean stopped,
+    List<StepRecord> items,
+    List<WriteDriver> open) {
   /** Null unless the log has something of the turn. */
   static @Nullable BegunWrites of(Prefix prefix, Progress progress, Writes writes) {
     boolean sideBySide = prefix.runbook().groupOf(prefix.next()) != null;
@@ -80,7 +84,8 @@ record BegunWrites(
                 || open.stream().anyMatch(write -> write.state().halted()));
     return !cutShort
         && wanted.size() >= length()
-        && (hasItems((item, sent) -> asks(wanted.get(item), sent)) || fitsAnEarlierRun(wanted.size()))
+        && (hasItems((item, sent) -> asks(wanted.get(item), sent))
+            || fitsAnEarlierRun(wanted.size()))
         && open.stream().allMatch(write -> isOrdered(wanted.get(write.order().id().item()), write));
   }
 
@@ -88,7 +93,9 @@ record BegunWrites(
     return wanted != null && wanted.args().sameValue(sent);
   }
 
-  /** Before the third format a resume had a {@code workflow} of its own, and kept no earlier one. */
+  /**
+   * Before the third format a resume had a {@code workflow} of its own, and kept no earlier one.
+   */
   private boolean fitsAnEarlierRun(int calls) {
     if (sideBySide || !ResumeIds.seesAResume(prefix.submission())) {
       return false;
@@ -111,20 +118,26 @@ record BegunWrites(
 
   private int length() {
     IntStream begun = open.stream().mapToInt(write -> write.order().id().item());
-    return 1 + IntStream.concat(IntStream.range(0, items.size()).map(this::numberAt), begun).max().orElse(-1);
+    return 1
+        + IntStream.concat(IntStream.range(0, items.size()).map(this::numberAt), begun)
+            .max()
+            .orElse(-1);
   }
 
   /** Release 0.1 may have spelt its key otherwise. */
   private boolean isOrdered(@Nullable Invocation wanted, WriteDriver write) {
     KeyId logged = write.order().sharedKey();
-    String key = wanted == null || wanted.sharedKey() == null ? null : Digests.of(wanted.sharedKey());
+    String key =
+        wanted == null || wanted.sharedKey() == null ? null : Digests.of(wanted.sharedKey());
     return (sideBySide
             || prefix.dialect() == Dialect.ORIGINAL
             || Objects.equals(key, logged == null ? null : logged.digest()))
         && asks(wanted, write.args());
   }
 
-  /** For a turn that does not fit. A lone write goes on as it is logged, and a list sends no more. */
+  /**
+   * For a turn that does not fit. A lone write goes on as it is logged, and a list sends no more.
+   */
   boolean haltIfAList() {
     if (prefix.next().isForEach()) {
       open.forEach(write -> write.halt(false));

@@ -3,10 +3,8 @@ package dev.forkline.core.shard.turns;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.shard.keys.WantedKey;
-import dev.forkline.core.shard.term.Backoff;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.ShardMail;
 import dev.forkline.core.state.Doubt;

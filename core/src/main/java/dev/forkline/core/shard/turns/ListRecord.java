@@ -2,9 +2,6 @@ package dev.forkline.core.shard.turns;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.StepRecord;
@@ -18,11 +15,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the one record of a write step with a {@code for_each}. Each reply is at its item's index, so that a
- * failed step still shows which writes were made.
+ * Makes the one record of a write step with a {@code for_each}. Each reply is at its item's index,
+ * so that a failed step still shows which writes were made.
  *
  * @param reached how many items were in the batches that have had their turn
  */
@@ -206,7 +205,8 @@ record ListRecord(
     LongStream sent = calls.stream().mapToLong(StepRecord.Timing::sentAt);
     long firstAt = (records.areSideBySide() ? sent.min() : sent.findFirst()).orElse(now);
     // Items that a resumed workflow inherits were sent before its start.
-    long sentAt = calls.isEmpty() && !records.areSideBySide() ? now : Math.max(recorder.readyAt(), firstAt);
+    long sentAt =
+        calls.isEmpty() && !records.areSideBySide() ? now : Math.max(recorder.readyAt(), firstAt);
     if (!records.areSideBySide()) {
       long toolMillis = calls.stream().mapToLong(StepRecord.Timing::toolMillis).sum();
       return recorder

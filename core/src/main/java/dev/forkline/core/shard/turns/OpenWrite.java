@@ -50,7 +50,11 @@ final class OpenWrite implements WritePlace, WriteInTurn {
     }
     write =
         new StepWrite(
-            parts, this, records.recorderAt(place), records.itemAt(place), records.callAt(place, demand));
+            parts,
+            this,
+            records.recorderAt(place),
+            records.itemAt(place),
+            records.callAt(place, demand));
   }
 
   /** A stop does not disown a write that another member has made under this one's key. */
@@ -103,10 +107,10 @@ final class OpenWrite implements WritePlace, WriteInTurn {
   @Override
   public void noteKeyWait(@Nullable Long since) {
     if (logged == null) {
- host.progressLog().noteKeyWait(since);
- } else {
- logged = logged.waitingSince(since);
- }
+      host.progressLog().noteKeyWait(since);
+    } else {
+      logged = logged.waitingSince(since);
+    }
   }
 
   @Override

@@ -61,7 +61,11 @@ public final class StepWrite {
 
   /** {@code call} is null if only the log knows of it. */
   StepWrite(
-      TurnParts parts, WritePlace place, StepRecorder recorder, int item, @Nullable Invocation call) {
+      TurnParts parts,
+      WritePlace place,
+      StepRecorder recorder,
+      int item,
+      @Nullable Invocation call) {
     this.parts = parts;
     this.place = place;
     this.recorder = recorder;

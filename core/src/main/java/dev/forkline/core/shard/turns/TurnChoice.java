@@ -10,7 +10,6 @@ import dev.forkline.core.state.Phase;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
-import dev.forkline.runbook.WriteGroup;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the kind of {@link Turn} for a workflow's next step. Nothing else names the kinds. */

@@ -3,10 +3,7 @@ package dev.forkline.core.shard.turns;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import com.google.common.collect.Lists;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.GroupMember;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Demand;
@@ -22,7 +19,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +34,9 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li><b>Side by side</b>, for {@code together} and {@code at_once}. Each write is logged as an
  *       item, with its place, when it is settled. The open ones are the progress's members.
- *   <li><b>In order</b>, for any other step. The items are its first calls, and the next call is the
- *       open one. A write that ends the step is no item: the step's record follows in the same move.
- *       So a lone write is logged only once, and a resume sends a failed item again.
+ *   <li><b>In order</b>, for any other step. The items are its first calls, and the next call is
+ *       the open one. A write that ends the step is no item: the step's record follows in the same
+ *       move. So a lone write is logged only once, and a resume sends a failed item again.
  * </ul>
  */
 final class WriteRecords {
@@ -55,7 +54,9 @@ final class WriteRecords {
   /** In order: the write that has ended the step. */
   private @Nullable StepRecord unlogged;
 
-  /** In order: whether a reply of this turn has passed the bound. A resume inherits such replies. */
+  /**
+   * In order: whether a reply of this turn has passed the bound. A resume inherits such replies.
+   */
   private boolean overflowed;
 
   /** With {@code diverged}, the members are only those that the log has. */
@@ -157,7 +158,8 @@ final class WriteRecords {
   }
 
   private boolean hasWrite(int place) {
-    return parts.writes().get(host.prefix().writeId(group.stepAt(place).id(), itemAt(place))) != null;
+    return parts.writes().get(host.prefix().writeId(group.stepAt(place).id(), itemAt(place)))
+        != null;
   }
 
   void add(int place, StepRecord record) {
@@ -263,7 +265,9 @@ final class WriteRecords {
   /** When all that comes before this place was settled. */
   long settledBy(int place) {
     if (!sideBySide) {
-      return items().isEmpty() ? host.prefix().confirmedAt() : items().getLast().timing().confirmedAt();
+      return items().isEmpty()
+          ? host.prefix().confirmedAt()
+          : items().getLast().timing().confirmedAt();
     }
     return IntStream.range(0, place)
         .filter(earlier -> logged[earlier] >= 0)

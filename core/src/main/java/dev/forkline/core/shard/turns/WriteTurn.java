@@ -1,6 +1,7 @@
 package dev.forkline.core.shard.turns;
 
 import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Mode;
@@ -19,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * confirmed, and its intents follow those steps in the log, so no write can rest on a guess.
  *
  * <p>The writes go in batches. A batch begins in one move, so that one commit carries all its
- * intents, and only when the batch before it is settled. A lone write is a group of one, and a plain
- * {@code for_each} has batches of one. No step is confirmed before every write is settled, so nothing
- * later can start beside them.
+ * intents, and only when the batch before it is settled. A lone write is a group of one, and a
+ * plain {@code for_each} has batches of one. No step is confirmed before every write is settled, so
+ * nothing later can start beside them.
  */
 final class WriteTurn implements Turn {
   private final TurnParts parts;
@@ -131,12 +132,15 @@ final class WriteTurn implements Turn {
           switch (member.poll(stopping)) {
             case StepWrite.Standing.Pending(Phase it) -> it;
             case StepWrite.Standing.Settled(StepRecord record) -> settle(member, record);
-            case StepWrite.Standing.Stopped() -> settle(member, member.write().unsent(whyStopped()));
+            case StepWrite.Standing.Stopped() ->
+                settle(member, member.write().unsent(whyStopped()));
             case StepWrite.Standing.Doubted(Doubt doubt) -> onDoubt(member, doubt, doubts);
           };
       pending = (pending == null || phase instanceof Phase.Running) ? phase : pending;
     }
-    return !doubts.isEmpty() ? Phase.Doubting.of(doubts) : requireNonNullElse(pending, Phase.RUNNING);
+    return !doubts.isEmpty()
+        ? Phase.Doubting.of(doubts)
+        : requireNonNullElse(pending, Phase.RUNNING);
   }
 
   /** Null if the write is settled, or its doubt is added to those of its group. */

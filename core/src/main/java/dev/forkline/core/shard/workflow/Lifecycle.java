@@ -18,8 +18,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a live workflow does besides its steps, whether it runs or is parked: it is stopped, tells of
- * its doubts, and ends.
+ * What a live workflow does besides its steps, whether it runs or is parked: it is stopped, tells
+ * of its doubts, and ends.
  *
  * <pre>
  * steps -> [undos] -> [on_failure] -> [on_end] -> ended
@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A stop halts the writes in the move that logs it, and nothing overrules a plain cancel.
- *   <li>The batch that logs a notice's cause also logs the notice: as a write or, while that is being
- *       worked out, as owed. One is owed at most.
+ *   <li>The batch that logs a notice's cause also logs the notice: as a write or, while that is
+ *       being worked out, as owed. One is owed at most.
  *   <li>Once the notice of a failure or of the end is owed, no step is taken.
  *   <li>It ends once.
  * </ul>
@@ -101,7 +101,8 @@ public final class Lifecycle {
   /**
    * Releases no further step's write. The workflow ends once those already released are settled.
    *
-   * @param by null for its deadline, which a later cancel outranks, since that stops the notices too
+   * @param by null for its deadline, which a later cancel outranks, since that stops the notices
+   *     too
    */
   public void stop(@Nullable String by, boolean undo) {
     if (!isEnded() && !progress().wasCancelledPlainly()) {
@@ -127,7 +128,8 @@ public final class Lifecycle {
    */
   boolean noticeDoubt(String step, Doubt doubt, boolean mayOwe) {
     boolean told =
-        noticed.stream().anyMatch(it -> it.write().equals(doubt.write()) && it.attempt() == doubt.attempt());
+        noticed.stream()
+            .anyMatch(it -> it.write().equals(doubt.write()) && it.attempt() == doubt.attempt());
     if (told || log.remembers(doubt) || progress().silences(step)) {
       return true;
     }
@@ -167,7 +169,9 @@ public final class Lifecycle {
     log.owe(null);
   }
 
-  /** Sends the notice that is owed, and does what waited for it. Returns whether steps may follow. */
+  /**
+   * Sends the notice that is owed, and does what waited for it. Returns whether steps may follow.
+   */
   boolean settleOwedNotice() {
     OwedNotice owed = progress().owedNotice();
     if (owed == null) {

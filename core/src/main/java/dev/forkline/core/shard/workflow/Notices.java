@@ -1,15 +1,12 @@
 package dev.forkline.core.shard.workflow;
 
-import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.shard.progress.Prefix;
-import dev.forkline.core.shard.progress.ProgressLog;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.OffThreadEvals;
 import dev.forkline.core.shard.turns.LogRoom;
 import dev.forkline.core.shard.writes.LostNotices;
-import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Progress.OwedNotice;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WriteId;
@@ -32,11 +29,7 @@ final class Notices implements Notifier {
   private final Prefix prefix;
 
   /** The last two wake the workflow. */
-  Notices(
-      RunParts parts,
-      Prefix prefix,
-      OffThreadEvals offThreadEvals,
-      LogRoom room) {
+  Notices(RunParts parts, Prefix prefix, OffThreadEvals offThreadEvals, LogRoom room) {
     this.room = room;
     this.prefix = prefix;
     this.offThreadEvals = offThreadEvals;
@@ -45,7 +38,7 @@ final class Notices implements Notifier {
   }
 
   @Override
- public   boolean isReady(OwedNotice news) {
+  public boolean isReady(OwedNotice news) {
     Notice notice = noticeOf(news);
     if (notice == null) {
       return true;
@@ -60,8 +53,8 @@ final class Notices implements Notifier {
 
   @Override
   public void giveBack() {
- room.giveBack();
- }
+    room.giveBack();
+  }
 
   @Override
   public void send(OwedNotice news, boolean cleared) {

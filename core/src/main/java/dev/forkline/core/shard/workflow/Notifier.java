@@ -2,7 +2,10 @@ package dev.forkline.core.shard.workflow;
 
 import dev.forkline.core.state.Progress.OwedNotice;
 
-/** Tells someone, through a runbook's own tool, that a workflow has failed, is in doubt or has ended. */
+/**
+ * Tells someone, through a runbook's own tool, that a workflow has failed, is in doubt or has
+ * ended.
+ */
 interface Notifier {
   /** Whether its runbook would tell anybody of this. */
   boolean isWanted(OwedNotice news);

@@ -1,20 +1,19 @@
 package dev.forkline.core.shard.workflow;
 
-import dev.forkline.core.state.Submission;
-import org.jspecify.annotations.Nullable;
 import dev.forkline.core.shard.Quarantine;
 import dev.forkline.core.shard.progress.Prefix;
-import dev.forkline.core.shard.progress.ProgressLog;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.turns.LogRoom;
 import dev.forkline.core.shard.writes.LostNotices;
 import dev.forkline.core.state.Progress.OwedNotice;
+import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The notices of a parked workflow. They may be where its bug lies, or its runbook may not load. They
- * are then reported lost.
+ * The notices of a parked workflow. They may be where its bug lies, or its runbook may not load.
+ * They are then reported lost.
  */
 final class ParkedNotices implements Notifier {
   private final Context context;
@@ -32,7 +31,13 @@ final class ParkedNotices implements Notifier {
   /** Set once a notice of this round must wait. */
   private boolean waiting;
 
-  ParkedNotices(RunParts parts, Submission workflow, @Nullable Prefix prefix, UnloadedProgram unloaded, long deadline, Runnable wake) {
+  ParkedNotices(
+      RunParts parts,
+      Submission workflow,
+      @Nullable Prefix prefix,
+      UnloadedProgram unloaded,
+      long deadline,
+      Runnable wake) {
     this.unloaded = unloaded;
     this.deadline = deadline;
     context = parts.context();
@@ -41,7 +46,9 @@ final class ParkedNotices implements Notifier {
     nonce = workflow.nonce();
     var room = new LogRoom(context, parts.portions(), workflow, wake);
     notices =
-        prefix == null ? null : new Notices(parts, prefix, parts.offThreadEvals(key.namespace(), wake), room);
+        prefix == null
+            ? null
+            : new Notices(parts, prefix, parts.offThreadEvals(key.namespace(), wake), room);
     muted = quarantine.mutes(key);
   }
 
@@ -72,7 +79,8 @@ final class ParkedNotices implements Notifier {
           notices == null && news.ending() != null
               ? WriteId.END_NOTICE
               : WriteId.NOTICE_PREFIX + context.nextName();
-      String why = notices == null ? "its workflow cannot be loaded" : "it makes its leader meet a bug";
+      String why =
+          notices == null ? "its workflow cannot be loaded" : "it makes its leader meet a bug";
       LostNotices.loseUnsent(context, new WriteId(key, nonce, name, 0), null, why);
     }
   }

@@ -2,7 +2,6 @@ package dev.forkline.core.shard.workflow;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.runbook.Json;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.ValueId;
 import dev.forkline.core.protocol.KeyMessage;
@@ -12,12 +11,10 @@ import dev.forkline.core.shard.progress.ProgressLog;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.term.ShardMail;
-import dev.forkline.core.shard.writes.LostNotices;
 import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.GroupMember;
-import dev.forkline.core.state.OlderTexts;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Progress.OwedNotice;
@@ -29,6 +26,7 @@ import dev.forkline.core.state.TurnState;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Undo;
 import java.util.ArrayList;
@@ -174,7 +172,8 @@ public final class ParkedRun implements Lifecycle.Stepper {
     var numbered = new ArrayList<GroupMember>();
     var shown = new ArrayList<ShownDoubt>();
     for (GroupMember member : members) {
-      WriteDriver write = writes.get(new WriteId(key, submission.nonce(), member.step(), member.item()));
+      WriteDriver write =
+          writes.get(new WriteId(key, submission.nonce(), member.step(), member.item()));
       Doubt doubt = (write != null && doubted.contains(write)) ? write.doubt() : null;
       if (doubt != null && isTold(member.step(), doubt)) {
         numbered.add(member.doubting(doubt));
@@ -194,8 +193,8 @@ public final class ParkedRun implements Lifecycle.Stepper {
   }
 
   /**
-   * Its notices are not owed, but sent in the move that ends it. A leader that can run it would end it
-   * after an owed one without showing its last writes, and a resume would then repeat those.
+   * Its notices are not owed, but sent in the move that ends it. A leader that can run it would end
+   * it after an owed one without showing its last writes, and a resume would then repeat those.
    */
   private void endAside(List<WriteDriver> open) {
     boolean unrecorded =

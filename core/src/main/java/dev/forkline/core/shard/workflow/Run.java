@@ -1,11 +1,10 @@
 package dev.forkline.core.shard.workflow;
 
+import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.google.common.base.Strings;
-import static dev.forkline.core.Invariants.invariant;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.Version;
@@ -30,7 +29,6 @@ import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
-import dev.forkline.core.state.ShownDoubt;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Undoing;
@@ -54,8 +52,8 @@ import org.jspecify.annotations.Nullable;
  * waits for that step's {@link Turn} to settle, logs it, and goes on. Speculation only means that a
  * turn's results are often there already. Its {@link Lifecycle} stops and ends it.
  *
- * <p>It has one turn at most, and that is of the first step that the prefix lacks. Only {@link #confirm}
- * adds a step's result to the prefix.
+ * <p>It has one turn at most, and that is of the first step that the prefix lacks. Only {@link
+ * #confirm} adds a step's result to the prefix.
  */
 public final class Run implements ReadsOwner, TurnHost, Lifecycle.Stepper {
   private static final long MAX_HISTORY_BYTES = 192 << 20;
@@ -611,7 +609,8 @@ public final class Run implements ReadsOwner, TurnHost, Lifecycle.Stepper {
     } else if (failed != null) {
       lifecycle.fail(failed.id(), failure(failed));
     } else if (prefix.bytes() > MAX_HISTORY_BYTES) {
-      lifecycle.fail(record.id(), "its steps hold more than " + MAX_HISTORY_BYTES + " bytes together");
+      lifecycle.fail(
+          record.id(), "its steps hold more than " + MAX_HISTORY_BYTES + " bytes together");
     } else if (progress().owedNotice() == null) {
       room.giveBack(); // The step may have been about to fail, and have asked for its notice.
     }
@@ -639,7 +638,9 @@ public final class Run implements ReadsOwner, TurnHost, Lifecycle.Stepper {
 
   private void checkDeadline() {
     long deadline = prefix.deadline();
-    if (deadline != Alarms.NEVER && (awaitsLock || !prefix.isWhole()) && lifecycle.heedDeadline(deadline)) {
+    if (deadline != Alarms.NEVER
+        && (awaitsLock || !prefix.isWhole())
+        && lifecycle.heedDeadline(deadline)) {
       wakeAt(deadline);
     }
   }
@@ -700,7 +701,8 @@ public final class Run implements ReadsOwner, TurnHost, Lifecycle.Stepper {
   }
 
   private void failLate(@Nullable Step step) {
-    failOnceReady(step == null ? "output" : step.id(), Lifecycle.DEADLINE_PASSED + whatWasAwaited(step));
+    failOnceReady(
+        step == null ? "output" : step.id(), Lifecycle.DEADLINE_PASSED + whatWasAwaited(step));
   }
 
   private String whatWasAwaited(@Nullable Step step) {
