@@ -78,7 +78,8 @@ class WriteEffectTest {
   }
 
   private static WriteAttempt anyAttempt(int number, Random random) {
-    Caveat caveat = random.nextInt(5) > 0 ? Caveat.NONE : List.of(Caveat.values()).get(random.nextInt(4));
+    Caveat caveat =
+        random.nextInt(5) > 0 ? Caveat.NONE : List.of(Caveat.values()).get(random.nextInt(4));
     return attempt(number, UNAPPLIED[random.nextInt(UNAPPLIED.length)], caveat);
   }
 
