@@ -29,4 +29,10 @@ One corner changed, since a parked workflow that inherits an owed notice now end
 
 ## How it was checked
 
-RESULTS
+The simulator's whole traces of 3,200 seeds were compared before and after each change, with every progress and timing, as in
+[write-attempts](write-attempts.md). All the stories had passed on the same drafts.
+
+| Change | Seeds that differed | Why |
+| --- | --- | --- |
+| The turn | 6 | An empty list's time of sending, and one wake-up less after a stop. Both were put back, and those six then agreed. |
+| The lifecycle | 3 | One is the corner above. In two, a batch is cut at another fact, since a dry run logs its last progress once and not twice. |
