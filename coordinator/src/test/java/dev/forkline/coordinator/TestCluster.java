@@ -238,7 +238,17 @@ final class TestCluster implements AutoCloseable {
         .isInstanceOf(Verdict.Accepted.class);
   }
 
+  /** Describes one more of the first coordinators. */
+  TestCluster with(String id, String region, boolean witness) throws IOException {
+    seeds.add(Address.parse(Contact.of(describe(id, region, witness)).linkAddress()));
+    return this;
+  }
+
   private NodeConfig describe(String id) throws IOException {
+    return describe(id, NodeConfig.DEFAULT_REGION, false);
+  }
+
+  private NodeConfig describe(String id, String region, boolean witness) throws IOException {
     Address link = freeAddress();
     var duties =
         new NodeConfig.Coordinator(
@@ -252,9 +262,9 @@ final class TestCluster implements AutoCloseable {
             0,
             0,
             replaceAfterMillis,
-            false,
+            witness,
             List.of());
-    var config = new NodeConfig(id, "a", seeds, token, null, duties);
+    var config = new NodeConfig(id, region, "a", seeds, token, null, duties);
     configs.put(id, config);
     return config;
   }
