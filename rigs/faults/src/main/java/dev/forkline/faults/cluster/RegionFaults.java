@@ -15,6 +15,9 @@ final class RegionFaults {
   /** Every link has sent something by then, so the firewall knows it, and drops its last words. */
   private static final long HEARTBEAT_MILLIS = 600;
 
+  private static final List<Region> DECK =
+      List.of(Region.EAST, Region.EAST, Region.WEST, Region.WEST, Region.WITNESS);
+
   private static final Duration REBOOT_LIMIT = Duration.ofSeconds(60);
 
   private final LocalCluster cluster;
@@ -34,8 +37,7 @@ final class RegionFaults {
   /** Returns the region and its nodes. */
   String inject(FaultKind kind, long millis) {
     watch.awaitSpread();
-    // A big one is struck twice as often as the witness.
-    Region region = Region.values()[random.nextInt(5) / 2];
+    Region region = DECK.get(random.nextInt(DECK.size()));
     List<Node> nodes = region.among(cluster.members());
     boolean outlasts = kind == FaultKind.OUTLAST_REGION;
     boolean dies = outlasts ? random.nextBoolean() : kind == FaultKind.LOSE_REGION;
