@@ -25,7 +25,7 @@ One path is not shared. A running workflow may log that it owes `on_failure`, an
 it, and would end it without showing its last writes, which a resume would then repeat. So it waits until its notices are ready, and ends in one move.
 
 One corner changed, since a parked workflow that inherits an owed notice now ends as a running one does. If it is cancelled, it shows no error. Its
-`on_end` gets the note about a restore, and its error has that note once where it could have it twice.
+`on_end` gets the note about a restore, and its error has that note once where it could have it twice. That also mended [a wrong status](bugs/parked-undoing.md).
 
 ## How it was checked
 

@@ -36,6 +36,18 @@ format 5. Every answer and state is compared, but for fields that no code reads 
 Seeds 0 to 999,999 ran so, with 45.5 million moves that changed a state. The comparison then in use flagged 62 seeds, all for `clearedFor`
 of an applied write, which nothing reads. With that field left out, those 62 ran again and agreed. No other seed differed.
 
+41 seeds broke a rule of the oracle, with both machines agreeing.
+
+| Rule | Seeds | Finding |
+| --- | --- | --- |
+| A write fails only when refused | 33803, 58240, 67207, 263004, 319256, 489020, 568974, 584234, 635040, 651322, 733278, 826504, 897134, 924028, 955318 | In the two that were traced, the oracle did not know that an undo fails once its tool has moved to another pool. It does now. |
+| A cancel ends as cancelled; undos go last first | 181940, 270225, 809227; 513256, 893836, 927478 | [Two bugs](bugs/parked-undoing.md), both mended. |
+| A group shows all its members | 657717 | A resume's deadline passed just as it won its lock. The oracle excuses that only before the lock is logged. Left. |
+| Retries end with `retry_for` | 324133, 747162 | A resend to a tool that deduplicates waited until the tool's time-out for the attempt before it, and that wait used up no retry time. It breaks no promise about effects. Left. |
+| A read is fresh | 975911 | It was sent at its turn, and answered after a growth had moved its workflow. Left. |
+| Copies of reads | 58613, 70343, 119385, 124425, 142697, 434798, 636135, 717620, 797389, 925006, 973736 | Not about writes. |
+| `max_rate` and `Retry-After` of reads | 176938; 180579, 521648, 816022, 940606 | Not about writes. |
+
 `RandomMoves`, in the same commit, drives the machines alone, and so reaches lost majorities, which the simulator lacks. It found
 what the simulator's seeds and the stories had not: after a person's answer, the first draft forgot that an attempt had never left (14 of
 100,000 seeds). With that mended, 300,000 seeds differ in one way only, 1,343 times, and there the old machine was wrong. After

@@ -218,6 +218,37 @@ class UndoingTest {
     w.end(1, Story.success("null"));
   }
 
+  @Test
+  void aParkedWorkflowSaysWhichItemItHasUndone() {
+    submitList("");
+    w.apply(2, 3);
+    w.story.park("w");
+    w.apply(302);
+
+    w.cancel();
+
+    assertThat(undone()).containsExactly("undo:a2 COMPLETED");
+  }
+
+  @Test
+  void oneThatIsParkedAfterItsLastUndoStillEndsAsCancelled() {
+    w = new GroupStory(THREE + "on_end: {tool: chat, args: {is: '${{ workflow.status }}'}}");
+    w.submit();
+    w.apply(1);
+    cancelAndUndo();
+    w.end(2, REFUSED);
+    w.story.time.ration = 0;
+    w.story.pass(1);
+    w.apply(10);
+    assertThat(w.story.get("w").progress().owedNotice()).isNotNull();
+
+    w.story.time.jobs.clear();
+    w.story.park("w");
+    w.story.workAside();
+
+    assertThat(w.status()).isEqualTo(Status.CANCELLED);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -216,7 +216,8 @@ public final class ParkedRun implements Lifecycle.Stepper {
       notices.send(ofFailure, ofFailure.cleared());
     }
     boolean grouped = progressLog.progress().turn() instanceof TurnState.Grouped;
-    UnrecordedWrites.of(context, made, grouped).forEach(progressLog::addMember);
+    UnrecordedWrites.of(context, made, id -> id.isUndo() ? indexOfUndo(id) != null : grouped)
+        .forEach(progressLog::addMember);
     open.forEach(WriteDriver::detach);
     notices.send(ofEnd, ofEnd.cleared());
     progressLog.endAside(status, fails ? error + progressLog.caveat() : error, unrecorded);

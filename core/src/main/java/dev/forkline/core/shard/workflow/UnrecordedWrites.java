@@ -9,6 +9,7 @@ import dev.forkline.runbook.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,8 @@ final class UnrecordedWrites {
   private UnrecordedWrites() {}
 
   /** Each may have taken effect. Only the first keep their values, so that all fit one entry. */
-  static List<StepRecord> of(Context context, Map<WriteId, Write.State> writes, boolean grouped) {
+  static List<StepRecord> of(
+      Context context, Map<WriteId, Write.State> writes, Predicate<WriteId> isNumbered) {
     var records = new ArrayList<StepRecord>();
     long bytes = 0;
     for (var write : writes.entrySet()) {
@@ -32,7 +34,7 @@ final class UnrecordedWrites {
               ? bare.withValues(null, null)
               : bare.withValues(argsOf(context, id), bare.output());
       bytes += record.bytes();
-      records.add(grouped ? record.asItem(id.item(), false) : record);
+      records.add(isNumbered.test(id) ? record.asItem(id.item(), false) : record);
     }
     return records;
   }
