@@ -13,7 +13,6 @@ import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -21,7 +20,7 @@ import javax.net.ssl.X509TrustManager;
 /** The certificates in a {@code ca} file. */
 public record Authorities(Path file, List<X509Certificate> all) {
   /** For a node with no certificate of its own. It follows the file's changes. */
-  public static Supplier<SslContext> dialBy(Path file) {
+  public static Reloading<SslContext> dialBy(Path file) {
     return new Reloading<>(
         List.of(file),
         (texts, inUse) -> {

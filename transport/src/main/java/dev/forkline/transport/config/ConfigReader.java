@@ -244,6 +244,9 @@ final class ConfigReader {
       mistake(
           WORKER_SECRETS,
           "has a token from `forkline token create`, which only its workers need. Make a secret, as with `openssl rand -hex 24`");
+    } else if (secrets.stream().anyMatch(line -> line.startsWith("#"))) {
+      mistake(
+          WORKER_SECRETS, "has a line that starts with #. Each is a secret, so take comments out");
     } else if (secrets.size() > MAX_WORKER_SECRETS) {
       mistake(WORKER_SECRETS, "may have at most %d secrets".formatted(MAX_WORKER_SECRETS));
     }

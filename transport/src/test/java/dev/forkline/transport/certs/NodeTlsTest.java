@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -81,6 +82,23 @@ class NodeTlsTest {
 
     issueRsa(Duration.ofDays(1));
     assertKept("tls.crt has expired or is not valid yet");
+  }
+
+  @Test
+  void aPoolsWorkerTakesANewAuthorityUnlessItHasExpired() throws Exception {
+    Path ca = Files.copy(files.ca(), in("pool-ca.crt"));
+    Reloading<SslContext> trust = Authorities.dialBy(ca);
+    SslContext before = trust.get();
+
+    issueRsa(Duration.ofDays(-2));
+    Files.copy(files.cert(), ca, REPLACE_EXISTING);
+    trust.look();
+    assertThat(trust.get()).isSameAs(before);
+    assertThat(trust.trouble()).contains("pool-ca.crt has no certificate that is valid now");
+
+    Files.copy(CertificateAuthority.in(in("next")).issueToWorker("w").ca(), ca, REPLACE_EXISTING);
+    trust.look();
+    assertThat(trust.get()).isNotSameAs(before);
   }
 
   @Test

@@ -72,6 +72,8 @@ class NodeConfigTest {
                 "has the cluster's token",
                 WorkerToken.issue().token().secret(),
                 "has a token from `forkline token create`",
+                "# workers\none",
+                "take comments out",
                 "x\n".repeat(65),
                 "at most 64")
             .entrySet()) {
