@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
@@ -13,6 +14,7 @@ import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.sim.script.Expr;
@@ -135,6 +137,18 @@ final class Course {
     return IntStream.range(0, steps.size())
             .anyMatch(step -> serial(step) instanceof ScriptStep.Serial.Breaks)
         || output() == null;
+  }
+
+  /**
+   * Only the question after a restore has a write's step, and to refuse it is to cancel with undo.
+   */
+  boolean wasRefusedAfterARestore() {
+    return dossier.wasAsked(
+        request ->
+            request instanceof Request.Decide word
+                && !word.approved()
+                && Runbook.of(program.runbook()).steps().stream()
+                    .anyMatch(step -> step.id().equals(word.step()) && step.undo() != null));
   }
 
   boolean hasFailedStep() {

@@ -118,7 +118,8 @@ record EndRules(World world) {
   }
 
   private static boolean wasCancelled(Course course) {
-    return course.dossier.wasAsked(request -> request instanceof Request.Cancel);
+    return course.dossier.wasAsked(request -> request instanceof Request.Cancel)
+        || course.wasRefusedAfterARestore();
   }
 
   /** Whether a failure had begun its undoing, which a cancel with undo does not change. */

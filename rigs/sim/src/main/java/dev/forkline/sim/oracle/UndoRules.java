@@ -230,6 +230,7 @@ final class UndoRules {
 
   private static boolean wasCancelled(Course course, boolean undo) {
     return course.dossier.wasAsked(
-        it -> it instanceof Request.Cancel cancel && (cancel.undo() != null) == undo);
+            it -> it instanceof Request.Cancel cancel && (cancel.undo() != null) == undo)
+        || (undo && course.wasRefusedAfterARestore());
   }
 }
