@@ -83,7 +83,7 @@ class InitTest {
   }
 
   @Test
-  void aMemberThatNoListNamesIsHeardAndRemembered() throws IOException {
+  void aMemberThatNoListNamesCounts() throws IOException {
     cluster.seed("c3", "c0");
     foundOffline("c3");
     start("c1", "c2", "c3", "c0");

@@ -21,6 +21,19 @@ class UnknownPeersTest {
   }
 
   @Test
+  void anEmptyNodeRemembersThatItHasHeardOfACluster() throws IOException {
+    try (var empty = new Listener()) {
+      empty.hears("c", "c", null, false);
+      assertThat(empty.mesh.hasHeardOfACluster()).isFalse();
+
+      empty.hears("b", "b", "ours", false);
+      empty.loses("b");
+
+      assertThat(empty.mesh.hasHeardOfACluster()).isTrue();
+    }
+  }
+
+  @Test
   void anEmptyNodeWithATakenIdIsIgnoredEvenWhileTheMemberIsSilent() {
     a.mesh.countOn(MEMBERS);
     a.hears("b", "b", "ours", true);
