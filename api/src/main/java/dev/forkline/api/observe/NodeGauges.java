@@ -134,7 +134,7 @@ final class NodeGauges implements MultiCollector {
     return gauge.build();
   }
 
-  /** Its label is not {@code region}, which a scraper often gives to each target. */
+  /** Its label is not "region", which a scraper often gives to each target. */
   private static GaugeSnapshot survival(Map<String, Boolean> regions) {
     var gauge =
         GaugeSnapshot.builder()
