@@ -19,3 +19,51 @@ Written before the code.
 | Three replicas to five | The founding number stays in the topology, and the wanted one is beside it. | The founding number is also the floor under which a cluster takes no work. Raising that would refuse every submission until the last move had ended. |
 | A hold | Nothing changes. A region that is cut off loses its leases in 4 s, and a hold is answered only after that. Holds stop no move. | Moving a replica sends no write. |
 | A deleted namespace | A returning replica either catches up and erases it, or was replaced and is deleted whole. The witness erases like any replica. | Until its region returns, a lost disk still holds the data, as any dead node's does. |
+
+## Judging a group as a whole
+
+Placement used to count a newcomer's neighbours in its zone. Regions, witnesses and `lead_in` each add a preference, and a preference between two members can be undone by a third.
+
+| Option | Verdict |
+| --- | --- |
+| Count neighbours in the region, and then in the zone | Reasoned. With several witness machines, balancing gives some shards two of them and a lone replica in a big region, which then has no successor near it. With more regions than replicas, a shard may have no member in `lead_in`. |
+| Give witnesses as few replicas as possible | Reasoned. In one region, a witness would get none. |
+| **One ordered cost of the whole group (`Crowding`)** | Chosen. Growing, shrinking and swapping all take the least, so they cannot disagree, and the moves end. |
+
+A dead machine is not replaced across regions: the group loses no availability by waiting, and a majority in one region could lose its latest steps with that region. A whole region is, since each of the three replicas left is otherwise needed.
+
+Two rules counted machines where they meant votes. A coordinator thought itself cut off if it heard under half of all coordinators, and then stopped directing its workers. With 4+4+1, that is the state after a region's loss and one reboot.
+A majority of the metadata group now counts too. This was found by reading, and no test shows it.
+
+## Leaders and workers
+
+A coordinator has a rank: preferred, fallback or witness. It orders the topology's leaders, the heirs of a hand-over, the successor at a stop, and the turns of an early election. Heirs that are silent too take their turns last, which spares
+up to two turns of 0.3 s after a region's loss. The witness still gets a turn, since it may have the only complete log. The gains of these parts were not measured one by one.
+
+Workers were ordered by round trip, with 20 ms as the line, which is just where two near regions lie. The configs' regions now come first, and round trips decide among the rest.
+A pool's worker has one link and knows only addresses, so it has no subset to spread.
+
+## The rebuild, and its model
+
+The steps were there: a silent member leaves first, and five never become three. What was new is two replicas left behind that agree with each other on the old members. `rigs/model/rebuild.pml` has them vote, stand and answer polls at any time.
+
+| Search | States | Result |
+| --- | --- | --- |
+| All four changes, one more election, one reboot with the disk from before the loss | 1.75 million | Safe, and with one spare a reboot needs no lost replica |
+| The first two changes, two more elections, no reboot | 0.29 million | Safe |
+| All four changes and two more elections | Over 5 million | Not finished |
+| Dropping both at once; a poll of a majority; a poll by the own disk's members; no spare | | Each fails, as it should |
+
+So recovery needed no change. Reboots as states of their own did not finish either, and a reboot is now one step with its poll. Two reboots with old disks were not searched: beside a replaced replica that is [beyond the limits](../docs/recovery.md#beyond-the-limits).
+
+Shrinking to three members in the regions that are left would need no spare machine. It was not built, since a commit would then need fewer disks.
+
+**Still open.** A move within a region has six members between two commits, three of them in that region. Dropping the old one first leaves four for much longer. Only a true joint change would close that, and Ratis's is [not safe](replacing-a-replica.md) for two members at once.
+
+## Checks for the shipped writes
+
+| Write | Check |
+| --- | --- |
+| `pagerduty` | New. The key goes in `custom_details`, which the REST API's schema gives back with an incident's first trigger. "An incident with this `dedup_key` is open" would settle more, but it may be another service's, and the page would be lost. A page that never arrived is now announced 15 s later. |
+| `issue-certificate` | New. Its script already left a receipt. |
+| `delete-pod`, `end-session`, `slack-webhook` | None. The first two leave no key, and the third cannot read. |

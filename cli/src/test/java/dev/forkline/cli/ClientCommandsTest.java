@@ -447,6 +447,10 @@ class ClientCommandsTest {
     assertThat(client("status").exits(0).out()).contains("2 of 2 shards have a leader, 1 workers");
     assertThat(client("guessing", "off", "tool", "echo").exits(0).out()).contains("echo", "false");
     assertThat(client("guessing", "reset", "tool", "echo").exits(0).out()).doesNotContain("echo");
+    assertThat(client("placement", "--lead-in", "east,default").exits(0).out())
+        .contains("Leaders: in default or east");
+    assertThat(client("placement", "--replicas", "5").exits(Exit.REFUSED).err()).contains("five");
+    assertThat(client("placement", "--lead-anywhere").exits(0).out()).contains("in any region");
     assertThat(client("stats").exits(0).out()).contains("Runbooks", "Tools");
     assertThat(client("recover", "--accept-loss").exits(0).out()).contains("No shard was waiting");
     client("members", "remove", "c0").exits(Exit.REFUSED);
