@@ -56,3 +56,18 @@ so after a refusal it could follow a new definition of its tool. The new one kee
 
 The simulator throws its planted exceptions from `Catalog.format()`, so a change in how often that is called tells other stories.
 With that one throw taken out, the whole traces of 1,600 seeds were the same before and after, line by line, with every timing.
+
+## What it costs
+
+A `LoneLeader` ran workflows of ten lone writes, with no network or codec. The host was overloaded, so its times (6 to 11 µs a write, old and
+new alike) are void. Allocation is not:
+
+| Code | Bytes allocated for a write |
+| --- | --- |
+| Before | 13,500 to 13,900 |
+| The list, as first written | 18,100 to 18,300 |
+| With [the one turn and the lifecycle](one-write-turn.md) | 18,400 to 18,800 |
+| With a step's timing worked out only at its end, and no summary or review where nothing can have changed | 13,200 to 13,500 |
+
+A write logs as many records as before. In format 6 each holds the list too, which for a plain write repeats one intent.
+The list and its migration added about 240 lines net, where the review had guessed that 500 would go. The turn took out 230, and the last code for formats 3 and 4 another 180.

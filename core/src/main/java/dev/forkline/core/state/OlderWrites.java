@@ -49,9 +49,12 @@ public final class OlderWrites {
 
   /** Release 0.3 reads it only while the latest attempt is open, or was not sent. */
   public static @Nullable Boolean firstToLeave(WriteAttempts attempts, int count) {
-    boolean leftNone = attempts.senders().isEmpty() && attempts.noneHasLeft();
-    boolean opensFirst = !attempts.senders().isEmpty() && attempts.noEarlierHasLeft();
-    return (count > 1 && (leftNone || opensFirst)) ? true : null;
+    boolean first =
+        count > 1
+            && (attempts.any(WriteAttempt::isOpen)
+                ? attempts.noEarlierHasLeft()
+                : attempts.noneHasLeft());
+    return first ? true : null;
   }
 
   /**

@@ -93,8 +93,8 @@ public record WriteAttempts(List<WriteAttempt> all) {
   }
 
   public boolean any(Predicate<WriteAttempt> test) {
-    for (WriteAttempt attempt : all) {
-      if (test.test(attempt)) {
+    for (int i = 0; i < all.size(); i++) { // It runs several times a move, so makes no iterator.
+      if (test.test(all.get(i))) {
         return true;
       }
     }
@@ -116,7 +116,8 @@ public record WriteAttempts(List<WriteAttempt> all) {
   }
 
   public WriteAttempts plus(WriteAttempt attempt) {
-    var more = new ArrayList<>(all);
+    var more = new ArrayList<WriteAttempt>(all.size() + 1);
+    more.addAll(all);
     more.add(attempt);
     return new WriteAttempts(more);
   }

@@ -180,7 +180,6 @@ public final class StepWrite {
 
   private Standing pollDriver(WriteDriver driver) {
     Write.State state = driver.state();
-    StepRecord.Timing timing = timing(state);
     if (state.stage() instanceof Write.Stage.Due due && !due.reason().isEmpty()) {
       retrying = new Reply.Retrying(step.id(), state.attempts(), due.reason());
     }
@@ -206,7 +205,7 @@ public final class StepWrite {
                   error,
                   null,
                   state.resolved(),
-                  timing));
+                  timing(state)));
       case Write.Stage.Applied(Json output, var error, _, _, _, var settledBy) ->
           new Standing.Settled(
               recorder
@@ -217,7 +216,7 @@ public final class StepWrite {
                       error,
                       null,
                       state.resolved(),
-                      timing)
+                      timing(state))
                   .withSettledBy(settledBy));
     };
   }
@@ -225,7 +224,10 @@ public final class StepWrite {
   /** Only the time for which an attempt was open is the tool's: a hold or a doubt is not. */
   private StepRecord.Timing timing(Write.State state) {
     List<WriteAttempt> tries = state.tries().all();
-    long inVain = tries.stream().mapToLong(WriteAttempt::awaitedMillis).sum();
+    long inVain = 0;
+    for (WriteAttempt attempt : tries) {
+      inVain += attempt.awaitedMillis();
+    }
     boolean shown = recorder.context().hasFormat(Formats.SIXTH);
     if (state.stage() instanceof Write.Stage.Applied applied
         && applied.settledBy() == null

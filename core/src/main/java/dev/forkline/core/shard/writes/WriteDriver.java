@@ -424,8 +424,10 @@ public final class WriteDriver {
     if (!state.stage().isSettled()) {
       checkOnSenders();
       checkTimeout();
-      change(machine -> machine.review(context.now()));
-      dateOlderDoubt();
+      if (!(state.stage() instanceof Write.Stage.Released)) {
+        change(machine -> machine.review(context.now()));
+        dateOlderDoubt();
+      }
     }
     // First, since a release may take up a definition that has no check.
     if (order().check() != null) {

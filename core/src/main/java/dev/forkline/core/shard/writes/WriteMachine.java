@@ -129,7 +129,7 @@ final class WriteMachine {
     return new Write.State(
         stage,
         count,
-        attempts.senders(),
+        attempts.equals(before.history()) ? before.senders() : attempts.senders(),
         OlderWrites.maybeApplied(attempts),
         attempts.haveCaveat(),
         halted,
