@@ -200,8 +200,10 @@ public final class ReportText {
             last.mode(), figures.waits().p50(), figures.waits().p99(), shareOfCeiling()));
     line.append(
         format(
-            " calls=%.3f tool_s=%.3f",
-            figures.callsPerWorkflow(), figures.toolSecondsPerWorkflow()));
+            " calls=%.3f tool_s=%.3f first_write_p50=%.3f",
+            figures.callsPerWorkflow(),
+            figures.toolSecondsPerWorkflow(),
+            figures.firstWrite().p50()));
     for (var part : parts()) {
       var waits = part.figures().apply(last).waits();
       line.append(

@@ -60,7 +60,7 @@ final class EstateQuery {
     return gist;
   }
 
-  Map<String, Object> answer(double topOdds) {
+  Map<String, Object> answer(double topOdds, double errs) {
     return switch (arg("query")) {
       case "" -> Map.of("id", own.and(call.tool()).hex(8));
       case "pod" -> pod(arg("name"));
@@ -96,7 +96,7 @@ final class EstateQuery {
           Map.of("hits", common.fraction() < 0.7 ? from(100, 3_100) : from(0, 100));
       case "headroom" -> Map.of("available", common.fraction() < 0.92);
       case "ready" -> Map.of("ready", podsAreReplaced());
-      case "decide" -> decision(topOdds == 0 ? MODELS_USUAL_CHOICE : topOdds);
+      case "decide" -> decision(topOdds == 0 ? MODELS_USUAL_CHOICE : topOdds, errs);
       default -> Map.of("value", from(0, 100_000));
     };
   }
@@ -172,11 +172,17 @@ final class EstateQuery {
     return rank < 2 ? culprits.and(rank) : culprits.and(incident);
   }
 
-  /** A model's next look, and its reasoning, which is never the same. */
-  private Map<String, Object> decision(double usual) {
+  /** A model's next look, and its reasoning, which is never the same. A draft errs plausibly. */
+  private Map<String, Object> decision(double usual, double errs) {
     var round = call.args().get("round");
     double rest = 1 - usual;
-    int rank = seed.and(call.workflow()).and(round).rank(usual, rest * 0.4, rest * 0.2, rest * 0.2);
+    double[] odds = {usual, rest * 0.4, rest * 0.2, rest * 0.2};
+    var draw = seed.and(call.workflow()).and(round);
+    int right = draw.rank(odds);
+    int rank = right;
+    for (int tries = 0; rank == right && draw.and("errs").fraction() < errs && usual < 1; tries++) {
+      rank = draw.and(tries).rank(odds);
+    }
     return Map.of("choice", "look-" + round + "-" + rank, "thought", own.hex(16));
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param job if not 0, each call is a job, and each request about it takes this many seconds
  * @param envelope the real server whose replies its own are shaped like
  * @param blank the share of calls that find nothing, for a tool that gives hints
+ * @param errs the share of calls that make another choice, for a draft of a model
  */
 public record ToolSpec(
     String effect,
@@ -34,7 +35,8 @@ public record ToolSpec(
     double stalls,
     double job,
     @Nullable Envelope envelope,
-    double blank) {
+    double blank,
+    double errs) {
 
   private static final Map<String, Object> JOB =
       Map.of(

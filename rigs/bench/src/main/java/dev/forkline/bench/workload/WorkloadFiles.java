@@ -25,6 +25,7 @@ public final class WorkloadFiles {
           "remedy-advised",
           "remedy-prepared",
           "agent",
+          "agent-drafted",
           "unseen",
           "aftermath",
           "declare",

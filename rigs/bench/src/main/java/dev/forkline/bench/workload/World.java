@@ -79,7 +79,9 @@ public final class World {
     if (blank > 0 && draw(call).and("blank").fraction() < blank) {
       return Map.of();
     } else if (estate != null) {
-      return new TreeMap<>(new EstateQuery(estate, seed, call, made).answer(workload.topOdds()));
+      double errs = workload.tool(call.tool()).errs();
+      return new TreeMap<>(
+          new EstateQuery(estate, seed, call, made).answer(workload.topOdds(), errs));
     }
     return followsMoment(call) ? commonAnswer(call, moment) : ownAnswer(call, made);
   }

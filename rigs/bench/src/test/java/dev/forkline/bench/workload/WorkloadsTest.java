@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -153,6 +154,21 @@ class WorkloadsTest {
       empty += hint.isEmpty() ? 1 : 0;
     }
     assertThat((double) empty / DRAWS).isCloseTo(0.1, within(0.015));
+  }
+
+  @Test
+  void aDraftMakesItsModelsChoiceSevenTimesInTenAndOtherwiseAnother() {
+    var world = world("agent-drafted");
+    Map<String, Object> args = Map.of("query", "decide", "round", 1);
+    var moment = new ReadMoment(0, 0);
+    int right = 0;
+    for (int i = 0; i < DRAWS; i++) {
+      var draft = world.answer(new Call("w" + i, "draft", args), OwnWrites.NONE, moment);
+      var model = world.answer(new Call("w" + i, "model", args), OwnWrites.NONE, moment);
+      assertThat(draft).containsKey("choice");
+      right += Objects.equals(draft.get("choice"), model.get("choice")) ? 1 : 0;
+    }
+    assertThat((double) right / DRAWS).isCloseTo(0.7, within(0.02));
   }
 
   @Test
