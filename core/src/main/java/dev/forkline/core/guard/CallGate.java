@@ -51,6 +51,14 @@ public interface CallGate {
     return false;
   }
 
+  /**
+   * How many calls all nodes have open at this tool's server. It is the highest number if the
+   * server has been seen full, or the gate does not know.
+   */
+  default int loadIfRoomy(String namespace, Tool tool, long now) {
+    return Integer.MAX_VALUE;
+  }
+
   /** Whether a declared limit counts this tool's open calls: its own, or its server's. */
   default boolean countsExactly(Tool tool) {
     return tool.maxConcurrency() > 0;

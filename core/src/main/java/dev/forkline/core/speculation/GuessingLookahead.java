@@ -58,7 +58,7 @@ final class GuessingLookahead implements Planner.Lookahead {
     this.record = record;
     wiring = record.wiring(outlook);
     real = new RealPath(outlook);
-    quotes = new WorkflowPrices(wiring, catalog, record, tactics);
+    quotes = new WorkflowPrices(outlook, wiring, catalog, record, tactics);
     int width = quotes.unlimited() ? 1 : tactics.width();
     guesser = new Guesser(outlook, real, wiring, learning, record, width);
     teacher = new Teacher(outlook, real, guesser, learning, record);

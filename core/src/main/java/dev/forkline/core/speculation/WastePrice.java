@@ -1,5 +1,7 @@
 package dev.forkline.core.speculation;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 /**
  * The wait that a second of wasted tool time must save, in one namespace on this node.
  *
@@ -44,7 +46,7 @@ final class WastePrice {
   private volatile double level = LOWEST / CREDIT;
 
   private int era;
-  private int workflows;
+  private final AtomicInteger workflows = new AtomicInteger();
   private double steps;
   private double neededMillis;
   private double waitedMillis;
@@ -75,12 +77,17 @@ final class WastePrice {
     return calibration.accuracy() * progress * progress;
   }
 
-  synchronized void opened() {
-    workflows++;
+  /** How many of the namespace's workflows are being planned on this node. */
+  int workflows() {
+    return workflows.get();
   }
 
-  synchronized void closed() {
-    workflows--;
+  void opened() {
+    workflows.incrementAndGet();
+  }
+
+  void closed() {
+    workflows.decrementAndGet();
   }
 
   /** A confirmed step took so much of its tool's time, and added so much to its workflow's wait. */
@@ -121,6 +128,6 @@ final class WastePrice {
   }
 
   private double memory() {
-    return LEAST_STEPS + (double) STEPS_PER_WORKFLOW * workflows;
+    return LEAST_STEPS + (double) STEPS_PER_WORKFLOW * workflows();
   }
 }

@@ -6,12 +6,20 @@ import static java.util.Objects.requireNonNullElse;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
 
 /** What a wasted call costs one workflow: the {@link WastePrice}, under the operator's settings. */
 final class WorkflowPrices {
   /** However quick a call is, it takes a request and a place. This is that, in typical reads. */
   private static final double PER_CALL = 1 / 3.0;
 
+  /** From so many calls open at a server, or workflows live in a namespace, it is not idle. */
+  private static final int BUSY = Integer.getInteger("x.busy", 32);
+
+  /** The share of its price that waste costs at a server with next to nothing to do. */
+  private static final double LEAST_SHARE = Integer.getInteger("x.least", 25) / 100.0;
+
+  private final Outlook outlook;
   private final GuessableFacets wiring;
   private final Catalog catalog;
   private final TrackRecord record;
@@ -19,7 +27,8 @@ final class WorkflowPrices {
   private final double typicalMillis;
   private final boolean unlimited;
 
-  WorkflowPrices(GuessableFacets wiring, Catalog catalog, TrackRecord record, Tactics tactics) {
+  WorkflowPrices(Outlook outlook, GuessableFacets wiring, Catalog catalog, TrackRecord record, Tactics tactics) {
+    this.outlook = outlook;
     this.wiring = wiring;
     this.catalog = catalog;
     this.record = record;
@@ -89,7 +98,19 @@ final class WorkflowPrices {
   }
 
   private double thrift(Step step) {
-    return Guessing.DEFAULT_BUDGET / budget(guessing(step));
+    Double budget = guessing(step).budget();
+    return budget == null ? idleShare(outlook.tool(step)) : Guessing.DEFAULT_BUDGET / budget;
+  }
+
+  /**
+   * Twice the work of a server that is all but idle is only a few more calls. Jobs and rates are
+   * paid for whether it is idle or not. See journal/idle-tools.md.
+   */
+  private double idleShare(Tool tool) {
+    if (record.shared.price.workflows() >= BUSY || tool.maxRate() > 0 || tool.endpoint().job() != null) {
+      return 1;
+    }
+    return Math.clamp((double) outlook.loadIfRoomy(tool) / BUSY, LEAST_SHARE, 1);
   }
 
   private static double budget(Guessing guessing) {

@@ -44,6 +44,11 @@ public final class RunOutlook implements Outlook {
   }
 
   @Override
+  public int loadIfRoomy(Tool tool) {
+    return context.node.gate().loadIfRoomy(submission().key().namespace(), tool, context.now());
+  }
+
+  @Override
   public Admission.Luxury luxury() {
     return context.node.admission().luxury(prefix.submission());
   }

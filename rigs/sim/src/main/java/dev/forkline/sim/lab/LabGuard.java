@@ -93,6 +93,11 @@ final class LabGuard implements CallGate, LeaseProtocol.Cluster {
   }
 
   @Override
+  public int loadIfRoomy(String namespace, Tool tool, long now) {
+    return guard.loadIfRoomy(namespace, tool, now);
+  }
+
+  @Override
   public void creditHint(Target target, long now) {
     guard.creditHint(target, now);
   }
