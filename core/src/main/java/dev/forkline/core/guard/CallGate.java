@@ -52,11 +52,11 @@ public interface CallGate {
   }
 
   /**
-   * How many calls all nodes have open at this tool's server. It is the highest number if the
-   * server has been seen full, or the gate does not know.
+   * How busy this tool's server is with the calls of all nodes, from 0 to 1. It is 1 if the server
+   * has been seen full, or nothing is known of it.
    */
-  default int loadIfRoomy(String namespace, Tool tool, long now) {
-    return Integer.MAX_VALUE;
+  default double busyness(String namespace, Tool tool, long now) {
+    return 1;
   }
 
   /** Whether a declared limit counts this tool's open calls: its own, or its server's. */

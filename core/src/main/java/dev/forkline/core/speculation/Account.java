@@ -57,7 +57,7 @@ final class Account {
 
   /** A scout or a hint took so much of its tool's time. */
   void glimpsed(Step caller, double millis) {
-    if (!(caller.isHint() && Boolean.getBoolean("x.freehint"))) price.settle(millis * quotes.weight(caller), 0);
+    price.settle(millis * quotes.weight(caller), 0);
   }
 
   void close() {

@@ -65,8 +65,8 @@ public interface Outlook {
   /** The calls of the steps that are not confirmed, refuted ones too. */
   Collection<? extends Call> calls();
 
-  /** See {@link dev.forkline.core.guard.CallGate#loadIfRoomy}. */
-  int loadIfRoomy(Tool tool);
+  /** See {@link dev.forkline.core.guard.CallGate#busyness}. */
+  double busyness(Tool tool);
 
   /** How much speculation the node has time for now. */
   Admission.Luxury luxury();

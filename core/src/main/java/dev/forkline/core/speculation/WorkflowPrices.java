@@ -13,11 +13,11 @@ final class WorkflowPrices {
   /** However quick a call is, it takes a request and a place. This is that, in typical reads. */
   private static final double PER_CALL = 1 / 3.0;
 
-  /** From so many calls open at a server, or workflows live in a namespace, it is not idle. */
-  private static final int BUSY = Integer.getInteger("x.busy", 32);
+  /** With so many of a namespace's workflows live on one node, no tool of theirs counts as idle. */
+  private static final int MANY_WORKFLOWS = 32;
 
   /** The share of its price that waste costs at a server with next to nothing to do. */
-  private static final double LEAST_SHARE = Integer.getInteger("x.least", 25) / 100.0;
+  private static final double LEAST_SHARE = 0.25;
 
   private final Outlook outlook;
   private final GuessableFacets wiring;
@@ -92,7 +92,7 @@ final class WorkflowPrices {
     return thrift(step) * (toolMillis + PER_CALL * typicalMillis);
   }
 
-  /** How much of this step's waste counts against the price. A large budget pays for the rest. */
+  /** How much of this step's waste counts against the price. A large budget, or an idle server, pays for the rest. */
   double weight(Step step) {
     return Math.min(1, thrift(step));
   }
@@ -107,10 +107,10 @@ final class WorkflowPrices {
    * paid for whether it is idle or not. See journal/idle-tools.md.
    */
   private double idleShare(Tool tool) {
-    if (record.shared.price.workflows() >= BUSY || tool.maxRate() > 0 || tool.endpoint().job() != null) {
+    if (record.shared.price.workflows() >= MANY_WORKFLOWS || tool.maxRate() > 0 || tool.endpoint().job() != null) {
       return 1;
     }
-    return Math.clamp((double) outlook.loadIfRoomy(tool) / BUSY, LEAST_SHARE, 1);
+    return Math.max(LEAST_SHARE, outlook.busyness(tool));
   }
 
   private static double budget(Guessing guessing) {

@@ -44,8 +44,8 @@ public final class RunOutlook implements Outlook {
   }
 
   @Override
-  public int loadIfRoomy(Tool tool) {
-    return context.node.gate().loadIfRoomy(submission().key().namespace(), tool, context.now());
+  public double busyness(Tool tool) {
+    return context.node.gate().busyness(submission().key().namespace(), tool, context.now());
   }
 
   @Override

@@ -46,6 +46,11 @@ final class CountedGate implements CallGate {
   }
 
   @Override
+  public double busyness(String namespace, Tool tool, long now) {
+    return gate.busyness(namespace, tool, now);
+  }
+
+  @Override
   public boolean countsExactly(Tool tool) {
     return gate.countsExactly(tool);
   }

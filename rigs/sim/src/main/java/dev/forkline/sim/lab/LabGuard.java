@@ -93,8 +93,8 @@ final class LabGuard implements CallGate, LeaseProtocol.Cluster {
   }
 
   @Override
-  public int loadIfRoomy(String namespace, Tool tool, long now) {
-    return guard.loadIfRoomy(namespace, tool, now);
+  public double busyness(String namespace, Tool tool, long now) {
+    return guard.busyness(namespace, tool, now);
   }
 
   @Override
