@@ -9,6 +9,8 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A server seems to get slower above 100 calls, and one call there is long overdue. */
 class DroppedCallsTest {
@@ -54,6 +56,23 @@ class DroppedCallsTest {
 
     assertThat(windowAt(30_000)).isLessThan(90);
     assertThat(windowAt(150_000)).isGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "20, false"})
+  void thousandsOfAnswersClearItOfAChanceLossButNotOfMany(int lost, boolean cleared) {
+    for (int call = 0; call < lost; call++) {
+      windowAt(0);
+      ServerCall dropped = gate.enter(PATH, true, true, 0);
+      var _ = gate.report("keeper", Formats.NEWEST, 2_000);
+      dropped.end(new Outcome.Unknown("time-out", 0), 900, 2_000);
+    }
+
+    for (int call = 0; call < 5_000; call++) {
+      gate.enter(PATH, false, true, 3_000).end(new Outcome.Succeeded(Json.NULL, null), 0, 3_000);
+    }
+
+    assertThat(windowAt(30_000) > 100).isEqualTo(cleared);
   }
 
   @Test
