@@ -146,6 +146,7 @@ public final class WorkerSubset {
     if (!isOn()) {
       return () -> true;
     }
+    pool.losses().supposeOne();
     var led = new ShardSet(count, List.of(shard));
     // Ahead of its first order, so that the next leader finds them however soon it comes.
     pool.picked().stream()

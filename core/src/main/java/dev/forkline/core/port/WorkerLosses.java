@@ -40,8 +40,13 @@ public final class WorkerLosses {
     Group group = groups.computeIfAbsent(worker.pool(), _ -> new Group());
     group.lostAt.putLast(worker, clock.getAsLong());
     if (group.lostAt.size() > MAX_WORKERS) {
-      group.forgottenAt = group.lostAt.pollFirstEntry().getValue();
+      group.forgottenAt = Math.max(group.forgottenAt, group.lostAt.pollFirstEntry().getValue());
     }
+  }
+
+  /** Workers link to only some nodes, so one may just have been lost that this node never heard. */
+  public synchronized void supposeOne() {
+    groups.computeIfAbsent(null, _ -> new Group()).forgottenAt = clock.getAsLong();
   }
 
   public synchronized void joined(WorkerId worker) {
@@ -58,7 +63,8 @@ public final class WorkerLosses {
       return false;
     }
     var last = group.lostAt.lastEntry();
-    return (last == null ? group.forgottenAt : last.getValue()) >= clock.getAsLong() - millis;
+    return Math.max(group.forgottenAt, last == null ? Long.MIN_VALUE : last.getValue())
+        >= clock.getAsLong() - millis;
   }
 
   /** Whether the node has run for that long, and so would know. */

@@ -289,10 +289,15 @@ class CopiesAcrossShardsTest {
     assertThat(asker.readsOf("look")).hasSizeBetween(5, 15);
   }
 
-  @Test
-  void alsoIfOnlyAnotherNodeKnewItsWorker() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoIfItsNewLeaderNeverKnewItsWorker(boolean anotherDid) {
     guess("b");
-    asker.stage.losses().lost(new WorkerId("w1", "first"));
+    if (anotherDid) {
+      asker.stage.losses().lost(new WorkerId("w1", "first"));
+    } else {
+      other.stage.losses().supposeOne();
+    }
     other.failOver();
     look();
 

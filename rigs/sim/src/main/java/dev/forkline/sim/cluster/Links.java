@@ -158,6 +158,8 @@ final class Links implements Workers {
       if (travels == null) {
         continue;
       }
+      losses().supposeOne();
+      cluster.oracle.workersLinkToSome();
       if (picks(worker.id) && hears(worker)) {
         travels.follow(
             node, new Downlink.Directions(true, new ShardSet(shards, List.of(shard)), List.of()));

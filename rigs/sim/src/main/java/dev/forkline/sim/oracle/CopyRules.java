@@ -92,7 +92,10 @@ record CopyRules(World world, History history) {
   boolean mayHaveMetACopy(Exchange failed, Exchange retry) {
     long slack = world.maxSkewMillis() + SLACK_MILLIS;
     // A node that has just started does not know whether a worker was lost with an open read.
-    long lostMillis = world.mix().has(Fault.COORDINATOR_CRASH) ? failed.tool.timeoutMillis() : 0;
+    long lostMillis =
+        world.mix().has(Fault.COORDINATOR_CRASH) || history.workersLinkToSome
+            ? failed.tool.timeoutMillis()
+            : 0;
     Long unsettledAt = history.unsettledAt.ceiling(failed.sentAt - lostMillis - slack);
     boolean shardWasSilent =
         world.mix().has(Fault.LOG_STALL)

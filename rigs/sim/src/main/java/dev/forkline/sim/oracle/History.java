@@ -59,6 +59,9 @@ final class History {
   /** When a leader came, went or heard what a worker holds, or a worker was lost. */
   final NavigableSet<Long> unsettledAt = new TreeSet<>();
 
+  /** Whether a node may know nothing of a worker that an earlier leader has used. */
+  boolean workersLinkToSome;
+
   long firstSpeculatedAt = Long.MAX_VALUE;
   long lastThrownAt = Long.MIN_VALUE;
 

@@ -309,6 +309,10 @@ public final class Oracle {
     history.heardAt.putIfAbsent(new History.Result(read, from), world.now());
   }
 
+  public void workersLinkToSome() {
+    history.workersLinkToSome = true;
+  }
+
   /** Some leader cannot tell just now which reads are open. */
   public void unsettled() {
     history.unsettledAt.add(world.now());
