@@ -2,7 +2,9 @@
 kind: tool
 name: athena
 description: An Athena query. Takes sql. Gives the rows as lists of text, the columns' names first.
-# Queries start on guesses, so give the key a role that can only read. Each is charged for.
+# Queries start on guesses, so give the key a role that can only read. Each is charged for, and
+# this allows one wasted query for every four that are needed:
+#   forkline guessing on tool athena --budget 0.25
 effect: read
 url: https://athena.eu-west-1.amazonaws.com
 aws:

@@ -5,6 +5,8 @@ description: >
   A CloudWatch Logs Insights query. Takes group and query, and start and end in seconds since 1970.
   Gives the rows, each a list of {field, value}, and fails if there are 10,000 or more.
 # AWS charges for the bytes that a query scans, also if it was started on a wrong guess.
+# This allows one wasted query for every four that are needed:
+#   forkline guessing on tool logs-insights --budget 0.25
 effect: read
 url: https://logs.eu-west-1.amazonaws.com
 aws:

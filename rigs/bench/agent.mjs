@@ -1,4 +1,5 @@
-// Times two agent loops as a `repeat` and written out, with and without guesses, against a scripted model.
+// Times two agent loops as a `repeat` and written out, and a third with and without a draft model. Each runs with and
+// without guesses, against a scripted model.
 // Usage: node rigs/bench/agent.mjs DIRECTORY [SEED] [WORKFLOWS]   on a new local cluster
 
 import assert from "node:assert/strict";
@@ -25,23 +26,32 @@ function think(workflow, service, round) {
   return { next, query: `${service}/${Math.floor(plan * 6)}`, thought: `${workflow}/${round}`, finding: `in ${round}` };
 }
 
+/** Its usual look has odds of 55%. A draft agrees seven times in ten, and otherwise picks another. */
+function diagnose(workflow, round, isDraft) {
+  const looks = round < 4 ? ["errors", "latency", "memory", "logs"] : ["stop"];
+  const rank = [0.55, 0.75, 0.9, 1].findIndex((share) => draw(workflow, round) < share);
+  const slip = isDraft && draw(workflow, round, "errs") >= 0.7 ? 1 + Math.floor(3 * draw(workflow, round, "how")) : 0;
+  return { reasoning: `${workflow}/${round}/${isDraft}`, next: looks[(round + rank + slip) % looks.length] };
+}
+
 /** A call's time follows from its workflow and step, so every variant meets the same ones. */
 async function serve(request, response) {
   const body = await text(request);
   const url = new URL(request.url, "http://tools");
   const workflow = request.headers["forkline-workflow"];
   const round = Number(/\d+/.exec(request.headers["forkline-step"]) ?? 0);
+  const isDraft = body.includes("your-small-model");
+  const choice = () =>
+    body.includes("latency") ? diagnose(workflow, round, isDraft) : think(workflow, /svc\d+/.exec(body)[0], round);
   const answers = {
-    "/v1/chat/completions": () => ({
-      choices: [{ message: { content: JSON.stringify(think(workflow, /svc\d+/.exec(body)[0], round)) } }],
-    }),
+    "/v1/chat/completions": () => ({ choices: [{ message: { content: JSON.stringify(choice()) } }] }),
     "/api/v1/query": () => ({ data: { result: [new URLSearchParams(body).get("query")] } }),
     "/loki/api/v1/query_range": () => ({ data: { result: [{ values: [["0", url.searchParams.get("query")]] }] } }),
     "/decide": () => think(workflow, JSON.parse(body).service, round),
     "/check": () => ({ value: JSON.parse(body).what, at: workflow }),
   };
   const median = /completions|decide/.test(url.pathname) ? 900 : 600;
-  await sleep(median * 3 ** (2 * draw(workflow, round, url.pathname) - 1));
+  await sleep((isDraft ? median / 6 : median) * 3 ** (2 * draw(workflow, round, url.pathname) - 1));
   response.end(JSON.stringify(answers[url.pathname]?.() ?? {}));
 }
 
@@ -77,13 +87,16 @@ function narrowRound(id, seen) {
   ];
 }
 
+/** Each has its steps, or names an example. */
 const VARIANTS = {
-  "investigate-blocks": null,
+  "investigate-blocks": "investigate",
   "investigate-written": investigateWrittenOut(),
   "narrow-blocks": [{ id: "dig", repeat: 4, steps: narrowRound("", "rounds.map(r, [r.think.query, r.look.value])") }],
   "narrow-written": times(4, (n) =>
     narrowRound(n, `[${times(n, (i) => `[steps.think${i}.query, steps.look${i}.value]`)}]`),
   ).flat(),
+  "diagnose-drafted": "diagnose",
+  "diagnose-undrafted": "diagnose",
 };
 
 async function ask(method, path, body) {
@@ -101,13 +114,15 @@ async function define(namespace, steps) {
   await once(server, "listening");
   const url = `http://127.0.0.1:${server.address().port}`;
   const documents = [
-    ...["tools/model", "tools/prometheus", "tools/loki", "runbooks/investigate", "runbooks/recent-logs"].map((file) =>
-      readFileSync(`${root}examples/${file}.yaml`, "utf8").replace(/^url: .*/gm, `url: ${url}`),
+    ...["tools/model", "tools/prometheus", "tools/loki", "runbooks/investigate", "runbooks/diagnose", "runbooks/recent-logs"].map((file) =>
+      readFileSync(`${root}examples/${file}.yaml`, "utf8")
+        .replace(/^url: .*/gm, `url: ${url}`)
+        .replace(/^ *hint: .*/m, (line) => (namespace.includes("undrafted") ? "" : line)),
     ),
     ...["slack", "decide", "check"].map((name) =>
       JSON.stringify({ kind: "tool", name, effect: name === "slack" ? "write" : "read", url: `${url}/${name}` }),
     ),
-    JSON.stringify(steps && { kind: "runbook", name: "other", steps }),
+    JSON.stringify(Array.isArray(steps) ? { kind: "runbook", name: "other", steps } : null),
   ];
   mkdirSync(`${directory}/config/secrets/${namespace}`, { recursive: true });
   writeFileSync(`${directory}/config/secrets/${namespace}/MODEL_KEY`, "not-a-real-key");
@@ -120,7 +135,7 @@ async function define(namespace, steps) {
 async function run({ namespace, steps, mode }, number) {
   const path = `${namespace}/workflows/w${number}`;
   const input = { service: `svc${Math.floor(SERVICES ** draw(number))}` };
-  let state = await ask("PUT", path, { runbook: steps ? "other" : "investigate", input, mode });
+  let state = await ask("PUT", path, { runbook: Array.isArray(steps) ? "other" : steps, input, mode });
   while (state.status === "running") state = await ask("GET", `${path}?wait=30s`);
   assert.equal(state.status, "completed", state.error);
   const made = state.steps.filter(({ status }) => status !== "skipped");

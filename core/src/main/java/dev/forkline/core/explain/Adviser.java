@@ -229,6 +229,7 @@ final class Adviser {
     Step source = graph.steps().get(use.step());
     return use.argument() != null
         && PROMPTS.contains(use.argument())
+        && read.hint() == null
         && graph.mayStartEarly(read)
         && !graph.isMarked(read, source)
         && !learned.isWellGuessed(read, source);

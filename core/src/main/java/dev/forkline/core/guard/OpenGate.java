@@ -4,7 +4,7 @@ import dev.forkline.core.protocol.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** Admits every call at once, for runs that have no real tools to protect. */
-public final class OpenGate implements CallGate {
+public class OpenGate implements CallGate {
   private static final Permit GRANTED =
       new Permit() {
         @Override

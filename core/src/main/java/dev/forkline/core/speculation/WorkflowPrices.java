@@ -27,7 +27,12 @@ final class WorkflowPrices {
   private final double typicalMillis;
   private final boolean unlimited;
 
-  WorkflowPrices(Outlook outlook, GuessableFacets wiring, Catalog catalog, TrackRecord record, Tactics tactics) {
+  WorkflowPrices(
+      Outlook outlook,
+      GuessableFacets wiring,
+      Catalog catalog,
+      TrackRecord record,
+      Tactics tactics) {
     this.outlook = outlook;
     this.wiring = wiring;
     this.catalog = catalog;
@@ -92,7 +97,10 @@ final class WorkflowPrices {
     return thrift(step) * (toolMillis + PER_CALL * typicalMillis);
   }
 
-  /** How much of this step's waste counts against the price. A large budget, or an idle server, pays for the rest. */
+  /**
+   * How much of this step's waste counts against the price. A large budget, or an idle server, pays
+   * for the rest.
+   */
   double weight(Step step) {
     return Math.min(1, thrift(step));
   }
@@ -107,7 +115,9 @@ final class WorkflowPrices {
    * paid for whether it is idle or not. See journal/idle-tools.md.
    */
   private double idleShare(Tool tool) {
-    if (record.shared.price.workflows() >= MANY_WORKFLOWS || tool.maxRate() > 0 || tool.endpoint().job() != null) {
+    if (record.shared.price.workflows() >= MANY_WORKFLOWS
+        || tool.maxRate() > 0
+        || tool.endpoint().job() != null) {
       return 1;
     }
     return Math.max(LEAST_SHARE, outlook.busyness(tool));

@@ -1,5 +1,6 @@
 package dev.forkline.core.guard;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
@@ -302,6 +303,27 @@ class FoundLimitTest {
     offer(12, 300);
 
     assertThat(offer(20, 300)).isGreaterThan(0.97);
+  }
+
+  @Test
+  void aServerIsIdleWhileItHasFewCallsAndHasNotBeenFull() {
+    site.queueBeyond(160, () -> site.about(1_000, 0.5));
+    assertThat(busyness()).isOne();
+    offer(30, 30);
+    assertThat(busyness()).isOne();
+    offer(10, 1);
+    assertThat(busyness()).isLessThan(0.25);
+
+    offer(60, 100);
+    offer(10, 1);
+    assertThat(busyness()).isOne();
+  }
+
+  private double busyness() {
+    return site.nodes
+        .getFirst()
+        .guard
+        .busyness("default", requireNonNull(site.tool("default", "logs")), site.now);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.guard.OpenGate;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.LoneWorker;
@@ -91,6 +92,7 @@ final class Drill implements Catalog {
   String namespace = "default";
   String id = "w";
   String input = "{}";
+  double busyness = 1;
   @Nullable Boolean cacheable = false;
 
   /** A leader goes on without a planner that throws, so nothing else would show that. */
@@ -162,12 +164,20 @@ final class Drill implements Catalog {
     return IntStream.range(0, runs).map(_ -> run().calls().size()).sum();
   }
 
+  private CallGate gate() {
+    return new OpenGate() {
+      @Override
+      public double busyness(String namespace, Tool tool, long now) {
+        return busyness;
+      }
+    };
+  }
+
   Trace run() {
     planner.reportFailuresTo((_, bug) -> onPlannerBug.accept(bug));
     var store = new MemoryStore();
     var node =
-        new NodePorts(
-            this, new LoneWorker(() -> now), (_, _) -> null, new OpenGate(), planner, _ -> {});
+        new NodePorts(this, new LoneWorker(() -> now), (_, _) -> null, gate(), planner, _ -> {});
     start = now += 1_000_000;
     sent.clear();
     glimpses.clear();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.speculation.Drill.Sent;
 import dev.forkline.core.speculation.Drill.Trace;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,32 @@ class HintTest {
 
     assertThat(trace.waited()).isEqualTo(4_500);
     assertThat(trace.glimpses()).extracting(Sent::args).containsExactly("{'narrow':1}");
+  }
+
+  @Test
+  void inARepeatEachRoundStartsOnTheLastOnesDraft() {
+    drill =
+        new Drill(
+            """
+            steps:
+              - id: dig
+                repeat: 2
+                steps:
+                  - id: think
+                    tool: logs
+                    args: {seen: "${{ rounds.map(r, [r.think.name, r.look.name]) }}"}
+                    hint: {tool: logs, args: {narrow: "${{ rounds.map(r, [r.think.name, r.look.name]) }}"}}
+                  - {id: look, tool: logs, args: {of: "${{ steps.think.name }}"}}
+            """);
+    for (String step : List.of("dig.0.think", "dig.0.look", "dig.1.think", "dig.1.look")) {
+      drill
+          .answers(step, _ -> drill.newName(step))
+          .takes(step, () -> step.contains("think") ? 4_000 : 1_000);
+    }
+    drill.takes("hint", () -> 500).train(5);
+
+    // A draft and a look, and then the second round's model. In turn it would take 10 s.
+    assertThat(drill.run().waited()).isEqualTo(5_500);
   }
 
   @Test
