@@ -19,7 +19,7 @@ To see why Forkline has its shape, read [facts-in-the-log](facts-in-the-log.md),
 | Storage and formats | [storage](storage.md), [history-files](history-files.md), [large-values](large-values.md), [positional-codec](positional-codec.md), [cluster-format](cluster-format.md), [third-format](third-format.md), [fourth-format](fourth-format.md) |
 | Overload and tenants | [admission](admission.md), [one-controller](one-controller.md), [timeshare](timeshare.md), [rooms](rooms.md), [bulk-pace](bulk-pace.md), [health](health.md), [leaders-by-load](leaders-by-load.md), [idle-tenants](idle-tenants.md), [leeway](leeway.md), [link-storms](link-storms.md), [passing-shards-on](passing-shards-on.md) |
 | The cost of a step | [overhead](overhead.md), [cost-so-far](cost-so-far.md), [cost-of-the-merge](cost-of-the-merge.md), [batching](batching.md), [rounds](rounds.md), [ticks](ticks.md), [applying](set-aside/applying.md), [compiled-planner](compiled-planner.md), [lean-worker](lean-worker.md), [garbage](garbage.md), [one-shard](one-shard.md), [light-load](light-load.md), [side-effects-of-speed](side-effects-of-speed.md) |
-| Scale | [scale](scale.md), [cold-peak](cold-peak.md), [growth](growth.md), [separate-machines](separate-machines.md) |
+| Scale | [scale](scale.md), [cold-peak](cold-peak.md), [growth](growth.md), [separate-machines](separate-machines.md), [scale-rig](scale-rig.md), [where-the-time-goes](where-the-time-goes.md), [dialling](dialling.md) |
 | Interfaces | [api](api.md), [kubernetes](kubernetes.md), [stalled-answers](stalled-answers.md), [console](console.md), [command-start](command-start.md), [manual](set-aside/manual.md) |
 | Measuring | [baseline](baseline.md), [benchmark-rig](benchmark-rig.md), [realistic-workloads](realistic-workloads.md), [shareable-workloads](shareable-workloads.md), [earlier-figures](earlier-figures.md) |
 | The mechanisms that 0.4 replaced | [extra-calls](extra-calls.md), [no-invented-queue](no-invented-queue.md), [asking-about-copies](asking-about-copies.md), [writes-and-later-calls](writes-and-later-calls.md), [two-bounds-of-a-window](two-bounds-of-a-window.md), [staging](staging.md), [lost-majority](lost-majority.md), [deaf-nodes](deaf-nodes.md), [testing-0.4](testing-0.4.md), [open-in-0.4](open-in-0.4.md) |

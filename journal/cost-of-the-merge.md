@@ -19,7 +19,7 @@ Each run checked 186,527 workflows, with no mismatch. The host was busy: the las
 
 Only the second pair had a quiet host, so the others' times are void. In it, a step cost 11% less, and the wait was 6% longer.
 
-Two things are not traced. Workers took 1.6 times the CPU in two of the three later runs, which a busy host did not do to 4cd04b30's workers.
+Two things were [traced later](where-the-time-goes.md#two-riddles). Workers took 1.6 times the CPU in two of the three later runs, which a busy host did not do to 4cd04b30's workers.
 And the later build's wait was still falling at the end of each run, with fewer calls for each workflow, so it may guess less for longer after a cold start. Scouts [do too](changed-checks-0.4.md).
 
 ## At a tenth of the peak
