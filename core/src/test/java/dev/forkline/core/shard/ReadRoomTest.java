@@ -109,6 +109,21 @@ class ReadRoomTest {
   }
 
   @Test
+  void guessesThatTheGateRefusesDoNotMakeAStepBulkWork() {
+    var story = new Story(TWO_READS);
+    story.stage.room = new ReadRoom(1L << 30, ByteBudget.SMALL_BYTES, 32);
+    story.failOver();
+    story.submit("a");
+    story.permits.refusingGuesses = true;
+    for (int ask = 0; ask < 500; ask++) {
+      story.guess("a", "who", "{}");
+    }
+    story.reply("look", "1");
+    assertThat(story.readsOf("who")).hasSize(1);
+    assertThat(story.stage.room.namespacesWaiting()).isEmpty();
+  }
+
+  @Test
   void anEarlyResultThatDoesNotFitGivesWayAndIsReadAgainInItsTurn() {
     var story = inRoomOf(MIB, TWO_READS);
     story.stage.planning = true;

@@ -44,6 +44,8 @@ final class ReadSpeculation {
       reads.noteRefused(call.version());
       firstRefusedAt = Math.min(firstRefusedAt, now);
       reads.wakeAt(now + Math.max(ROOM_MILLIS, (now - firstRefusedAt) / 2));
+    } else {
+      call.room().startedEarly();
     }
     call.account();
   }
@@ -95,7 +97,10 @@ final class ReadSpeculation {
     ReadAttempt sent = call.send(kind, guessed, permit);
     if (sent == null) {
       permit.settle(false, context.now());
-    } else if (watcher != null && attempts.awaited() == 2) {
+      return;
+    }
+    call.room().startedEarly();
+    if (watcher != null && attempts.awaited() == 2) {
       HedgedPair.watch(requireNonNull(attempts.firstAwaited()), sent, watcher);
     }
   }

@@ -63,15 +63,15 @@ final class StepRoom {
     return !waiting;
   }
 
+  /** Asking costs nothing, since the gate may still refuse. {@link #startedEarly} counts a call. */
   boolean admitsEarly(long cost) {
-    boolean admitted =
-        staysWithinLimit(cost)
-            && pace.allowsEarly()
-            && portion.tryGrowTo(heldBytes + cost, ByteBudget.Need.SPARE);
-    if (admitted) {
-      pace.started();
-    }
-    return admitted;
+    return staysWithinLimit(cost)
+        && pace.allowsEarly()
+        && portion.tryGrowTo(heldBytes + cost, ByteBudget.Need.SPARE);
+  }
+
+  void startedEarly() {
+    pace.started();
   }
 
   /** Whether a result that must wait for other reads may stay, although it adds so much. */
