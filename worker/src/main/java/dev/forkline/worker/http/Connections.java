@@ -41,6 +41,7 @@ final class Connections {
   private final Resolutions resolutions;
   private final LinkLocal linkLocal;
   private final UnacceptedWrites backlogs;
+  private final Dials dials;
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Map<Origin, Deque<Parked>> idle = new HashMap<>();
@@ -63,6 +64,7 @@ final class Connections {
     this.resolutions = resolutions;
     this.linkLocal = linkLocal;
     this.backlogs = backlogs;
+    this.dials = new Dials(loop, clock, CONNECT_MILLIS);
     this.loop = loop;
     this.clock = clock;
   }
@@ -80,17 +82,17 @@ final class Connections {
         return connection;
       }
     }
-    return open(origin, addresses);
+    return open(origin, addresses, false);
   }
 
   ToolConnection forWrite(Origin origin, List<InetSocketAddress> addresses) {
     ToolConnection spare = usable(spares.remove(origin), addresses);
-    return spare != null ? spare : open(origin, addresses);
+    return spare != null ? spare : open(origin, addresses, true);
   }
 
   /** A new one that leads through the proxy to the tool itself, even without TLS. */
   ToolConnection tunnel(Origin origin, List<InetSocketAddress> addresses) {
-    return open(origin, addresses, true);
+    return open(origin, addresses, true, true);
   }
 
   void giveBack(Origin origin, ToolConnection connection) {
@@ -122,16 +124,22 @@ final class Connections {
   }
 
   /** TLS goes through a proxy in a tunnel. Plain HTTP is addressed to the proxy itself. */
-  private ToolConnection open(Origin origin, List<InetSocketAddress> addresses) {
-    return open(origin, addresses, origin.proxy() != null && origin.tls() != null);
+  private ToolConnection open(Origin origin, List<InetSocketAddress> addresses, boolean write) {
+    return open(origin, addresses, write, origin.proxy() != null && origin.tls() != null);
   }
 
-  private ToolConnection open(Origin origin, List<InetSocketAddress> addresses, boolean tunnel) {
+  private ToolConnection open(
+      Origin origin, List<InetSocketAddress> addresses, boolean write, boolean tunnel) {
     Future<Channel> connecting =
-        AddressRace.run(
-            loop,
-            addresses,
-            address -> tunnel ? connectTunnel(origin, address) : bootstrap.connect(address));
+        dials.dial(
+            origin,
+            write,
+            () ->
+                AddressRace.run(
+                    loop,
+                    addresses,
+                    address ->
+                        tunnel ? connectTunnel(origin, address) : bootstrap.connect(address)));
     if (addresses.size() > 1) {
       connecting.addListener(
           _ -> {
@@ -158,7 +166,8 @@ final class Connections {
         found.isSuccess() ? linkLocal.permitted(origin, found.getNow()) : List.of();
     if (!addresses.isEmpty()) {
       spares.computeIfAbsent(
-          origin, _ -> new Parked(open(origin, addresses), clock.getAsLong() + MAX_SPARE_MILLIS));
+          origin,
+          _ -> new Parked(open(origin, addresses, false), clock.getAsLong() + MAX_SPARE_MILLIS));
     }
   }
 
