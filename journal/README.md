@@ -22,6 +22,6 @@ To see why Forkline has its shape, read [facts-in-the-log](facts-in-the-log.md),
 | Scale | [scale](scale.md), [cold-peak](cold-peak.md), [growth](growth.md), [separate-machines](separate-machines.md), [scale-rig](scale-rig.md), [where-the-time-goes](where-the-time-goes.md), [dialling](dialling.md) |
 | Interfaces | [api](api.md), [kubernetes](kubernetes.md), [stalled-answers](stalled-answers.md), [console](console.md), [command-start](command-start.md), [manual](set-aside/manual.md) |
 | Measuring | [baseline](baseline.md), [benchmark-rig](benchmark-rig.md), [realistic-workloads](realistic-workloads.md), [shareable-workloads](shareable-workloads.md), [earlier-figures](earlier-figures.md) |
-| The mechanisms that 0.4 replaced | [extra-calls](extra-calls.md), [no-invented-queue](no-invented-queue.md), [asking-about-copies](asking-about-copies.md), [writes-and-later-calls](writes-and-later-calls.md), [two-bounds-of-a-window](two-bounds-of-a-window.md), [staging](staging.md), [lost-majority](lost-majority.md), [deaf-nodes](deaf-nodes.md), [testing-0.4](testing-0.4.md), [open-in-0.4](open-in-0.4.md) |
+| The mechanisms that 0.4 replaced | [extra-calls](extra-calls.md), [early-gets](early-gets.md), [no-invented-queue](no-invented-queue.md), [asking-about-copies](asking-about-copies.md), [writes-and-later-calls](writes-and-later-calls.md), [two-bounds-of-a-window](two-bounds-of-a-window.md), [staging](staging.md), [lost-majority](lost-majority.md), [deaf-nodes](deaf-nodes.md), [testing-0.4](testing-0.4.md), [open-in-0.4](open-in-0.4.md) |
 | Testing | [simulator](simulator.md), [fault-runs](fault-runs.md), [promises-checker](promises-checker.md), [bugs-found](bugs-found.md), [testing-the-third-release](testing-the-third-release.md), [changed-tests](changed-tests.md), [changed-checks-0.4](changed-checks-0.4.md), [ci](ci.md) |
 | The code | [names](names.md), [shard-layers](shard-layers.md), [libraries](libraries.md), [tuning](tuning.md) |

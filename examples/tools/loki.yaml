@@ -7,7 +7,6 @@ description: >
 effect: read
 url: http://loki.example:3100
 method: GET
-# If no cache stands before Loki, add  uncached: true  and its queries can start early.
 path: /loki/api/v1/query_range
 query:
   query: ${{ args.query }}

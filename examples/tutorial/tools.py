@@ -5,6 +5,7 @@ import json
 import sys
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qsl, urlsplit
 
 CULPRITS = {"checkout": "cart", "search": "index"}
 TOOLS = {
@@ -15,10 +16,15 @@ TOOLS = {
 
 
 class Handler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.answer(lambda: dict(parse_qsl(urlsplit(self.path).query)))
+
     def do_POST(self):
+        self.answer(lambda: json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+
+    def answer(self, read_args):
         try:
-            args = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            status, reply = 200, TOOLS[self.path](args)
+            status, reply = 200, TOOLS[urlsplit(self.path).path](read_args())
         except (KeyError, TypeError, ValueError) as mistake:
             status, reply = 400, {"error": repr(mistake)}
         time.sleep(0.1 if self.path == "/page" else 1)

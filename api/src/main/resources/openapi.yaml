@@ -1814,6 +1814,7 @@ components:
               guessed_calls: {type: integer}
               shared: {type: boolean, description: "It used another workflow's call. sent_at_ms is then when it began to wait for that, and attempts counts only its own."}
               guessed: {type: boolean, description: The call was made on a guess that proved right.}
+        not_early: {$ref: "#/components/schemas/LateReads", description: Of its runbook as it is now. Absent in serial mode.}
         stopped:
           description: The step whose turn it was when a cancel or the deadline ended the workflow.
           type: object
@@ -1955,12 +1956,32 @@ components:
       additionalProperties: false
       properties:
         documents: {type: array, items: {type: object}, description: "Tools and runbooks in any order, each with its `kind` and `name`."}
+    LateReads:
+      description: The reads of a runbook that wait for their turns only because of caches.
+      type: object
+      required: [reads, unit, at_stake]
+      properties:
+        reads:
+          type: array
+          items:
+            type: object
+            required: [step, tool, why]
+            properties:
+              step: {type: string}
+              tool: {$ref: "#/components/schemas/Name"}
+              why: {type: string}
+        unit: {enum: [ms, calls], description: It is calls until the steps have been timed.}
+        at_stake: {type: integer, description: "How much sooner a run could end, if they started early and every guess were right."}
     Applied:
       type: object
       required: [tools, runbooks, older]
       properties:
         tools: {type: array, items: {$ref: "#/components/schemas/Definition"}}
         runbooks: {type: array, items: {$ref: "#/components/schemas/Definition"}}
+        not_early:
+          type: object
+          description: By runbook, for those that were applied or call a tool that was.
+          additionalProperties: {$ref: "#/components/schemas/LateReads"}
         older:
           type: array
           description: The runbooks whose older versions keep the request that a tool had, in any workflow that is open.
@@ -2113,6 +2134,7 @@ components:
               wait_ms: {type: integer, description: "Summed over committed tool steps, like the next two."}
               serial_ms: {type: integer}
               saved_ms: {type: integer, description: "Against serial mode, with or without guesses."}
+              not_early: {$ref: "#/components/schemas/LateReads"}
               saved_by_guessing_ms: {type: integer, description: "Against parallel mode, summed over ended workflows."}
               calls: {type: integer, description: Attempts of committed steps.}
               guessed_calls: {type: integer, description: Those that were made on a right guess.}
@@ -2168,6 +2190,7 @@ components:
               max_concurrency: {type: integer, description: As declared.}
               max_rate: {type: number, description: As declared.}
               found_concurrency: {type: number, description: As found from 429s and latency.}
+              not_early: {type: string, description: "Why its reads wait for their turns, if caches are the reason."}
               throttled: {type: array, items: {type: string}, description: Why guessing is held back now.}
     Explanation:
       type: object

@@ -54,7 +54,7 @@ export function timelineCard(timeline) {
 }
 
 /** @param {Timeline} timeline */
-function figures({ steps, discarded, wait_ms, serial_ms, parallel_ms }) {
+function figures({ steps, discarded, wait_ms, serial_ms, parallel_ms, not_early }) {
   const saved = serial_ms - wait_ms;
   const guessed = steps.reduce((sum, step) => sum + step.guessed_calls, 0);
   return h(
@@ -73,6 +73,12 @@ function figures({ steps, discarded, wait_ms, serial_ms, parallel_ms }) {
       count(guessed),
       discarded ? `${plural(discarded.length, "call")} discarded` : "discarded calls show at the end",
     ),
+    not_early &&
+      figure(
+        "Reads that do not start early",
+        `up to ${not_early.unit === "ms" ? duration(not_early.at_stake) : plural(not_early.at_stake, "call")}`,
+        [...new Set(not_early.reads.map(({ tool, why }) => `${tool}: ${why}`))].join("; "),
+      ),
   );
 }
 

@@ -48,7 +48,11 @@ function figures(visit) {
       ["Limits", (row) => limits(row, effect(row) !== "write"), "limits"],
       [
         "Throttled or held",
-        (row) => [controlBadges(bearing(row), level(row)), row.throttled?.map((why) => note(why))],
+        (row) => [
+          controlBadges(bearing(row), level(row)),
+          row.throttled?.map((why) => note(why)),
+          row.not_early && note(`Its reads do not start early, because ${row.not_early}.`),
+        ],
         "wide reasons",
       ],
       [

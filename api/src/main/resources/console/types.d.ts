@@ -172,6 +172,7 @@ interface Timeline {
   wait_ms: number;
   serial_ms: number;
   parallel_ms?: number;
+  not_early?: { reads: { step: string; tool: string; why: string }[]; unit: "ms" | "calls"; at_stake: number };
   steps: TimedStep[];
   stopped?: StoppedStep;
   discarded?: DiscardedCall[];
@@ -288,6 +289,7 @@ interface ToolFigures extends Figures {
   max_concurrency?: number;
   max_rate?: number;
   found_concurrency?: number;
+  not_early?: string;
   throttled?: string[];
 }
 interface Statistics {

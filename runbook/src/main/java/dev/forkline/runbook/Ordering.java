@@ -15,13 +15,13 @@ public final class Ordering {
         || tools.apply(step).effect() == ToolEffect.WRITE;
   }
 
-  /** Whether a step may ever be called before its turn. */
+  /** Whether a step may ever be called before its turn. A GET may need evidence first. */
   public static boolean mayStartEarly(Function<Step, Tool> tools, Step step) {
     if (step.tool() == null) {
       return false;
     }
     Tool tool = tools.apply(step);
-    return tool.effect() == ToolEffect.READ && tool.freshForMillis() > 0 && !tool.mayBeCached();
+    return tool.isPlainRead() && !tool.mayBeCached();
   }
 
   /**

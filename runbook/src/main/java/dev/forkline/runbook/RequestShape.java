@@ -177,8 +177,8 @@ public final class RequestShape {
     if (older.freshForMillis() < current.freshForMillis()) {
       takeBack("fresh_for", older, joined);
     }
-    if (!older.isUncached()) {
-      joined.remove("uncached"); // A cache may keep the older request's path alone.
+    if (!older.isUncached() && joined.path("uncached").asBoolean(true)) {
+      takeBack("uncached", older, joined); // A cache may keep the older request's path alone.
     }
     if (older.sharesOnlyFresh() != current.sharesOnlyFresh()) {
       joined.remove("share_for"); // Each allows a call that the other forbids.

@@ -372,6 +372,49 @@ class CallerTest {
     assertThat(earlyJobThatRedirectsTo(location)).isEqualTo(Outcome.awaitingItsTurn());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "200, 1, Age: 0, taken",
+    "200, 1, X-Cache: Miss from cloudfront, taken",
+    "412, 1, Server: nginx, cached",
+    "200, 1, Age: 2, cached",
+    "200, 1, X-Varnish: 32770 3, cached",
+    "200, 1, X-Cache: HIT from squid, cached",
+    "403, 1, Server: any, awaits",
+    "302, 1, Location: /b, awaits",
+    "200, '\"/?_=00000000000000ff\"', Server: any, awaits"
+  })
+  void aGetWithACacheBusterCountsOnlyIfNothingShowsACacheOrTheBuster(
+      int status, String body, String header, String verdict) throws Exception {
+    var lines = new ConcurrentLinkedQueue<String>();
+    server.script =
+        request -> {
+          lines.add(request.line());
+          request.reply(status, body, header);
+        };
+    Json tool =
+        StandInLeader.tool("read", server.url(), "timeout: 10m", "method: GET", "query: {of: db}");
+    var ended = new CompletableFuture<Outcome>();
+
+    caller(Map.of())
+        .read(
+            call(tool, null).withBuster(255),
+            SEND_BY,
+            ReplyRoom.unlimited(),
+            new CompletableFuture<>(),
+            _ -> {},
+            ended::complete);
+
+    assertThat(ended.get())
+        .isEqualTo(
+            switch (verdict) {
+              case "taken" -> Outcome.Succeeded.with(Json.parse("1"), header.startsWith("Age"));
+              case "cached" -> Outcome.metACache();
+              default -> Outcome.awaitingItsTurn();
+            });
+    assertThat(lines).singleElement().asString().contains("?of=db&_=00000000000000ff ");
+  }
+
   private Outcome earlyJobThatRedirectsTo(String location) throws Exception {
     return jobThatRedirects(location, ToolCall::wantingAge, 303, 200, 200, 200);
   }

@@ -2,15 +2,19 @@ package dev.forkline.api.admin;
 
 import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ApiRequest;
+import dev.forkline.api.observe.NotEarlyReads;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.core.explain.LateReads;
 import dev.forkline.runbook.RequestShape;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.file.Document;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +23,10 @@ public final class Apply {
   private Apply() {}
 
   private record View(
-      List<DefinitionView> tools, List<DefinitionView> runbooks, List<OlderRequests> older) {}
+      List<DefinitionView> tools,
+      List<DefinitionView> runbooks,
+      List<OlderRequests> older,
+      Map<String, LateReads> notEarly) {}
 
   /**
    * The workflows of a runbook that go on making the old requests of these tools, if any are open.
@@ -39,7 +46,32 @@ public final class Apply {
         new View(
             views(documents, Document.Kind.TOOL, after),
             views(documents, Document.Kind.RUNBOOK, after),
-            olderRequests(reshaped(documents, before), after)));
+            olderRequests(reshaped(documents, before), after),
+            notEarly(
+                documents,
+                after,
+                new NotEarlyReads(apiRequest.coordinator(), apiRequest.namespace()))));
+  }
+
+  /** For each runbook that is applied, or calls a tool that is. */
+  private static Map<String, LateReads> notEarly(
+      List<Document> documents, Namespace in, NotEarlyReads late) {
+    Map<Document.Kind, Set<String>> names =
+        documents.stream()
+            .collect(
+                Collectors.groupingBy(
+                    Document::kind, Collectors.mapping(Document::name, Collectors.toSet())));
+    var found = new TreeMap<String, LateReads>();
+    in.runbooks()
+        .forEach(
+            (name, runbook) -> {
+              if (names.getOrDefault(Document.Kind.RUNBOOK, Set.of()).contains(name)
+                  || !Collections.disjoint(
+                      names.getOrDefault(Document.Kind.TOOL, Set.of()), runbook.tools())) {
+                found.compute(name, (_, _) -> late.of(name));
+              }
+            });
+    return found;
   }
 
   private static List<DefinitionView> views(

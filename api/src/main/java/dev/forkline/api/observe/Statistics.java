@@ -13,6 +13,7 @@ import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.explain.Explanation;
+import dev.forkline.core.explain.LateReads;
 import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.speculation.StepStatistics;
 import dev.forkline.core.state.Program;
@@ -61,7 +62,8 @@ public final class Statistics {
       @Nullable Double waste,
       @Nullable Double accuracy,
       List<StepRow> steps,
-      List<RepeatedRow> repeatedSteps) {}
+      List<RepeatedRow> repeatedSteps,
+      @Nullable LateReads notEarly) {}
 
   private record RepeatedRow(String id, long runs, double meanCalls, long meanMs) {
     static RepeatedRow of(RepeatedSteps.Total total) {
@@ -84,6 +86,7 @@ public final class Statistics {
       long toolMs,
       @Nullable Integer maxConcurrency,
       @Nullable Double maxRate,
+      @Nullable String notEarly,
       @JsonUnwrapped GuardView guard) {}
 
   private final Coordinator coordinator;
@@ -155,6 +158,7 @@ public final class Statistics {
                         total -> total,
                         RepeatedSteps.Total::plus,
                         TreeMap::new)));
+    var late = new NotEarlyReads(coordinator, namespace);
     return new View(
         reports.keySet().stream().sorted().toList(),
         coordinator.members().stream().filter(id -> !reports.containsKey(id)).sorted().toList(),
@@ -165,7 +169,8 @@ public final class Statistics {
                     runbook(
                         sum.apply(Level.runbook(namespace, name)),
                         learned.getOrDefault(name, List.of()),
-                        repeated.getOrDefault(name, Map.of()).values()))
+                        repeated.getOrDefault(name, Map.of()).values(),
+                        late.of(name)))
             .toList(),
         new TreeMap<>(defined.tools())
             .entrySet().stream()
@@ -174,12 +179,16 @@ public final class Statistics {
                         tool(
                             sum.apply(Level.tool(namespace, tool.getKey())),
                             Tool.of(tool.getValue().current().source()),
-                            guarded.getOrDefault(tool.getKey(), List.of())))
+                            guarded.getOrDefault(tool.getKey(), List.of()),
+                            late))
                 .toList());
   }
 
   private static RunbookRow runbook(
-      Tally tally, List<StepStatistics> steps, Collection<RepeatedSteps.Total> repeated) {
+      Tally tally,
+      List<StepStatistics> steps,
+      Collection<RepeatedSteps.Total> repeated,
+      @Nullable LateReads late) {
     return new RunbookRow(
         tally.level().name(),
         tally.get(Count.COMPLETED),
@@ -206,10 +215,12 @@ public final class Statistics {
                         step.medianMillis(),
                         step.parts()))
             .toList(),
-        repeated.stream().map(RepeatedRow::of).toList());
+        repeated.stream().map(RepeatedRow::of).toList(),
+        late);
   }
 
-  private static ToolRow tool(Tally tally, Tool tool, List<ToolStatistics> guarded) {
+  private static ToolRow tool(
+      Tally tally, Tool tool, List<ToolStatistics> guarded, NotEarlyReads late) {
     return new ToolRow(
         tool.name(),
         tally.get(Count.CALLS),
@@ -218,6 +229,7 @@ public final class Statistics {
         tally.get(Count.TOOL_MILLIS),
         tool.maxConcurrency() == 0 ? null : tool.maxConcurrency(),
         tool.maxRate() == 0 ? null : tool.maxRate(),
+        late.reason(tool),
         GuardView.of(guarded));
   }
 

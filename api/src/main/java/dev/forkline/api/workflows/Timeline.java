@@ -1,6 +1,7 @@
 package dev.forkline.api.workflows;
 
 import dev.forkline.api.observe.Timings;
+import dev.forkline.core.explain.LateReads;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Glimpse;
 import dev.forkline.core.state.Mode;
@@ -30,7 +31,8 @@ record Timeline(
     @Nullable Long parallelMs,
     List<Row> steps,
     @Nullable StoppedRow stopped,
-    @Nullable List<Waste> discarded) {
+    @Nullable List<Waste> discarded,
+    @Nullable LateReads notEarly) {
 
   /** The step at which a cancel or the deadline ended it. */
   record StoppedRow(String id, long turnAtMs, @Nullable Long idleMs) {}
@@ -65,8 +67,8 @@ record Timeline(
       @Nullable String refutedBy,
       @Nullable Glimpse kind) {}
 
-  /** {@code load} gives the text of a stand-in. */
-  static Timeline of(Reply.Found found, UnaryOperator<Json> load) {
+  /** {@code load} gives the text of a stand-in, and {@code late} is of its runbook as it is now. */
+  static Timeline of(Reply.Found found, UnaryOperator<Json> load, @Nullable LateReads late) {
     Submission submission = found.submission();
     long start = submission.startedAt();
     Phase.Ended ended = found.progress().phase() instanceof Phase.Ended end ? end : null;
@@ -115,7 +117,8 @@ record Timeline(
                 stopped.step(), last, stopped.waited() ? Long.valueOf(wait - last) : null),
         ended == null
             ? null
-            : ended.discarded().stream().map(call -> waste(call, ids, submission)).toList());
+            : ended.discarded().stream().map(call -> waste(call, ids, submission)).toList(),
+        submission.mode() == Mode.SERIAL ? null : late);
   }
 
   /** An inherited member of a group is confirmed again, with those that are sent again. */

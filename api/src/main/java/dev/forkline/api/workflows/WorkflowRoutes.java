@@ -6,6 +6,7 @@ import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.PieceSource;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
+import dev.forkline.api.observe.NotEarlyReads;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.coordinator.catalog.Role;
 import dev.forkline.coordinator.clock.ClusterClock;
@@ -155,7 +156,9 @@ public final class WorkflowRoutes {
         .thenApplyAsync(
             found -> {
               var source = new PieceSource(apiRequest.coordinator(), found.submission());
-              return ApiAnswer.ok(Timeline.of(found, source::load));
+              var late = new NotEarlyReads(apiRequest.coordinator(), apiRequest.namespace());
+              return ApiAnswer.ok(
+                  Timeline.of(found, source::load, late.of(found.submission().runbook())));
             },
             Thread::startVirtualThread);
   }

@@ -2,6 +2,7 @@ package dev.forkline.cli.control;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.cli.remote.NamespaceCommand;
+import dev.forkline.cli.terminal.LateReadsPrinter;
 import dev.forkline.client.Cluster;
 import picocli.CommandLine.Command;
 
@@ -39,6 +40,10 @@ public final class StatisticsCommand extends NamespaceCommand {
               "open_calls",
               "queued_calls",
               "throttled");
+          for (JsonNode runbook : sums.path("runbooks")) {
+            LateReadsPrinter.lines(runbook.path("name").asText(), runbook.path("not_early"))
+                .forEach(terminal::line);
+          }
         });
   }
 }

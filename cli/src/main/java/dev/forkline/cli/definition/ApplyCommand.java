@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.cli.remote.NamespaceCommand;
 import dev.forkline.cli.terminal.Exit;
+import dev.forkline.cli.terminal.LateReadsPrinter;
 import dev.forkline.client.Cluster;
 import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.file.Document;
@@ -51,6 +52,10 @@ public final class ApplyCommand extends NamespaceCommand {
     for (Document.Kind kind : Document.Kind.values()) {
       answer.path(kind.word() + "s").forEach(applied -> showApplied(kind, applied));
     }
+    answer
+        .path("not_early")
+        .forEachEntry(
+            (runbook, late) -> LateReadsPrinter.lines(runbook, late).forEach(terminal::note));
     new OlderWorkflows(cluster, route(), terminal).tell(answer.path("older"));
   }
 

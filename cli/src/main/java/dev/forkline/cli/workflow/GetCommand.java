@@ -1,6 +1,7 @@
 package dev.forkline.cli.workflow;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.cli.terminal.LateReadsPrinter;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Workflows;
 import picocli.CommandLine.Command;
@@ -57,6 +58,8 @@ public final class GetCommand extends WorkflowCommand {
                       times.path("wait_ms"),
                       times.path("serial_ms"),
                       times.path("discarded").size()));
+          LateReadsPrinter.lines(times.path("runbook").asText(), times.path("not_early"))
+              .forEach(terminal::line);
           if (!times.path("discarded").isEmpty()) {
             terminal.table(
                 times.path("discarded"),

@@ -29,19 +29,15 @@ record Brakes(Graph graph, Learned learned) {
   }
 
   private Stream<String> late(Step read) {
-    String why = whyLate(graph.tool(read));
+    Tool tool = graph.tool(read);
+    String why =
+        tool.isPlainRead()
+            ? "may be behind a cache: %s. If it is not, give it uncached: true"
+                .formatted(graph.whyNotEarly(read))
+            : tool.effect() == ToolEffect.LIVE_READ ? "is a live-read" : "has fresh_for: 0s";
     return read.index() == 0
         ? Stream.empty()
         : Stream.of("%s waits for its turn, because %s %s.".formatted(read.id(), read.tool(), why));
-  }
-
-  private static String whyLate(Tool tool) {
-    if (tool.effect() == ToolEffect.LIVE_READ) {
-      return "is a live-read";
-    }
-    return tool.freshForMillis() == 0
-        ? "has fresh_for: 0s"
-        : "may be behind a cache. If it is not, give it uncached: true";
   }
 
   private Stream<String> barrier(Step read) {

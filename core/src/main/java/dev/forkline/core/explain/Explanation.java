@@ -42,8 +42,8 @@ public record Explanation(
 
   /** {@code statistics} are the namespace's, as the API gives them, or else a missing node. */
   public static Explanation of(Program program, JsonNode statistics) {
-    var graph = new Graph(program);
     var learned = new Learned(statistics, Runbook.of(program.runbook()).name());
+    var graph = new Graph(program, learned.notEarly());
     var costs = StepCosts.of(graph, learned);
     Function<Mode, CriticalPath> schedule = mode -> Schedule.of(graph, costs, mode).criticalPath();
     return new Explanation(

@@ -3,6 +3,7 @@ package dev.forkline.core.explain;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.caching.NotEarly;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Field;
 import dev.forkline.runbook.MarkedValues;
@@ -31,12 +32,15 @@ final class Graph {
   private final List<Field> written;
   private final Runbook runbook;
   private final MarkedValues marked;
+  private final Map<String, String> notEarly;
   private final Map<Step, Set<Step>> sources = new HashMap<>();
   private final Map<Step, List<Step>> guards = new HashMap<>();
   private final Map<String, Tool> tools = new HashMap<>();
   private final @Nullable Supposition supposed;
 
-  Graph(Program program) {
+  /** {@code notEarly} says, by tool, why a cluster has no evidence to start its GETs early. */
+  Graph(Program program, Map<String, String> notEarly) {
+    this.notEarly = notEarly;
     this.program = program;
     runbook = Runbook.of(program.runbook());
     steps = runbook.steps();
@@ -47,6 +51,7 @@ final class Graph {
 
   private Graph(Graph asWritten, Supposition supposed) {
     program = asWritten.program;
+    notEarly = asWritten.notEarly;
     runbook = asWritten.runbook;
     written = asWritten.written;
     steps = new ArrayList<>(asWritten.steps);
@@ -115,7 +120,15 @@ final class Graph {
   }
 
   boolean mayStartEarly(Step step) {
-    return Ordering.mayStartEarly(this::tool, step);
+    if (supposed instanceof Supposition.Uncached) {
+      return step.tool() != null && tool(step).isPlainRead();
+    }
+    return Ordering.mayStartEarly(this::tool, step) && !notEarly.containsKey(step.tool());
+  }
+
+  /** For a plain read that may not. */
+  String whyNotEarly(Step read) {
+    return notEarly.getOrDefault(read.tool(), NotEarly.declaredBy(tool(read)).reason());
   }
 
   /** The steps whose outputs it reads. */

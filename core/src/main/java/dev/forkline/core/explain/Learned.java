@@ -1,7 +1,9 @@
 package dev.forkline.core.explain;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.forkline.core.speculation.StepStatistics;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Use;
 import java.util.HashMap;
@@ -27,6 +29,24 @@ final class Learned {
     steps = by("id", row.path("steps"));
     repeated = by("id", row.path("repeated_steps"));
     tools = by("name", statistics.path("tools"));
+  }
+
+  /** It knows only how long the steps take. */
+  static Learned ofTimes(List<StepStatistics> times) {
+    var learned = new Learned(MissingNode.getInstance(), "");
+    for (StepStatistics step : times) {
+      learned.steps.put(
+          step.step(), JsonNodeFactory.instance.objectNode().put("median_ms", step.medianMillis()));
+    }
+    return learned;
+  }
+
+  /** By tool, why its reads wait for their turns. */
+  Map<String, String> notEarly() {
+    var reasons = new HashMap<String, String>();
+    tools.forEach(
+        (name, row) -> reasons.compute(name, (_, _) -> row.path("not_early").textValue()));
+    return reasons;
   }
 
   private static Map<String, JsonNode> by(String field, JsonNode rows) {

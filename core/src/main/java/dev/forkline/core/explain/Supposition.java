@@ -11,6 +11,9 @@ sealed interface Supposition {
   /** This write tool says that it affects no read. */
   record Harmless(String tool) implements Supposition {}
 
+  /** No cache keeps any read to its turn. */
+  record Uncached() implements Supposition {}
+
   /** The step stands at an earlier place. */
   record Move(Step step, int place) implements Supposition {}
 }

@@ -8,9 +8,22 @@ import org.jspecify.annotations.Nullable;
 
 /** What became of one attempt. Reasons are shown to users, and never hold a secret. */
 public sealed interface Outcome {
-  /** An early read has been sent on to a GET, which a cache may keep. Its tool has not failed. */
+  /**
+   * An early read has been sent on to a GET, which a cache may keep, or its cache buster may have
+   * changed the answer. Its tool has not failed.
+   */
   static Outcome awaitingItsTurn() {
     return new NotApplied("an early call does not follow a 303", 0, false);
+  }
+
+  /** The same, since a cache has shown itself to a call with a buster. */
+  static Outcome metACache() {
+    return new NotApplied("an early call has met a cache", 0, false);
+  }
+
+  /** Whether it is one of those two. */
+  default boolean awaitsItsTurn() {
+    return this instanceof NotApplied && (equals(awaitingItsTurn()) || equals(metACache()));
   }
 
   /** The size of its output, if it has one. */

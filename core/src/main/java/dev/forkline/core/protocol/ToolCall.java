@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *     no byte of this one may leave any more
  * @param original for a write with a secret in its bytes: the attempt whose bytes it must have. A
  *     worker remembers them if that is this one, and otherwise sends the same or nothing.
+ * @param buster for a GET that leaves out of its turn: the value of a parameter that keeps its
+ *     reply from answering other calls
  */
 public record ToolCall(
     CallId id,
@@ -44,7 +46,8 @@ public record ToolCall(
     @Since(Formats.THIRD) @Nullable Integer rules,
     @Since(Formats.THIRD) @Nullable Boolean resend,
     @Since(Formats.THIRD) @Nullable Long cutAt,
-    @Since(Formats.THIRD) @Nullable CallId original) {
+    @Since(Formats.THIRD) @Nullable CallId original,
+    @Since(Formats.SIXTH) @Nullable Long buster) {
   public ToolCall(
       CallId id,
       WorkflowKey workflow,
@@ -73,6 +76,7 @@ public record ToolCall(
         wantsAge,
         wantsTimes,
         rules,
+        null,
         null,
         null,
         null);
@@ -130,7 +134,8 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original);
+        original,
+        buster);
   }
 
   /** What is left to say of an attempt at a write that is staged. */
@@ -156,7 +161,8 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original);
+        original,
+        buster);
   }
 
   public ToolCall refused(String why) {
@@ -176,7 +182,8 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original);
+        original,
+        buster);
   }
 
   public ToolCall wantingAge() {
@@ -196,7 +203,8 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original);
+        original,
+        buster);
   }
 
   public ToolCall wantingTimes() {
@@ -216,7 +224,8 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        original);
+        original,
+        buster);
   }
 
   public ToolCall withRules(@Nullable Integer meaning) {
@@ -236,7 +245,8 @@ public record ToolCall(
         meaning,
         resend,
         cutAt,
-        original);
+        original,
+        buster);
   }
 
   public ToolCall asResend() {
@@ -256,7 +266,8 @@ public record ToolCall(
         rules,
         true,
         cutAt,
-        original);
+        original,
+        buster);
   }
 
   public ToolCall cuttingAt(long workerMillis) {
@@ -276,7 +287,8 @@ public record ToolCall(
         rules,
         resend,
         workerMillis,
-        original);
+        original,
+        buster);
   }
 
   public ToolCall like(@Nullable CallId attempt) {
@@ -296,7 +308,29 @@ public record ToolCall(
         rules,
         resend,
         cutAt,
-        attempt);
+        attempt,
+        buster);
+  }
+
+  public ToolCall withBuster(long value) {
+    return new ToolCall(
+        id,
+        workflow,
+        step,
+        tool,
+        args,
+        speculative,
+        idempotencyKey,
+        traceParent,
+        overdueMillis,
+        refusal,
+        wantsAge,
+        wantsTimes,
+        rules,
+        resend,
+        cutAt,
+        original,
+        value);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.forkline.core.speculation;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.forkline.core.caching.CacheEvidence;
+import dev.forkline.core.caching.Finding;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
@@ -43,7 +47,8 @@ final class Learning {
   record Saved(
       List<TrackRecord.Saved> records,
       List<byte[]> predictor,
-      @Since(Formats.SECOND) @Nullable List<Lesson.Hedged> hedges) {}
+      @Since(Formats.SECOND) @Nullable List<Lesson.Hedged> hedges,
+      @Since(Formats.SIXTH) @Nullable List<Finding> findings) {}
 
   private record PutOff(TrackRecord record, Lesson lesson) {}
 
@@ -51,6 +56,7 @@ final class Learning {
 
   final TrackRecords records;
   final LatestReplies latest;
+  final CacheEvidence caches = new CacheEvidence();
   private final Map<TrackRecord, List<Lesson>> news = new LinkedHashMap<>();
   private int newsCount;
 
@@ -156,11 +162,14 @@ final class Learning {
       newsCount = 0;
       routineCount.set(0);
     }
-    return lessons.isEmpty() ? null : News.encode(lessons, format);
+    List<Finding> findings = caches.takeNews();
+    return lessons.isEmpty() && findings.isEmpty() ? null : News.encode(lessons, findings, format);
   }
 
   void absorb(byte[] gossip, long now) {
-    for (Lesson lesson : News.decode(gossip)) {
+    News told = Codec.decode(gossip, News.class);
+    caches.absorb(requireNonNullElse(told.findings(), List.of()));
+    for (Lesson lesson : told.lessons()) {
       TrackRecord record =
           switch (lesson) {
             case Lesson.Answered(var question, _, _, _) ->
@@ -180,8 +189,19 @@ final class Learning {
 
   byte[] save() {
     List<TrackRecord> all = records.all();
+    List<Finding> findings = caches.all(); // There are none before the sixth format.
     return Codec.encode(
-        new Saved(all.stream().map(TrackRecord::save).toList(), predictor.save(), hedges(all)));
+        new Saved(
+            all.stream().map(TrackRecord::save).toList(),
+            predictor.save(),
+            hedges(all),
+            findings.isEmpty() ? null : findings));
+  }
+
+  void load(byte[] bytes) {
+    Saved saved = Codec.decode(bytes, Saved.class);
+    caches.absorb(requireNonNullElse(saved.findings(), List.of()));
+    records.load(saved);
   }
 
   private static List<Lesson.Hedged> hedges(List<TrackRecord> records) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.forkline.core.caching.Finding;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
@@ -23,11 +24,12 @@ record News(
     byte[] answers,
     List<Lesson.Timed> times,
     @Since(Formats.SECOND) @Nullable List<Lesson.Hedged> hedges,
-    @Since(Formats.SIXTH) @Nullable List<Lesson.Cached> caches) {
+    @Since(Formats.SIXTH) @Nullable List<Lesson.Cached> caches,
+    @Since(Formats.SIXTH) @Nullable List<Finding> findings) {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final TypeReference<List<Lesson.Answered>> ANSWERS = new TypeReference<>() {};
 
-  static byte[] encode(List<Lesson> lessons, int format) {
+  static byte[] encode(List<Lesson> lessons, List<Finding> findings, int format) {
     var answers = new ArrayList<Lesson.Answered>();
     var times = new ArrayList<Lesson.Timed>();
     var hedges = new ArrayList<Lesson.Hedged>();
@@ -46,19 +48,19 @@ record News(
               JSON.writeValueAsBytes(answers),
               times,
               hedges,
-              format >= Formats.SIXTH ? caches : null));
+              format >= Formats.SIXTH ? caches : null,
+              findings.isEmpty() ? null : findings));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  static List<Lesson> decode(byte[] bytes) {
-    News news = Codec.decode(bytes, News.class);
-    var lessons = new ArrayList<Lesson>(news.times());
-    lessons.addAll(requireNonNullElse(news.hedges(), List.of()));
-    lessons.addAll(requireNonNullElse(news.caches(), List.of()));
+  List<Lesson> lessons() {
+    var lessons = new ArrayList<Lesson>(times);
+    lessons.addAll(requireNonNullElse(hedges, List.of()));
+    lessons.addAll(requireNonNullElse(caches, List.of()));
     try {
-      lessons.addAll(JSON.readValue(news.answers(), ANSWERS));
+      lessons.addAll(JSON.readValue(answers, ANSWERS));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

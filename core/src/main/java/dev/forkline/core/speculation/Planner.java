@@ -1,5 +1,6 @@
 package dev.forkline.core.speculation;
 
+import dev.forkline.core.caching.CacheEvidence;
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.StepRecord;
@@ -15,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 public interface Planner {
   /** Starts planning for one workflow, in any mode. Called from every shard's thread. */
   Lookahead open(Outlook outlook);
+
+  /** What the node has learned of caches. Leaders go by it, whatever a plan asks for. */
+  default CacheEvidence cacheEvidence() {
+    return new CacheEvidence();
+  }
 
   /** It has thrown for this workflow, which goes on without it. */
   default void onFailed(Submission workflow, Throwable bug) {}

@@ -1,5 +1,6 @@
 package dev.forkline.core.speculation;
 
+import dev.forkline.core.caching.CacheEvidence;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.predictor.Predictor;
 import dev.forkline.core.predictor.TablePredictor;
@@ -42,6 +43,11 @@ public final class Speculator implements Planner {
       case PARALLEL -> new ParallelLookahead(new RealPath(outlook));
       case SPECULATIVE -> guessing(outlook);
     };
+  }
+
+  @Override
+  public CacheEvidence cacheEvidence() {
+    return learning.caches;
   }
 
   private Lookahead guessing(Outlook outlook) {
@@ -88,6 +94,7 @@ public final class Speculator implements Planner {
   public void forget(Predicate<String> namespaces) {
     learning.records.forget(namespaces);
     learning.latest.forget(namespaces);
+    learning.caches.forget(namespaces);
   }
 
   /** All that is in memory, for a later {@link #load} here or on a new node. */
@@ -101,7 +108,7 @@ public final class Speculator implements Planner {
    * @throws RuntimeException if the bytes are damaged; the planner can still be used
    */
   public void load(byte[] saved) {
-    learning.records.load(saved);
+    learning.load(saved);
   }
 
   /** How well each step of a namespace's runbooks has been guessed lately. */

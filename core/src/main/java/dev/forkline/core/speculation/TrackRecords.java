@@ -96,15 +96,14 @@ final class TrackRecords {
   private void take(byte @Nullable [] saved) {
     if (saved != null) {
       try {
-        load(saved);
+        load(Codec.decode(saved, Learning.Saved.class));
       } catch (RuntimeException unreadable) {
         // As from another predictor. It is learned again, which must not cost a leader its term.
       }
     }
   }
 
-  void load(byte[] bytes) {
-    Learning.Saved saved = Codec.decode(bytes, Learning.Saved.class);
+  void load(Learning.Saved saved) {
     saved.records().forEach(each -> open(each.namespace(), each.runbook(), false).load(each));
     saved.predictor().forEach(predictor::load);
     for (Lesson.Hedged hedged : requireNonNullElse(saved.hedges(), List.<Lesson.Hedged>of())) {
@@ -127,7 +126,7 @@ final class TrackRecords {
   private byte[] save(TrackRecord record) {
     List<byte[]> tables =
         record.topics().stream().map(predictor::save).filter(Objects::nonNull).toList();
-    return Codec.encode(new Learning.Saved(List.of(record.save()), tables, null));
+    return Codec.encode(new Learning.Saved(List.of(record.save()), tables, null, null));
   }
 
   /** Moves out those that have not been used since the call before. One thread at a time. */
@@ -153,7 +152,7 @@ final class TrackRecords {
         wasLast = record.usedInRound < last && remove(record);
       }
       if (wasLast && isHome && !record.shared.hedges.isEmpty()) {
-        var shared = new Learning.Saved(List.of(), List.of(), record.hedgesSeen());
+        var shared = new Learning.Saved(List.of(), List.of(), record.hedgesSeen(), null);
         archive.write(record.namespace, SHARED, Codec.encode(shared));
       }
     }

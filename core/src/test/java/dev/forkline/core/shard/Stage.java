@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.core.caching.CacheEvidence;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.port.Admission;
@@ -49,6 +50,8 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   /** If it is set, it plans in place of the one that obeys. */
   @Nullable Planner planner;
+
+  private final CacheEvidence caches = new CacheEvidence();
 
   boolean connected = true;
   boolean visitorsHaveCome = true;
@@ -157,6 +160,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   void guess(WorkflowKey workflow, String step, Json args) {
     guesses.add(new Guess(workflow, step, args));
+  }
+
+  @Override
+  public CacheEvidence cacheEvidence() {
+    return caches;
   }
 
   @Override

@@ -11,10 +11,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Some caches keep a GET's reply whatever it asks, and would give it to a later read. */
+/**
+ * Some caches keep a GET's reply whatever it asks, and would give it to a later read. The planner
+ * heeds what a tool declares of that, and the leader the evidence.
+ */
 class CachedGuessesTest {
-  private static final String GET = "'method':'GET'";
-  private static final String HEAD = "'method':'HEAD'";
+  private static final String GET = "'method':'GET','uncached':false";
+  private static final String HEAD = "'method':'HEAD','uncached':false";
   private static final String JOB =
       "'job':{'id':'body.id','done':'true','poll':{'path':'/${{ job_id }}'}}";
   private static final String SKIPPED =
@@ -44,7 +47,8 @@ class CachedGuessesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"'method':'POST'", GET + ",'uncached':true", JOB + ",'uncached':true"})
+  @ValueSource(
+      strings = {"'method':'POST'", "'method':'GET','uncached':true", JOB + ",'uncached':true"})
   void otherReadsAreStillGuessed(String fields) {
     assertThat(guesses(CHECKED, fields)).isOne();
     assertThat(guesses(SKIPPED, fields)).isOne();

@@ -3,6 +3,7 @@ package dev.forkline.core.speculation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Codec;
 import org.junit.jupiter.api.Test;
 
 class GossipTest {
@@ -21,7 +22,7 @@ class GossipTest {
       drill.input = "{'service':'%s%d'}".formatted(prefix, run % services);
       drill.run();
     }
-    return News.decode(requireNonNull(drill.planner.gossip())).stream()
+    return Codec.decode(requireNonNull(drill.planner.gossip()), News.class).lessons().stream()
         .filter(Lesson.Answered.class::isInstance)
         .count();
   }

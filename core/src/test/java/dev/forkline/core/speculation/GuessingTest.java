@@ -247,7 +247,7 @@ class GuessingTest {
       times.add(new Lesson.Timed("team" + other, "drill", "a", 1));
     }
 
-    drill.planner.absorb(News.encode(times, Formats.NEWEST), 0);
+    drill.planner.absorb(News.encode(times, List.of(), Formats.NEWEST), 0);
 
     assertThat(drill.planner.statistics("default")).hasSize(3);
   }

@@ -70,7 +70,7 @@ class IdleRunbookTest implements LessonArchive {
     for (int i = 0; i < TrackRecords.KEPT_IDLE; i++) {
       others.add(new Lesson.Timed("others", "r" + i, "a", 100));
     }
-    drill.planner.absorb(News.encode(others, Formats.NEWEST), 0);
+    drill.planner.absorb(News.encode(others, List.of(), Formats.NEWEST), 0);
     isHome = wasHome;
     drill.planner.archiveIdle();
     drill.planner.archiveIdle();

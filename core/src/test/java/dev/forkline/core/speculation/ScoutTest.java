@@ -86,7 +86,7 @@ class ScoutTest {
       strings = {
         "'effect':'live-read'",
         "'effect':'read','fresh_for':'0s'",
-        "'effect':'read','method':'GET','query':'${{ args }}'",
+        "'effect':'read','method':'GET','uncached':false,'query':'${{ args }}'",
         "'effect':'read','share_for':'fresh'",
         "'effect':'read','never_guess':{'output':true}"
       })

@@ -44,6 +44,7 @@ class KubernetesTest {
     slack = machine.own(new Stub(new StandIns()::slack));
     site.secret("SLACK_TOKEN", StandIns.SLACK_TOKEN);
     site.tools("kubernetes", kubernetes.url);
+    site.tools("kubernetes-objects", kubernetes.url);
     site.tools("slack", slack.url());
     site.apply("default", "scale-up");
   }
@@ -119,6 +120,34 @@ class KubernetesTest {
     assertThat(replicas(queue)).isEqualTo(4);
     // The same count, but not by this write, whose test has failed.
     assertStatus(site.run("blind-again", "blind", "{}"), "in_doubt");
+  }
+
+  @Test
+  void theGeneralToolsGetAndListObjects() throws Exception {
+    deploy("shelf", 2);
+    kubernetes.create("/api/v1/namespaces/shop/serviceaccounts", "metadata: {name: default}");
+    kubernetes.create(
+        "/api/v1/namespaces/shop/pods",
+        "{metadata: {name: shelf-0, labels: {app: shelf}}, spec: {containers: [{name: a, image: b}]}}");
+    machine.write(
+        "definitions/look.yaml",
+        """
+        kind: runbook
+        name: look
+        steps:
+          - {id: pods, tool: kube-list, args: {namespace: shop, kind: pods, labels: app=shelf}}
+          - {id: pod, tool: kube-get, args: {namespace: shop, kind: pods, name: "${{ steps.pods[0].metadata.name }}"}}
+          - {id: one, tool: kube-group-get, args: {group: apps, namespace: shop, kind: deployments, name: "${{ steps.pod.metadata.labels.app }}"}}
+          - {id: all, tool: kube-group-list, args: {group: apps, namespace: shop, kind: deployments, fields: metadata.name=shelf}}
+          - {id: node, tool: kube-cluster-get, args: {kind: nodes, name: n1}, on_error: continue}
+        output: ${{ [steps.one.spec.replicas, size(steps.all)] }}
+        """);
+    site.apply("default");
+
+    JsonNode state = site.run("look", "look", "{}");
+
+    assertThat(state.path("output")).hasToString("[2,1]");
+    assertThat(step(state, "node").path("error").asText()).contains("HTTP 403", "cluster scope");
   }
 
   @Test

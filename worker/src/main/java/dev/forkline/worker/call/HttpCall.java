@@ -53,6 +53,7 @@ final class HttpCall {
   private final LongConsumer askedToWait;
   private final Paging paging;
   private final Redirects redirects;
+  private final @Nullable CacheBuster buster;
   private int redirectsInARow;
 
   /** Whether those have led to something else than the page, such as a place to sign in. */
@@ -83,7 +84,10 @@ final class HttpCall {
     this.reader = part.reader();
     this.askedToWait = part.askedToWait();
     this.thread = thread;
-    this.report = report;
+    Long busted = part.call().buster();
+    CacheBuster own = busted == null ? null : CacheBuster.of(busted);
+    this.buster = own;
+    this.report = own == null ? report : outcome -> report.accept(own.unlessItsDoing(outcome));
   }
 
   void start() {
@@ -101,8 +105,8 @@ final class HttpCall {
         () -> {
           String barred = pass.whyBarred();
           if (barred == null) {
-            Order order =
-                first.then(signer.sign(request), first.write(), sendBy, first.timeoutAt());
+            ToolRequest whole = buster == null ? request : buster.on(request);
+            Order order = first.then(signer.sign(whole), first.write(), sendBy, first.timeoutAt());
             http.send(order, ending -> ended(request, ending));
           } else {
             report.accept(failure(barred));
@@ -187,6 +191,9 @@ final class HttpCall {
   }
 
   private @Nullable Outcome next(ToolRequest request, ToolReply reply) {
+    if (buster != null && buster.hasMetACache(reply)) {
+      return Outcome.metACache();
+    }
     String location =
         Redirects.STATUSES.contains(reply.status()) ? reply.headers().apply("Location") : null;
     if (location != null && !first.write() && !paging.verdicts().isJudged(reply)) {
@@ -225,7 +232,7 @@ final class HttpCall {
     if (++redirectsInARow > MAX_REDIRECTS) {
       return failure("the tool redirects more than " + MAX_REDIRECTS + " times");
     }
-    if (redirects.mustAwaitItsTurn(request, status)) {
+    if (buster != null || redirects.mustAwaitItsTurn(request, status)) {
       return Outcome.awaitingItsTurn();
     }
     try {

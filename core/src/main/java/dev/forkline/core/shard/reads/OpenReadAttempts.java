@@ -108,7 +108,7 @@ public final class OpenReadAttempts {
     open.put(attempt.id, new Open(attempt, lease, place));
     ReadCall call = attempt.call;
     attempt.copy =
-        copies.open(place.tool(), call.version(), call.reasonFor(attempt), attempt.sentAt);
+        copies.open(place.tool(), attempt.version(), call.reasonFor(attempt), attempt.sentAt);
   }
 
   /**
@@ -214,7 +214,11 @@ public final class OpenReadAttempts {
 
   private void deliver(ReadAttempt attempt, Outcome outcome) {
     tellSharers(attempt, outcome);
-    attempt.call.guarded(() -> attempt.call.onEnded(attempt, outcome));
+    CacheProbe probe = attempt.probe;
+    attempt.call.guarded(
+        probe == null
+            ? () -> attempt.call.onEnded(attempt, outcome)
+            : () -> probe.onEnded(attempt, outcome));
   }
 
   private static void tellSharers(ReadAttempt attempt, Outcome outcome) {
@@ -272,7 +276,15 @@ public final class OpenReadAttempts {
     return attempt;
   }
 
-  private static void learn(ReadAttempt attempt, Outcome outcome) {
+  private void learn(ReadAttempt attempt, Outcome outcome) {
+    if (attempt.probe == null && outcome.equals(Outcome.metACache())) {
+      Version version = attempt.version();
+      context
+          .node
+          .planner()
+          .cacheEvidence()
+          .metACache(version.workflow().namespace(), version.tool(), context.now());
+    }
     attempt.call.notePause(attempt, outcome);
     if (attempt.pair != null) {
       attempt.pair.onEnded(attempt, outcome);

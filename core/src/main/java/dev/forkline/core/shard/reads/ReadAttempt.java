@@ -1,7 +1,9 @@
 package dev.forkline.core.shard.reads;
 
+import com.google.common.hash.Hashing;
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.Version;
 import dev.forkline.core.shard.copies.Copy;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
@@ -19,6 +21,10 @@ final class ReadAttempt {
 
     GUESS,
     HEDGE,
+
+    /** For a {@link CacheProbe}, and not for its step. */
+    PROBE,
+
     ADOPTED
   }
 
@@ -63,6 +69,8 @@ final class ReadAttempt {
   /** Set while other workflows may be waiting for its reply. */
   @Nullable SharedAttempt offering;
 
+  @Nullable CacheProbe probe;
+
   ReadAttempt(
       CallId id,
       WorkerId worker,
@@ -78,6 +86,23 @@ final class ReadAttempt {
     this.guessed = guessed;
     this.sentAt = sentAt;
     this.permit = permit;
+  }
+
+  Version version() {
+    return probe == null ? call.version() : probe.version();
+  }
+
+  /** A cache buster that no other attempt has, in any cluster. */
+  long ownBuster() {
+    return Hashing.sipHash24()
+        .newHasher()
+        .putUnencodedChars(call.version().nonce())
+        .putUnencodedChars(worker.incarnation())
+        .putInt(id.shard())
+        .putLong(id.term())
+        .putLong(id.number())
+        .hash()
+        .asLong();
   }
 
   boolean isAtTool() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.CallGate;
 import dev.forkline.core.port.WorkerGroup;
 import dev.forkline.core.protocol.CopyMessage.Reason;
@@ -412,10 +413,11 @@ public final class ReadCall implements Outlook.Call {
     }
   }
 
-  /** Returns null if there is no worker. */
+  /** Returns null if there is no worker, or it is a GET that must await its turn. */
   @Nullable ReadAttempt send(ReadAttempt.Kind kind, boolean guessed, CallGate.Permit permit) {
     WorkerId worker = tried ? workers().pickForRetry() : workers().pick();
-    if (worker == null) {
+    if (worker == null
+        || (needsBuster(guessed) && !(reads.isProved(tool) && knowsBusters(worker)))) {
       permit.end(new Outcome.NotSent(), 0, context.now());
       return null;
     }
@@ -429,6 +431,32 @@ public final class ReadCall implements Outlook.Call {
     }
     reads.dispatch(attempt, step, limits.tool());
     return attempt;
+  }
+
+  /** Whether an attempt that left now could otherwise fill a cache for a later read. */
+  boolean needsBuster(boolean guessed) {
+    return tool.needsCacheBuster() && (guessed || !inTurn);
+  }
+
+  /** A pool's worker learned of them with staging. */
+  private boolean knowsBusters(WorkerId worker) {
+    return context.hasFormat(Formats.SIXTH)
+        && (tool.pool() == null || workers().stagesCalls(worker));
+  }
+
+  /** Returns whether a worker could take it. */
+  boolean sendProbe(CacheProbe probe, CallGate.Permit permit) {
+    WorkerId worker = workers().pick();
+    if (worker == null || !knowsBusters(worker)) {
+      permit.end(new Outcome.NotSent(), 0, context.now());
+      return false;
+    }
+    CallId id = new Seals(context).nextRead(worker, probe.version(), limits.tool().source());
+    var attempt =
+        new ReadAttempt(id, worker, this, ReadAttempt.Kind.PROBE, true, context.now(), permit);
+    attempt.probe = probe;
+    reads.dispatch(attempt, step, limits.tool());
+    return true;
   }
 
   /** It grows each time that it was too short, so that a slow worker still gets the call out. */
@@ -515,10 +543,13 @@ public final class ReadCall implements Outlook.Call {
         if (room.keeps(real, inTurn, !step.isForEach())) {
           end(ReadResult.of(attempt, real, null));
         }
+        if (attempt.kind == ReadAttempt.Kind.CONFIRMED && reads.gainsByAProbe(step, tool)) {
+          CacheProbe.consider(attempt, real, reads, context);
+        }
       }
       case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
       case Outcome.Rejected rejection -> onRejected(attempt, rejection);
-      case Outcome.NotApplied _ when outcome.equals(Outcome.awaitingItsTurn()) -> awaitsTurn = true;
+      case Outcome.NotApplied _ when outcome.awaitsItsTurn() -> awaitsTurn = true;
       case Outcome.NotApplied(String reason, _, _) -> onFailed(attempt, outcome, reason, pause);
       case Outcome.Unknown(String reason, _) -> onFailed(attempt, outcome, reason, pause);
       case Outcome.NotSent() -> {

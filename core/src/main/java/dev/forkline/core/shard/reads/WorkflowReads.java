@@ -239,9 +239,33 @@ public final class WorkflowReads {
     }
   }
 
-  /** The planner may go by an older definition of the tool. */
+  /** The planner may go by an older definition of the tool, and knows nothing of caches. */
   private boolean mayStartEarly(Step step) {
-    return Ordering.mayStartEarly(prefix::tool, step);
+    return Ordering.mayStartEarly(prefix::tool, step) && isProved(prefix.tool(step));
+  }
+
+  /** Whether nothing that is known of caches keeps the tool's reads to their turns. */
+  boolean isProved(Tool tool) {
+    String namespace = prefix.submission().key().namespace();
+    return !tool.needsCacheBuster()
+        || context.node.planner().cacheEvidence().objection(namespace, tool) == null;
+  }
+
+  /** Whether evidence about a step's tool could let this runbook start some read early. */
+  boolean gainsByAProbe(Step step, Tool tool) {
+    return tool.needsCacheBuster()
+        && prefix.submission().mode() != Mode.SERIAL
+        && Ordering.mayStartEarly(prefix::tool, step)
+        && !isProved(tool)
+        && prefix.runbook().steps().stream()
+            .skip(prefix.runbook().mayBePrepared() ? 0 : 1)
+            .anyMatch(it -> tool.name().equals(it.tool()));
+  }
+
+  boolean mayProbe(Version version) {
+    return context.node.catalog().isCurrent()
+        && isCurrent(version)
+        && mayGuess(prefix.tool(stepOf(version)));
   }
 
   Tool presentTool(Step step) {
@@ -304,7 +328,7 @@ public final class WorkflowReads {
 
   void dispatch(ReadAttempt attempt, Step step, Tool tool) {
     Submission submission = prefix.submission();
-    Version version = attempt.call.version();
+    Version version = attempt.version();
     var place = place(attempt, tool);
     // Once its lease is over, a late order would be one call more than the tool allows.
     boolean limited = place.counted() || tool.maxRate() > 0;
@@ -324,11 +348,15 @@ public final class WorkflowReads {
             attempt.guessed,
             null,
             submission.traceParent(),
-            attempt.call.overdueMillis(),
+            attempt.probe == null ? attempt.call.overdueMillis() : null,
             null,
             null,
             null,
             submission.rules());
+    if (attempt.call.needsBuster(attempt.guessed)) {
+      CacheProbe probe = attempt.probe;
+      call = call.withBuster(probe == null ? attempt.ownBuster() : probe.comparison().buster());
+    }
     boolean early = step.index() > prefix.length();
     var order = new ToWorker.Read(early ? call.wantingAge() : call, version, deadline);
     if (parts.allowances().allow(place, within) && !attempts.isDoubtedBy(attempt.worker)) {

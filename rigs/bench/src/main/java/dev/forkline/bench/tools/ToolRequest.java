@@ -1,5 +1,6 @@
 package dev.forkline.bench.tools;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.vertx.core.http.HttpServerRequest;
@@ -15,12 +16,13 @@ record ToolRequest(
     byte[] body) {
 
   static ToolRequest of(HttpServerRequest request, byte[] body) {
+    String query = request.getParam("args");
     return new ToolRequest(
         requireNonNullElse(request.path(), ""),
         request.getHeader("Forkline-Workflow"),
         requireNonNullElse(request.getHeader("Forkline-Step"), ""),
         "true".equals(request.getHeader("Forkline-Speculative")),
         request.getHeader("Idempotency-Key"),
-        body);
+        query == null ? body : query.getBytes(UTF_8));
   }
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * PUT, DELETE                 start the simulation of a {@link Setup}, or drop it
  * POST /tools/{tool}          a tool call; one more segment may follow, and is ignored
+ * GET /tools/{tool}?args=     the same
  * POST /finds                 a check: the reply of the write that has this key, in a list
  * POST /records               the records of some workflows
  * POST /receipts              forget the calls that their receipts are for
@@ -80,7 +81,7 @@ final class ToolRoutes {
       return;
     }
     switch (route) {
-      case "POST tools/", "POST finds" -> serveDirectly(simulation, request, body);
+      case "POST tools/", "GET tools/", "POST finds" -> serveDirectly(simulation, request, body);
       case "POST records" -> {
         var records = new HashMap<String, WorkflowRecord>();
         for (var workflow : Documents.JSON.readValue(body, String[].class)) {

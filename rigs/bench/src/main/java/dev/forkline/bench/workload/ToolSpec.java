@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param envelope the real server whose replies its own are shaped like
  * @param blank the share of calls that find nothing, for a tool that gives hints
  * @param errs the share of calls that make another choice, for a draft of a model
+ * @param get whether it is a read by GET, which declares nothing about caches
  */
 public record ToolSpec(
     String effect,
@@ -36,7 +37,8 @@ public record ToolSpec(
     double job,
     @Nullable Envelope envelope,
     double blank,
-    double errs) {
+    double errs,
+    boolean get) {
 
   private static final Map<String, Object> JOB =
       Map.of(
@@ -53,6 +55,7 @@ public record ToolSpec(
     require("read".equals(effect) || "write".equals(effect), "effect must be read or write");
     require(median > 0 && sigma >= 0, "median must be more than 0, and sigma 0 or more");
     require(job == 0 || (job > 0 && effect.equals("read")), "job is seconds, and for reads only");
+    require(!get || (effect.equals("read") && job == 0), "get is for reads that are no jobs");
     require(fails + loses < 1, "some attempts must succeed");
   }
 
@@ -84,6 +87,10 @@ public record ToolSpec(
     if (job > 0) {
       document.put("job", JOB);
       document.put("uncached", true);
+    }
+    if (get) {
+      document.put("method", "GET");
+      document.put("query", Map.of("args", "${{ json.encode(args) }}"));
     }
     if (timeout > 0) {
       document.put("timeout", timeout + "s");

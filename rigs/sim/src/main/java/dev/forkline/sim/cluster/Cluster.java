@@ -11,6 +11,7 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.sim.oracle.Oracle;
+import dev.forkline.sim.script.Front;
 import dev.forkline.sim.script.Script;
 import dev.forkline.sim.script.Toolbox;
 import dev.forkline.sim.world.Fault;
@@ -53,7 +54,7 @@ public final class Cluster {
     this.setting = setting;
     this.oracle = oracle;
     network = new Network(world);
-    tools = new ToolServer(world, oracle);
+    tools = new ToolServer(world, setting.front(), oracle);
     nemesis = new Nemesis(this);
     liars = new Liars(this);
     metadata = new MetadataLog(this);
@@ -78,7 +79,8 @@ public final class Cluster {
   Tool defineTool(String name) {
     Tool plain =
         Toolbox.define(name, setting.declaredLimits(), setting.sharesReads(), world.dice());
-    Tool tool = setting.pooled() ? Toolbox.place(plain, world.dice()) : plain;
+    Tool placed = setting.pooled() ? Toolbox.place(plain, world.dice()) : plain;
+    Tool tool = setting.front() == Front.POST ? placed : Toolbox.readByGet(placed);
     world.tell("tool", () -> tool.source().toString());
     return tool;
   }

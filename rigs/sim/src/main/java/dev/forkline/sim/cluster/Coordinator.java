@@ -56,7 +56,7 @@ final class Coordinator extends Host {
     speculator = new Speculator(catalog);
     Planner chosen =
         cluster.setting.hostilePlanner() ? new HostilePlanner(world.dice()) : speculator;
-    planner = new CountedPlanner(chosen, this::gossipSoon);
+    planner = new CountedPlanner(chosen, speculator.cacheEvidence(), this::gossipSoon);
     Consumer<CallGate.Target> onHedge = target -> cluster.oracle.hedged(target);
     gate =
         cluster.setting.guarded()

@@ -2,6 +2,7 @@ package dev.forkline.sim.cluster;
 
 import static dev.forkline.sim.world.Violation.require;
 
+import dev.forkline.core.caching.CacheEvidence;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
@@ -14,10 +15,12 @@ import java.util.List;
 /** Checks that leaders close each lookahead once, and use none afterwards. */
 final class CountedPlanner implements Planner {
   private final Planner planner;
+  private final CacheEvidence caches;
   private final Runnable onLesson;
   private final List<Outlook> outlooks = new ArrayList<>();
 
-  CountedPlanner(Planner planner, Runnable onLesson) {
+  CountedPlanner(Planner planner, CacheEvidence caches, Runnable onLesson) {
+    this.caches = caches;
     this.planner = planner;
     this.onLesson = onLesson;
   }
@@ -34,6 +37,11 @@ final class CountedPlanner implements Planner {
             .filter(it -> it.submission().nonce().equals(read.nonce()))
             .toList();
     return !own.isEmpty() && own.getLast().turn() < read.step();
+  }
+
+  @Override
+  public CacheEvidence cacheEvidence() {
+    return caches;
   }
 
   @Override

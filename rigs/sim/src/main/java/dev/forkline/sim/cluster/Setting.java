@@ -1,5 +1,6 @@
 package dev.forkline.sim.cluster;
 
+import dev.forkline.sim.script.Front;
 import dev.forkline.sim.script.Playwright;
 import dev.forkline.sim.script.Script;
 import dev.forkline.sim.world.Dice;
@@ -23,6 +24,7 @@ public record Setting(
     boolean sharesReads,
     boolean pooled,
     Line line,
+    Front front,
     boolean throughCodec) {
   /** How the workers of pools are linked. */
   public enum Line {
@@ -80,6 +82,7 @@ public record Setting(
         !fan && dice.chance(0.4),
         pooled,
         line,
+        Front.of(seed),
         dice.chance(0.03));
   }
 
@@ -94,7 +97,7 @@ public record Setting(
 
   @Override
   public String toString() {
-    return "%d coordinators, %d shards, %d workers, %d workflows, %s planner%s%s"
+    return "%d coordinators, %d shards, %d workers, %d workflows, %s planner%s%s%s"
         .formatted(
             coordinators,
             shards,
@@ -102,6 +105,7 @@ public record Setting(
             workflows,
             hostilePlanner ? "hostile" : "real",
             declaredLimits ? ", declared limits" : guarded ? ", guarded" : ", unguarded",
-            pooled ? ", pools, line " + line : "");
+            pooled ? ", pools, line " + line : "",
+            front == Front.POST ? "" : ", GETs with " + front);
   }
 }

@@ -1,5 +1,7 @@
 package dev.forkline.sim.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -7,6 +9,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
 import dev.forkline.sim.oracle.Exchange;
 import dev.forkline.sim.oracle.Oracle;
+import dev.forkline.sim.script.Front;
 import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.script.Toolbox;
 import dev.forkline.sim.world.Dice;
@@ -35,6 +38,7 @@ final class ToolServer {
   }
 
   private final World world;
+  private final Front front;
   private final Dice dice;
   private final Oracle oracle;
   private final double steadiness;
@@ -47,16 +51,21 @@ final class ToolServer {
   private final Map<String, Receipt> receipts = new HashMap<>();
   private final Map<String, Long> overloadedSince = new HashMap<>();
 
+  /** The replies that the cache has. Calls in their turns pass it, or no run would be fresh. */
+  private final Map<List<Object>, Outcome> cached = new HashMap<>();
+
   private final List<Exchange> runningReads = new ArrayList<>();
 
   /** What a copy of a running read gets. */
   private final int statusOfACopy;
 
-  ToolServer(World world, Oracle oracle) {
+  ToolServer(World world, Front front, Oracle oracle) {
+    this.front = front;
     this.world = world;
     this.oracle = oracle;
     dice = world.dice();
-    steadiness = dice.oneOf(0.5, 0.8, 0.95);
+    double drawn = dice.oneOf(0.5, 0.8, 0.95);
+    steadiness = front == Front.POST ? drawn : 0.95; // Or a short story would bring no evidence.
     slowestMillis = dice.oneOf(60, 600, 1_500);
     padding = dice.chance(0.15) ? "c".repeat(2_050) : "";
     statusOfACopy = dice.oneOf(400, 409, 429, 503);
@@ -78,7 +87,11 @@ final class ToolServer {
     boolean invented = exchange.call().args().toString().contains(Exchange.INVENTED);
     String about = exchange.name() + " " + exchange.call().args();
     Exchange running = runningCopyOf(exchange);
-    if (running != null) {
+    Outcome kept = exchange.call().buster() == null ? null : cached.get(cacheKey(exchange));
+    if (kept != null) {
+      exchange.misled();
+      reply.accept(dice.chance(0.5) && front != Front.CACHE ? Outcome.metACache() : kept);
+    } else if (running != null) {
       exchange.turnedAway(running, world.now());
       reply.accept(refusalOfACopy(about + " got HTTP " + statusOfACopy + " for a copy"));
     } else if (isOverloaded(exchange.tool().name())) {
@@ -96,6 +109,12 @@ final class ToolServer {
     } else {
       work(exchange, world.strikes(Fault.TOOL_HANG) || (invented && dice.chance(0.3)), reply);
     }
+  }
+
+  private List<Object> cacheKey(Exchange read) {
+    var call = read.call();
+    long buster = front == Front.CACHE_THAT_DROPS_IT ? 0 : requireNonNullElse(call.buster(), 0L);
+    return List.of(call.workflow().namespace(), read.tool().name(), call.args(), buster);
   }
 
   private @Nullable Exchange runningCopyOf(Exchange read) {
@@ -134,6 +153,10 @@ final class ToolServer {
       }
       // A read sees the world as it was when it arrived, however long its answer takes.
       var outcome = Outcome.Succeeded.with(perform(exchange), false);
+      if (exchange.tool().needsCacheBuster()
+          && (front == Front.CACHE ? !exchange.isProbe() : front != Front.FILTER)) {
+        cached.put(cacheKey(exchange), outcome);
+      }
       world.after(millis, () -> reply.accept(outcome));
       return;
     }
@@ -174,6 +197,10 @@ final class ToolServer {
         JsonNodeFactory.instance.objectNode().put("reply", exchange.name()).put("value", value);
     ArrayNode list = body.putArray("list");
     VALUES.subList(drawn / 3, drawn / 3 + drawn % 4).forEach(list::add);
+    if (front == Front.FILTER && exchange.call().buster() != null) {
+      exchange.misled();
+      list.removeAll();
+    }
     Json json = Json.of(body);
     oracle.performed(exchange, json);
     return json;

@@ -46,6 +46,13 @@ public final class Exchange {
   long turnedAwayAt;
 
   @Nullable Glimpse glimpse;
+
+  /** Whether it only repeats a read, to learn of caches. */
+  boolean probe;
+
+  /** Whether a cache answered it, or its buster changed the answer. */
+  boolean misled;
+
   boolean hung;
   boolean garbled;
   boolean doomed;
@@ -70,6 +77,14 @@ public final class Exchange {
 
   public Tool tool() {
     return tool;
+  }
+
+  public boolean isProbe() {
+    return probe;
+  }
+
+  public void misled() {
+    misled = true;
   }
 
   public void garbles() {

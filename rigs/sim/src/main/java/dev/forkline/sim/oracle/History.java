@@ -50,6 +50,8 @@ final class History {
   /** The reads that were ordered as scouts or hints. */
   final Map<CallId, Glimpse> glimpses = new HashMap<>();
 
+  final Set<CallId> probes = new HashSet<>();
+
   /** When a leader last found no worker in each pool. */
   final Map<PoolId, Long> emptyAt = new HashMap<>();
 

@@ -143,6 +143,9 @@ public final class Oracle {
     int after = version.after();
     int round = version.round();
     history.glimpses.compute(read.id(), (_, _) -> version.glimpse());
+    if (version.nonce().equals("probe")) {
+      history.probes.add(read.id());
+    }
     history.rounds.put(read.id(), new History.Round(after, round));
     history.orderedAt.putIfAbsent(read.id(), world.now());
   }
@@ -175,6 +178,8 @@ public final class Oracle {
     exchange.arrivedAt = history.arrivals.getOrDefault(call.id(), world.now());
     history.exchanges.add(exchange);
     checkLimit(exchange);
+    exchange.probe = history.probes.contains(call.id());
+    new CacheRules(world, history).checkSent(exchange);
     new LockRules(world, history).checkSent(exchange, scripts);
     new PaceRules(world, history).checkSent(exchange);
     if (exchange.tool.name().equals(Toolbox.FIND)) {
@@ -190,7 +195,9 @@ public final class Oracle {
       new GlimpseRules(world, history).checkSent(exchange);
       new CopyRules(world, history).checkSent(exchange);
       new PreparationRules(world, history).checkSent(exchange, scripts);
-      history.dossier(call.workflow()).reads.add(exchange);
+      if (!exchange.probe) {
+        history.dossier(call.workflow()).reads.add(exchange);
+      }
     }
     return exchange;
   }

@@ -42,6 +42,7 @@ record ReadRules(World world, History history) {
       }
       Exchange source =
           history.source(use.continuesPerItem() ? reply.path("output") : reply, course);
+      new CacheRules(world, history).checkCommitted(source);
       new GlimpseRules(world, history).checkCommitted(course, source);
       require(
           source.tool.name().equals(use.tool()) && source.call.args().equals(args.get(item)),

@@ -38,6 +38,17 @@ public final class Toolbox {
     return dice.chance(0.2) ? tool : Tool.of(Json.of(source.put("pool", dice.among(POOLS))));
   }
 
+  /** The same tool, read by GET if it is a read and no job. */
+  public static Tool readByGet(Tool tool) {
+    return READS.contains(tool.name()) && tool.endpoint().job() == null
+        ? Tool.of(
+            Json.of(
+                ((ObjectNode) tool.source().tree())
+                    .put("method", "GET")
+                    .put("query", "${{ args }}")))
+        : tool;
+  }
+
   /** Which reads a write really changes. Every definition of it declares just that. */
   public static boolean affects(String write, String read) {
     return switch (write) {

@@ -38,6 +38,7 @@ public enum Race {
   SEVERAL_DOUBTS("several writes of a group are in doubt at once"),
   SCOUTED("a read is committed whose request a scout made before its barrier"),
   SCOUTED_BY_ANOTHER_LEADER("the same, under a leader that did not send the scout"),
+  EARLY_GET("a GET is committed that left early, on evidence about caches"),
   HINTED("a read is committed whose hint was sent"),
   UNDO_IN_DOUBT("an undo is in doubt"),
   UNDOING_STOPPED("a plain cancel stops an undoing half way"),

@@ -1,0 +1,79 @@
+package dev.forkline.core.caching;
+
+import dev.forkline.core.caching.Finding.Kind;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Json;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One probe's replies, beside that of the plain call. If the first differs from that, the same
+ * request goes again: what differs between those two is noise, and not the buster's doing.
+ */
+public final class Comparison {
+  /** A nearby cache answers within this time, whatever its origin takes. */
+  private static final long QUICK_MILLIS = 25;
+
+  /** A tool's own time seldom varies by more. */
+  private static final int QUICKER_BY = 3;
+
+  final String namespace;
+  final String tool;
+  final ReplyLeaves plain;
+  final long startedAt;
+  private final long buster;
+  private final String plainDigest;
+  private final long plainMillis;
+  private @Nullable ReplyLeaves first;
+
+  Comparison(String namespace, String tool, long buster, Json reply, long tookMillis, long now) {
+    this.namespace = namespace;
+    this.tool = tool;
+    this.buster = buster;
+    plain = ReplyLeaves.of(reply);
+    plainDigest = reply.digest();
+    plainMillis = tookMillis;
+    startedAt = now;
+  }
+
+  public long buster() {
+    return buster;
+  }
+
+  /** Takes the outcome of a call with the buster. Returns null if it needs one more. */
+  public @Nullable Finding after(Outcome outcome, long tookMillis, long now) {
+    if (!(outcome instanceof Outcome.Succeeded(Json reply, _, _))) {
+      Kind kind =
+          outcome.equals(Outcome.metACache())
+              ? Kind.CACHED
+              : outcome.awaitsItsTurn() ? Kind.REFUSED : Kind.UNCLEAR;
+      return finding(kind, plain, now);
+    }
+    ReplyLeaves leaves = ReplyLeaves.of(reply);
+    if (first != null) {
+      Set<Long> noise = first.differences(leaves);
+      return finding(judge(plain.without(noise), first.without(noise)), plain.without(noise), now);
+    }
+    if (!leaves.differences(plain).isEmpty()) {
+      first = leaves;
+      return null;
+    }
+    boolean quick = tookMillis < Math.max(QUICK_MILLIS, plainMillis / QUICKER_BY);
+    return finding(
+        quick && reply.digest().equals(plainDigest) ? Kind.QUICK : Kind.SAME, plain, now);
+  }
+
+  private static Kind judge(ReplyLeaves plain, ReplyLeaves busted) {
+    Set<Long> differences = plain.differences(busted);
+    if (differences.isEmpty()) {
+      return Kind.SAME;
+    }
+    return differences.stream().allMatch(at -> plain.measuresAt(at) && busted.measuresAt(at))
+        ? Kind.UNCLEAR
+        : Kind.DIFFERENT;
+  }
+
+  private Finding finding(Kind kind, ReplyLeaves steady, long now) {
+    return new Finding(namespace, tool, buster, now, kind, steady.hash(), plain.isBlank());
+  }
+}

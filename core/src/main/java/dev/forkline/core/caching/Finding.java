@@ -1,0 +1,42 @@
+package dev.forkline.core.caching;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+
+/**
+ * What calls with a cache buster have shown of a tool. It holds nothing of a reply but a hash.
+ *
+ * @param tool the digest of its definition
+ * @param buster that of the calls, which names the finding
+ * @param reply a hash of the parts of the reply that were the same each time, or 0
+ * @param blank whether that reply says that nothing was found
+ */
+@Since(Formats.SIXTH)
+public record Finding(
+    String namespace, String tool, long buster, long at, Kind kind, long reply, boolean blank) {
+
+  /** How the reply compared with that of the plain call. */
+  @Since(Formats.SIXTH)
+  public enum Kind {
+    /** It said the same, and was made afresh. */
+    SAME,
+
+    /** It said the same, but as quickly as a copy from a cache would. */
+    QUICK,
+
+    DIFFERENT,
+
+    /** The call was refused or redirected, or its reply quoted the buster. */
+    REFUSED,
+
+    /** A cache has shown itself. */
+    CACHED,
+
+    /** The call failed, or a measurement has moved meanwhile. */
+    UNCLEAR
+  }
+
+  boolean agrees() {
+    return kind == Kind.SAME || kind == Kind.QUICK;
+  }
+}

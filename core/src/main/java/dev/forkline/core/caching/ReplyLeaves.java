@@ -1,0 +1,124 @@
+package dev.forkline.core.caching;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.forkline.runbook.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * A reply's first values, by their places in it, for comparing it with others. All times count as
+ * equal, since they differ whatever was asked.
+ */
+final class ReplyLeaves {
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final int MAX_LEAVES = 10_000;
+  private static final Pattern NUMBER =
+      Pattern.compile("-?\\d{1,20}(\\.\\d{1,20})?([eE][-+]?\\d{1,3})?");
+
+  /** A date with a time of day, or the seconds to nanoseconds since 1970 of 2014 to 2065. */
+  private static final Pattern TIME =
+      Pattern.compile(
+          "\\d{4}-\\d\\d-\\d\\d[T ]\\d\\d:\\d\\d\\S{0,20}|(1[4-9]|2\\d)\\d{8}(\\d{3}){0,3}(\\.\\d+)?");
+
+  /** What a value says of whether anything was found. */
+  private enum Sort {
+    ZERO,
+    NUMBER,
+    EMPTY_LIST,
+    LIST,
+    OTHER
+  }
+
+  private record Leaf(Sort sort, int hash) {}
+
+  /** By a hash of the place, so that a deep reply with long names takes little room. */
+  private final Map<Long, Leaf> leaves;
+
+  private ReplyLeaves(Map<Long, Leaf> leaves) {
+    this.leaves = leaves;
+  }
+
+  static ReplyLeaves of(Json reply) {
+    var leaves = new HashMap<Long, Leaf>();
+    try (JsonParser parser = JSON.createParser(reply.bytes())) {
+      parser.nextToken();
+      read(parser, 0, leaves);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new ReplyLeaves(leaves);
+  }
+
+  private static void read(JsonParser parser, long place, Map<Long, Leaf> leaves)
+      throws IOException {
+    if (parser.currentToken() == JsonToken.START_ARRAY) {
+      int items = 0;
+      while (leaves.size() < MAX_LEAVES && parser.nextToken() != JsonToken.END_ARRAY) {
+        read(parser, mix(place, items++), leaves);
+      }
+      leaves.put(place, new Leaf(items == 0 ? Sort.EMPTY_LIST : Sort.LIST, items));
+    } else if (parser.currentToken() == JsonToken.START_OBJECT) {
+      while (leaves.size() < MAX_LEAVES && parser.nextToken() != JsonToken.END_OBJECT) {
+        long field = mix(~place, parser.currentName().hashCode());
+        parser.nextToken();
+        read(parser, field, leaves);
+      }
+    } else {
+      leaves.put(place, leaf(parser.getText()));
+    }
+  }
+
+  private static Leaf leaf(String text) {
+    if (TIME.matcher(text).matches()) {
+      return new Leaf(Sort.OTHER, 0);
+    } else if (NUMBER.matcher(text).matches()) {
+      return new Leaf(Double.parseDouble(text) == 0 ? Sort.ZERO : Sort.NUMBER, text.hashCode());
+    }
+    return new Leaf(Sort.OTHER, text.hashCode());
+  }
+
+  private static long mix(long one, int other) {
+    return Long.rotateLeft((one + other + 1) * 0x9E3779B97F4A7C15L, 29);
+  }
+
+  /** The places at which the two differ. */
+  Set<Long> differences(ReplyLeaves other) {
+    var places = new HashSet<>(leaves.keySet());
+    places.addAll(other.leaves.keySet());
+    places.removeIf(place -> Objects.equals(leaves.get(place), other.leaves.get(place)));
+    return places;
+  }
+
+  ReplyLeaves without(Set<Long> places) {
+    var rest = new HashMap<>(leaves);
+    rest.keySet().removeAll(places);
+    return new ReplyLeaves(rest);
+  }
+
+  /** Whether it has a number other than zero there, as a measurement does. */
+  boolean measuresAt(long place) {
+    Leaf leaf = leaves.get(place);
+    return leaf != null && leaf.sort() == Sort.NUMBER;
+  }
+
+  /** Whether it reads as "no hits": all its lists are empty, or it has none and only zeros. */
+  boolean isBlank() {
+    return !has(Sort.LIST) && (has(Sort.EMPTY_LIST) || (has(Sort.ZERO) && !has(Sort.NUMBER)));
+  }
+
+  private boolean has(Sort sort) {
+    return leaves.values().stream().anyMatch(leaf -> leaf.sort() == sort);
+  }
+
+  long hash() {
+    return leaves.entrySet().stream().mapToLong(it -> mix(it.getKey(), it.getValue().hash())).sum();
+  }
+}
