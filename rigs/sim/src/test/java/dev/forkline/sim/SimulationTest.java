@@ -27,7 +27,16 @@ class SimulationTest {
 
   @ParameterizedTest
   @ValueSource(
-      longs = {500_027_198, 500_177_764, 500_429_231, 500_561_945, 500_752_953, 500_809_498})
+      longs = {
+        180_579,
+        324_133,
+        500_027_198,
+        500_177_764,
+        500_429_231,
+        500_561_945,
+        500_752_953,
+        500_809_498
+      })
   void promisesHoldInTheRarestSeeds(long seed) {
     assertThat(kept(seed, 1).seeds()).isOne();
   }

@@ -62,14 +62,27 @@ record PaceRules(World world, History history) {
     String namespace = sent.call.workflow().namespace();
     double rate = history.relimited.contains(sent.tool.name()) ? 0 : sent.tool.maxRate();
     int calls = 0;
+    long since = sent.sentAt;
     for (Exchange earlier : history.exchanges.reversed()) {
       if (rate > 0
           && earlier.tool.name().equals(sent.tool.name())
           && earlier.call.workflow().namespace().equals(namespace)) {
-        double earned = (sent.sentAt - earlier.sentAt + JITTER_MILLIS) * rate / 1_000;
+        since = Math.min(since, paidAt(earlier));
+        double earned = (sent.sentAt - since + JITTER_MILLIS) * rate / 1_000;
         require(++calls <= sent.tool.maxBurst() + earned, "a tool's max_rate is kept", sent);
       }
     }
+  }
+
+  /** A read that has stalled for room at one of the cluster's own workers keeps its old token. */
+  private long paidAt(Exchange call) {
+    long orderedAt = history.orderedAt.getOrDefault(call.call.id(), call.sentAt);
+    boolean stalled =
+        world.mix().has(Fault.SHORT_OF_ROOM)
+            && call.call.idempotencyKey() == null
+            && call.tool.pool() == null
+            && call.sentAt - orderedAt > JITTER_MILLIS;
+    return stalled ? orderedAt : call.sentAt;
   }
 
   /** Equal items of one list cannot be told apart at their tool, so lists are not judged. */
@@ -89,11 +102,20 @@ record PaceRules(World world, History history) {
           && !(pressed && (refused.call.speculative() || isHedge(refused, dossier)))
           && !endangersADeadline(refused, sent, course)
           && refused.sentAt >= course.startedAt
-          && refused.endedAt < sent.arrivedAt - JITTER_MILLIS
+          && refused.endedAt < lastChanceToHold(sent) - JITTER_MILLIS
           && isKnown(refused, sent, course)) {
         require(sent.arrivedAt >= ReadRules.refusesUntil(refused), "a Retry-After is kept", sent);
       }
     }
+  }
+
+  /** A pool's read with no limit needs no go-ahead, so its order may be long on a slow line. */
+  private long lastChanceToHold(Exchange read) {
+    boolean mayLeaveOnArrival =
+        read.tool.pool() != null && read.tool.maxConcurrency() == 0 && read.tool.maxRate() == 0;
+    return mayLeaveOnArrival
+        ? history.orderedAt.getOrDefault(read.call.id(), read.arrivedAt)
+        : read.arrivedAt;
   }
 
   /** An early read's pause is passed over if it takes a tenth of the time that is left. */

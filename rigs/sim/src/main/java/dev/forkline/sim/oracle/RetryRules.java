@@ -79,14 +79,20 @@ record RetryRules(World world, History history) {
   }
 
   /**
-   * A retry that is due at its step's time-out can wait for room until the attempt has ended. At a
-   * worker, that wait begins no sooner than its order.
+   * A retry that is due at its step's time-out can wait for room, or behind other writes at a
+   * declared limit, until the attempt has ended. At a worker, that wait begins no sooner than its
+   * order.
    */
   private long patienceMillis(Exchange attempt, Exchange retry, Course course) {
     if (attempt.step < 0
-        || !world.mix().has(Fault.SHORT_OF_ROOM)
         || !(course.script.steps().get(attempt.step).action() instanceof ScriptStep.Use use)
         || use.timeoutMillis() == 0) {
+      return Long.MAX_VALUE;
+    }
+    if (queuedBehindOthers(attempt, retry, use.timeoutMillis())) {
+      return use.timeoutMillis();
+    }
+    if (!world.mix().has(Fault.SHORT_OF_ROOM)) {
       return Long.MAX_VALUE;
     }
     String namespace = attempt.call.workflow().namespace();
@@ -95,6 +101,20 @@ record RetryRules(World world, History history) {
     }
     long orderedAt = requireNonNull(history.orderedAt.get(retry.call.id()));
     return Math.max(use.timeoutMillis(), orderedAt - attempt.sentAt);
+  }
+
+  /** Whether other writes took its tool's places while the resend was due. */
+  private boolean queuedBehindOthers(Exchange attempt, Exchange resend, long timeoutMillis) {
+    String key = attempt.call.idempotencyKey();
+    return key != null
+        && attempt.tool.maxConcurrency() > 1
+        && history.exchanges.stream()
+            .filter(it -> it.tool.name().equals(attempt.tool.name()))
+            .filter(
+                it -> it.call.workflow().namespace().equals(attempt.call.workflow().namespace()))
+            .filter(it -> !key.equals(it.call.idempotencyKey()))
+            .anyMatch(
+                it -> it.sentAt > attempt.sentAt + timeoutMillis && it.sentAt < resend.sentAt);
   }
 
   private boolean hasAny(Set<Fault> faults) {
