@@ -382,7 +382,6 @@ final class CoordinatorWiring {
     pulse.every(Mesh.BEAT_MILLIS, mesh::findDetours);
     pulse.every(WorkerRelay.EVERY_MILLIS, shards.workers().workerRelay()::search);
     pulse.every(WorkerSubset.EVERY_MILLIS, shards.workers().subset()::check);
-    pulse.every(HealthMonitor.TELL_EVERY_MILLIS, health::tell);
   }
 
   /** Giving shards away comes first, and refusing work only where that does not help. */

@@ -28,8 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /** Reads this node's vitals, swaps them with its peers, and keeps the verdict. */
 public final class HealthMonitor implements AutoCloseable {
-  public static final long TELL_EVERY_MILLIS = 400;
-
+  private static final long TELL_EVERY_MILLIS = 400;
   private static final long CHECK_EVERY_MILLIS = 200;
   private static final long SUSPECT_DELAY_MILLIS = 50;
 
@@ -62,6 +61,7 @@ public final class HealthMonitor implements AutoCloseable {
   private final HealthVerdict illness = new HealthVerdict(ClusterClock.monotonicMillis());
   private final LastingDelay lastingDelay = new LastingDelay();
   private final DiskSpeeds disks = new DiskSpeeds();
+  private final StandingReadings cpuWaits = new StandingReadings();
   private final LeaseLapse lapse = new LeaseLapse();
   private final Map<String, Vitals> others = new ConcurrentHashMap<>();
   private volatile Shedding shedding = Shedding.NONE;
@@ -83,8 +83,10 @@ public final class HealthMonitor implements AutoCloseable {
   }
 
   private void hear(String peer, Vitals vitals) {
-    disks.read(peer, vitals.syncMillis(), ClusterClock.monotonicMillis());
-    others.put(peer, vitals.withSyncMillis(disks.syncMillis(peer)));
+    long now = ClusterClock.monotonicMillis();
+    disks.syncs.read(peer, vitals.syncMillis(), now);
+    cpuWaits.read(peer, vitals.cpuWaitMillis(), now);
+    others.put(peer, vitals.withWaits(disks.syncs.millis(peer), cpuWaits.millis(peer)));
   }
 
   public DiskSpeeds disks() {
@@ -92,7 +94,8 @@ public final class HealthMonitor implements AutoCloseable {
   }
 
   /**
-   * Begins to take readings, on a thread of its own: a starved node's pulses all but stop.
+   * Begins to take readings and to tell them, on a thread of its own. A starved node's pulses all
+   * but stop, and its peers would compare themselves with what it was before.
    *
    * @param deaf whether only other coordinators hear workers
    */
@@ -101,6 +104,8 @@ public final class HealthMonitor implements AutoCloseable {
     Runnable check = () -> check(syncMillis.getAsLong(), deaf.getAsBoolean());
     thread.scheduleWithFixedDelay(
         Halt.onFailure("the health check", check), 0, CHECK_EVERY_MILLIS, MILLISECONDS);
+    thread.scheduleWithFixedDelay(
+        Halt.onFailure("the health check", this::tell), 0, TELL_EVERY_MILLIS, MILLISECONDS);
   }
 
   /** Takes the node's load, and whether its code is still being compiled. */
@@ -121,8 +126,9 @@ public final class HealthMonitor implements AutoCloseable {
     Load last = load;
     List<String> live = peers.live();
     others.keySet().retainAll(live);
-    disks.retain(live);
-    disks.read(peers.self(), syncMillis, ClusterClock.monotonicMillis());
+    cpuWaits.retain(live);
+    disks.syncs.retain(live);
+    disks.syncs.read(peers.self(), syncMillis, ClusterClock.monotonicMillis());
     Collection<Vitals> known = List.copyOf(others.values());
     var own =
         new Vitals(
@@ -162,7 +168,7 @@ public final class HealthMonitor implements AutoCloseable {
     excusesDelay = behind || illness.isSettingIn() || (warming && diagnosis.anyHasRoom());
   }
 
-  public void tell() {
+  private void tell() {
     peers.broadcast(VITALS, finding.vitals());
   }
 

@@ -36,9 +36,9 @@ public record Vitals(
   /** Leaves enough for one more shard, where the kernel and other programs take their part. */
   private static final double ROOMY_SHARE = 0.8;
 
-  Vitals withSyncMillis(long millis) {
+  Vitals withWaits(long syncMillis, long cpuWaitMillis) {
     return new Vitals(
-        millis,
+        syncMillis,
         cpuWaitMillis,
         delayMillis,
         light,

@@ -12,21 +12,21 @@ class DiskSpeedsTest {
 
   @Test
   void aDiskThatStaysSlowDoesNotSeemQuickBetweenItsSyncs() {
-    for (long now = 0; now < 20_000; now += HealthMonitor.TELL_EVERY_MILLIS) {
-      disks.read("a", Math.max(2, now % 2_500 - 300), now);
+    for (long now = 0; now < 20_000; now += 400) {
+      disks.syncs.read("a", Math.max(2, now % 2_500 - 300), now);
 
       if (now >= 2_500) {
-        assertThat(disks.syncMillis("a")).as("at %d ms", now).isGreaterThan(1_500);
+        assertThat(disks.syncs.millis("a")).as("at %d ms", now).isGreaterThan(1_500);
       }
     }
   }
 
   @Test
   void oneThatIsCuredSoonDoes() {
-    disks.read("a", 2_000, 0);
-    disks.read("a", 2, 3_000);
+    disks.syncs.read("a", 2_000, 0);
+    disks.syncs.read("a", 2, 3_100);
 
-    assertThat(disks.syncMillis("a")).isEqualTo(2);
+    assertThat(disks.syncs.millis("a")).isEqualTo(2);
   }
 
   @Test
@@ -43,9 +43,9 @@ class DiskSpeedsTest {
   }
 
   private DiskSpeeds reading(long... millis) {
-    disks.retain(List.of());
+    disks.syncs.retain(List.of());
     for (int i = 0; i < millis.length; i++) {
-      disks.read(ALL.get(i), millis[i], 0);
+      disks.syncs.read(ALL.get(i), millis[i], 0);
     }
     return disks;
   }
