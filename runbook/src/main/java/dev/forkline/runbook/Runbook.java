@@ -117,6 +117,11 @@ public final class Runbook extends ParsedDefinition {
     return CACHE.get(source);
   }
 
+  /** Whether {@link #of} would find it in the cache. */
+  public static boolean isCompiled(Json source) {
+    return CACHE.has(source);
+  }
+
   private static Runbook compile(Json source) {
     var mistakes = new ArrayList<Mistake>();
     var runbook =

@@ -36,6 +36,10 @@ final class SourceCache<T> {
     return keep(source, aging != null ? aging : compiler.apply(source));
   }
 
+  boolean has(Json source) {
+    return in(newer, source) != null || in(older, source) != null;
+  }
+
   private synchronized T keep(Json source, T value) {
     T known = in(newer, source);
     if (known != null) {

@@ -4,21 +4,27 @@ import dev.forkline.core.port.ProgramRoom;
 import dev.forkline.core.room.MemoryShare;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.TreeCost;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the large definitions that this node's leaders hold compiled, each counted once. A few of
  * them can fill the heap between two of its readings. Small ones fill it slowly enough to be seen.
  */
 final class LargeDefinitions {
+  private static final Logger LOG = LoggerFactory.getLogger(LargeDefinitions.class);
   private static final long LARGE_BYTES = 1 << 20;
   private static final int MAX_WEIGHED = 4_096;
 
@@ -27,6 +33,7 @@ final class LargeDefinitions {
   private final MemoryShare memory;
   private final Map<String, Definition> weighed = new ConcurrentHashMap<>();
   private final Map<String, List<Definition>> largeByProgram = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<Void>> compilations = new ConcurrentHashMap<>();
   private final Map<Definition, Integer> holdsOfDefinition = new HashMap<>();
   private final Map<String, Integer> holdsOfNamespace = new HashMap<>();
 
@@ -65,6 +72,29 @@ final class LargeDefinitions {
       return large.isEmpty() ? () -> {} : take(new Hold(namespace, large));
     }
 
+    /**
+     * Begins to compile a long runbook by {@code beside}, since a leader that did so itself would
+     * stop its shard for seconds. Returns false once that has ended, however it did.
+     */
+    boolean isCompiling(String namespace, Program program, Executor beside) {
+      Json source = program.runbook();
+      if (Runbook.isCompiled(source) || weigh(source).bytes() < LARGE_BYTES) {
+        return false;
+      }
+      var fresh = new CompletableFuture<Void>();
+      CompletableFuture<Void> begun = compilations.putIfAbsent(source.digest(), fresh);
+      if (begun != null) {
+        return !begun.isDone() || !compilations.remove(source.digest(), begun);
+      }
+      Runnable letGo = open().tryHold(namespace, program);
+      if (letGo == null) {
+        compilations.remove(source.digest());
+        return false; // The leader refuses it.
+      }
+      beside.execute(() -> compile(source, letGo, fresh));
+      return true;
+    }
+
     /** Lets go of everything, also for a leader that met a bug half-way. */
     void close() {
       List.copyOf(holds).forEach(this::letGo);
@@ -85,6 +115,18 @@ final class LargeDefinitions {
 
   Account open() {
     return new Account();
+  }
+
+  private void compile(Json source, Runnable letGo, CompletableFuture<Void> ended) {
+    try {
+      Runbook.of(source);
+      compilations.remove(source.digest());
+    } catch (RuntimeException | StackOverflowError bug) {
+      LOG.debug("The leader will meet this too, and report it", bug);
+    } finally {
+      letGo.run();
+      ended.complete(null);
+    }
   }
 
   /** The last fifth is for namespaces that hold nothing yet. */

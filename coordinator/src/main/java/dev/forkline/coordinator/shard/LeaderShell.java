@@ -20,6 +20,7 @@ import dev.forkline.core.shard.NodePorts;
 import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.shard.leader.Leader;
 import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Program;
 import dev.forkline.replication.Log;
 import dev.forkline.store.ShardStore;
 import dev.forkline.store.failure.StoreFailedException;
@@ -162,11 +163,26 @@ final class LeaderShell {
           if (over) {
             reply.completeExceptionally(
                 failed ? new UnavailableException(LeaderCrashes.WHAT) : deposed());
+          } else if (awaitsItsRunbook(request)) {
+            reply.completeExceptionally(
+                new UnavailableException("Its leader is still compiling that long runbook."));
           } else if (!reply.isDone()) {
             handle(new Event.Asked(id, request));
           }
         });
     return reply;
+  }
+
+  private boolean awaitsItsRunbook(Request request) {
+    String name =
+        switch (request) {
+          case Request.Submit submit -> submit.runbook();
+          case Request.Prepare prepare -> prepare.runbook();
+          default -> null;
+        };
+    String namespace = request.key().namespace();
+    Program program = name == null ? null : node.catalog().program(namespace, name);
+    return program != null && definitions.isCompiling(namespace, program, threads::executeBeside);
   }
 
   /** Gives the store after a round that starts from now, when it holds all that has been shown. */

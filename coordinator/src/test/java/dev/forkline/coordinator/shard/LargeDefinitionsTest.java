@@ -1,13 +1,17 @@
 package dev.forkline.coordinator.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.core.room.MemoryShare;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
+import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LargeDefinitionsTest {
@@ -59,6 +63,41 @@ class LargeDefinitionsTest {
 
     assertThat(other.tryHold("team", program("c"))).isNotNull();
     assertThat(other.tryHold("team", program("d"))).isNull();
+  }
+
+  @Test
+  void aLongRunbookIsCompiledOnceBesideItsLeadersAndAShortOneByThem() {
+    var beside = new ArrayDeque<Runnable>();
+    Program wordy = waiting("wordy", 300);
+
+    assertThat(leader.isCompiling("team", waiting("brief", 1), beside::add)).isFalse();
+    assertThat(leader.isCompiling("team", wordy, beside::add)).isTrue();
+    assertThat(node.open().isCompiling("team", wordy, beside::add)).isTrue();
+    assertThat(beside).hasSize(1);
+
+    beside.remove().run();
+    assertThat(Runbook.isCompiled(wordy.runbook())).isTrue();
+    assertThat(leader.isCompiling("team", wordy, beside::add)).isFalse();
+  }
+
+  @Test
+  void oneThatFailsOrHasNoRoomIsLeftToItsLeaderToRefuse() {
+    assertThat(leader.isCompiling("team", program("a"), Runnable::run)).isTrue();
+    assertThat(leader.isCompiling("team", program("a"), Runnable::run)).isFalse();
+
+    assertThat(leader.tryHold("team", program("b"))).isNotNull();
+    assertThat(leader.tryHold("team", program("c"))).isNotNull();
+    assertThat(leader.isCompiling("team", program("d"), Runnable::run)).isFalse();
+  }
+
+  private static Program waiting(String name, int steps) {
+    String step =
+        "{\"id\": \"s%d\", \"wait\": \"1s\", \"if\": \"workflow.id != 'a' && size(workflow.id) > %1$d\"}";
+    String all = IntStream.range(0, steps).mapToObj(step::formatted).collect(joining(","));
+    return Program.of(
+        Json.parse(
+            "{\"kind\": \"runbook\", \"name\": \"%s\", \"steps\": [%s]}".formatted(name, all)),
+        Map.of());
   }
 
   private static Program program(String letter) {
