@@ -20,7 +20,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -28,8 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * On the node that leads the metadata group, asks how far the shards are, and proposes each next
- * stage. It remembers nothing, and a proposal counts only if nothing has changed since its
- * question.
+ * stage. It keeps no plan, and a proposal counts only if nothing has changed since its question.
  */
 public final class Grower {
   public static final long EVERY_MILLIS = 100;
@@ -50,10 +50,18 @@ public final class Grower {
   /** A paused node must not keep a seal that is overdue from being lifted. */
   private static final long LAST_ASK_MILLIS = 400;
 
+  /** The metadata's open round, the proposal's own, and the way to the parents and back. */
+  private static final int ROUND_TRIPS_TO_SPREAD = 3;
+
+  private static final long MAX_SPREAD_MILLIS = 1_500;
+
   private final Peers peers;
   private final MetadataCopy metadata;
   private final ClusterClock clock;
   private CompletableFuture<?> asking = completedFuture(null);
+
+  /** To the nearest other coordinator, in the last round. */
+  private volatile long roundTripMillis;
 
   /** {@code own} gives the headway of each group that this node leads. */
   public Grower(
@@ -119,8 +127,8 @@ public final class Grower {
     Function<Collection<SoFar>, Growth> after =
         answers ->
             growth.next(
-                headway(answers, topology.generations()), topology.shardGroups(), clock.now());
-    long left = growth.since() + Growth.MAX_SEAL_MILLIS - clock.now();
+                headway(answers, topology.generations()), topology.shardGroups(), nowFor(growth));
+    long left = growth.since() + Growth.MAX_SEAL_MILLIS - nowFor(growth);
     long millis =
         growth.stage() == GrowthStage.SEALING
             ? Math.clamp(left, LAST_ASK_MILLIS, ASK_MILLIS)
@@ -136,6 +144,12 @@ public final class Grower {
             });
   }
 
+  /** A seal is dated when it is proposed, and the shards serve on until the news of it arrives. */
+  private long nowFor(Growth growth) {
+    long spreading = Math.min(ROUND_TRIPS_TO_SPREAD * roundTripMillis, MAX_SPREAD_MILLIS);
+    return clock.now() - (growth.stage() == GrowthStage.SEALING ? spreading : 0);
+  }
+
   /** A seal is not given up before all have had their time to answer. */
   private static boolean isProgress(Growth growth, Growth next) {
     return !next.equals(growth)
@@ -147,8 +161,13 @@ public final class Grower {
       Predicate<Collection<SoFar>> enough, long millis) {
     var answers = new CopyOnWriteArrayList<SoFar>();
     var heard = new CompletableFuture<Collection<SoFar>>();
-    Consumer<SoFar> take =
-        answer -> {
+    long askedAt = ClusterClock.monotonicMillis();
+    var timed = new AtomicBoolean();
+    BiConsumer<String, SoFar> take =
+        (id, answer) -> {
+          if (!id.equals(peers.self()) && !timed.getAndSet(true)) {
+            roundTripMillis = ClusterClock.monotonicMillis() - askedAt;
+          }
           answers.add(answer);
           if (enough.test(answers)) {
             heard.complete(answers);
@@ -157,7 +176,11 @@ public final class Grower {
     var _ =
         CompletableFuture.allOf(
                 peers.live().stream()
-                    .map(id -> peers.ask(id, HEADWAY, new HowFar(), millis).thenAccept(take))
+                    .map(
+                        id ->
+                            peers
+                                .ask(id, HEADWAY, new HowFar(), millis)
+                                .thenAccept(answer -> take.accept(id, answer)))
                     .toArray(CompletableFuture<?>[]::new))
             .whenComplete((_, _) -> heard.complete(answers));
     return heard;
