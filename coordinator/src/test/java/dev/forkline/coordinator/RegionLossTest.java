@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.status.ClusterStatus;
+import dev.forkline.coordinator.status.GrowthAdvice;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,6 +37,7 @@ class RegionLossTest {
           group ->
               isLedIn("a", group) && replicasIn("a", group) == 2 && group.replicas().size() == 5);
       awaitSurvival(door, "a", "b", "w");
+      assertThat(GrowthAdvice.on(door.status().join())).as("only two are to lead").isNull();
 
       cluster.stop("a0");
       cluster.stop("a1");

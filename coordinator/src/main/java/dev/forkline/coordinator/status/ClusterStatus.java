@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.status;
 
 import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.LeadRank;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ public record ClusterStatus(
    * @param leaving whether it is being removed, and still holds replicas
    * @param status null if it does not answer
    */
-  public record Node(Contact contact, boolean leaving, @Nullable NodeStatus status) {}
+  public record Node(
+      Contact contact, boolean leaving, LeadRank leadRank, @Nullable NodeStatus status) {}
 
   /**
    * A shard, or the metadata group.

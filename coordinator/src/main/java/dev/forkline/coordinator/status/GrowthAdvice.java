@@ -19,9 +19,14 @@ public final class GrowthAdvice {
 
   /** In words for an operator; null if more shards would not help. */
   public static @Nullable String on(ClusterStatus status) {
-    var nodes =
+    var up =
         status.coordinators().stream()
-            .filter(node -> !node.leaving())
+            .filter(node -> !node.leaving() && node.status() != null)
+            .toList();
+    // No number of shards would put the others to work.
+    var nodes =
+        up.stream()
+            .filter(node -> up.stream().noneMatch(it -> it.leadRank().isBefore(node.leadRank())))
             .map(ClusterStatus.Node::status)
             .filter(Objects::nonNull)
             .toList();

@@ -2,6 +2,7 @@ package dev.forkline.coordinator.status;
 
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.LeadRank;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.replication.GroupStatus;
@@ -64,7 +65,13 @@ public final class Survey {
         topology == null ? null : topology.clusterId(),
         copy != null && Balance.isReached(copy.topology(), shards, accounts),
         contacts.values().stream()
-            .map(c -> new ClusterStatus.Node(c, removed.contains(c.id()), accounts.get(c.id())))
+            .map(
+                c ->
+                    new ClusterStatus.Node(
+                        c,
+                        removed.contains(c.id()),
+                        topology == null ? LeadRank.PREFERRED : topology.leadRank(c.id()),
+                        accounts.get(c.id())))
             .toList(),
         removed,
         metadata,

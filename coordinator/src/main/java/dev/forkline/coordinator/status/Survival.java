@@ -30,6 +30,12 @@ public record Survival(SortedMap<String, Boolean> regions, List<String> warnings
           > members.size();
     }
 
+    /** Whether members are down, and it could not lose another. */
+    boolean hasNoSpare() {
+      long running = members.stream().filter(up::contains).count();
+      return running < members.size() && 2 * (running - 1) <= members.size();
+    }
+
     boolean mayCommitWithin(Set<String> place) {
       return 2 * members.stream().filter(place::contains).count() > members.size();
     }
@@ -52,6 +58,12 @@ public record Survival(SortedMap<String, Boolean> regions, List<String> warnings
     byRegion.forEach(
         (region, ids) -> regions.put(region, groups.stream().allMatch(it -> it.outlast(ids))));
     if (byRegion.size() > 1) {
+      long bare = groups.stream().filter(Voters::hasNoSpare).count();
+      if (bare > 0) {
+        warnings.add(
+            "%d of %d groups have no replica to spare. Restart no coordinator."
+                .formatted(bare, groups.size()));
+      }
       byRegion.forEach((region, ids) -> warn("region " + region, ids, groups, warnings));
       warnOfWorkers(workers, regions.keySet(), warnings);
     }

@@ -68,4 +68,14 @@ class SurvivalTest {
             .toList();
     return Topology.found("test", 2, replicas, all);
   }
+
+  @Test
+  void withARegionLostNoReplicaIsSpare() {
+    Survival survival = Survival.of(stretched, List.of("b1", "b2", "w1"));
+
+    assertThat(survival.regionsThatMayBeLost()).containsExactly("a");
+    assertThat(survival.warnings())
+        .first()
+        .isEqualTo("3 of 3 groups have no replica to spare. Restart no coordinator.");
+  }
 }
