@@ -76,6 +76,8 @@ record CopyRules(World world, History history) {
             .reason()
             .startsWith("#") // Or else its worker stopped a job that was not wanted.
         && !last.call.isEarly()
+        && history.orderedAt.getOrDefault(sent.call.id(), sent.sentAt)
+            >= heardAt(last) // Or it is a hedge.
         && last.call.overdueMillis() == null // Its step may have given it up.
         && isQuiet()
         && course != null
@@ -188,12 +190,13 @@ record CopyRules(World world, History history) {
   private long latestVerdict(Exchange rejected, Course course) {
     long turnAt = course.committedAt.isEmpty() ? course.startedAt : course.committedAt.getLast();
     long longest = copiesBeside(rejected).mapToLong(it -> it.tool.timeoutMillis()).max().orElse(0);
-    long knownAt =
-        rejected.tool.pool() == null
-            ? rejected.endedAt
-            : history.heardAt.getOrDefault(
-                new History.Result(rejected.call.id(), rejected.worker), rejected.endedAt);
+    long knownAt = rejected.tool.pool() == null ? rejected.endedAt : heardAt(rejected);
     return Math.max(knownAt, turnAt) + longest + 2 * SLACK_MILLIS;
+  }
+
+  private long heardAt(Exchange read) {
+    return history.heardAt.getOrDefault(
+        new History.Result(read.call.id(), read.worker), read.endedAt);
   }
 
   private boolean isQuiet() {

@@ -102,6 +102,7 @@ record PaceRules(World world, History history) {
           && !(pressed && (refused.call.speculative() || isHedge(refused, dossier)))
           && !endangersADeadline(refused, sent, course)
           && refused.sentAt >= course.startedAt
+          && !(refused.call.speculative() && orderedAt(refused) < course.startedAt)
           && refused.endedAt < lastChanceToHold(sent) - JITTER_MILLIS
           && isKnown(refused, sent, course)) {
         require(sent.arrivedAt >= ReadRules.refusesUntil(refused), "a Retry-After is kept", sent);
@@ -118,15 +119,21 @@ record PaceRules(World world, History history) {
         : read.arrivedAt;
   }
 
-  /** An early read's pause is passed over if it takes a tenth of the time that is left. */
-  private static boolean endangersADeadline(Exchange refused, Exchange next, Course course) {
+  /**
+   * A pause of an early read, or for a copy, is passed over if it takes a tenth of the time left.
+   */
+  private boolean endangersADeadline(Exchange refused, Exchange next, Course course) {
     boolean early =
         refused.step > course.committedAt.size()
-            || (refused.step > 0 && refused.sentAt < course.committedAt.get(refused.step - 1));
+            || (refused.step > 0 && orderedAt(refused) < course.committedAt.get(refused.step - 1));
     long leftMillis = course.startedAt + course.script.deadlineMillis() - next.arrivedAt;
-    return early
+    return (early || new CopyRules(world, history).mayHaveMetACopy(refused, next))
         && course.script.deadlineMillis() > 0
         && 10 * (ReadRules.refusesUntil(refused) - refused.endedAt) > leftMillis - JITTER_MILLIS;
+  }
+
+  private long orderedAt(Exchange read) {
+    return history.orderedAt.getOrDefault(read.call.id(), read.sentAt);
   }
 
   /** Whether the next call's leader heard of the refusal, or found it in the log or at a worker. */
