@@ -109,6 +109,26 @@ record CopyRules(World world, History history) {
         || shardWasSilent;
   }
 
+  /**
+   * Whether it overlapped a call in its turn that the serial run would not have had beside it: one
+   * of its own workflow's, or any if a copy had put either of the two off.
+   */
+  boolean mayHaveMetADisplacedCall(Exchange failed, Exchange retry) {
+    return copiesBeside(failed)
+        .filter(it -> !it.equals(retry))
+        .anyMatch(
+            it ->
+                it.call.workflow().equals(failed.call.workflow())
+                    || isDisplaced(it)
+                    || isDisplaced(failed));
+  }
+
+  private boolean isDisplaced(Exchange read) {
+    return history.dossier(read.call.workflow()).reads.stream()
+        .filter(it -> it.step == read.step && it.isCopyOf(read) && it.endedAt <= read.sentAt)
+        .anyMatch(it -> it.call.isEarly() || history.isHedge(it) || mayHaveMetACopy(it, read));
+  }
+
   /** Those that its leader, by the clocks and reports that it has, may take to overlap it. */
   private Stream<Exchange> copiesBeside(Exchange failed) {
     long since = history.orderedAt.getOrDefault(failed.call.id(), 0L) - world.maxSkewMillis();

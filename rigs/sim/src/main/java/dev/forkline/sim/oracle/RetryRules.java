@@ -69,7 +69,9 @@ record RetryRules(World world, History history) {
         world.reachedIf(true, Race.RETRY_JUDGED);
         require(
             spent - spared
-                < failed.tool.retryForMillis() + world.maxSkewMillis() + SHORTEST_PAUSE_MILLIS,
+                    < failed.tool.retryForMillis() + world.maxSkewMillis() + SHORTEST_PAUSE_MILLIS
+                || (failed.call.idempotencyKey() == null
+                    && new CopyRules(world, history).mayHaveMetADisplacedCall(failed, next)),
             "retries end with retry_for",
             next);
         spent += Math.min(pause, next.sentAt - failed.endedAt);
