@@ -9,8 +9,8 @@ To see why Forkline has its shape, read [facts-in-the-log](facts-in-the-log.md),
 
 | Topic | Files |
 | --- | --- |
-| What to guess | [predictor](predictor.md), [pieces-of-names](pieces-of-names.md), [width](width.md), [start-timing](start-timing.md), [cancelling](cancelling.md), [who-chains-a-fork](who-chains-a-fork.md), [scouts](scouts.md), [hints](hints.md), [hedging](hedging.md), [learned-hedges](learned-hedges.md), [prices](prices.md), [one-price](one-price.md), [cold-start](cold-start.md), [sooner-start](sooner-start.md), [real-replies](real-replies.md), [missed-waits](missed-waits.md), [advice](advice.md), [time-saved](time-saved.md), [refuted-by](refuted-by.md) |
-| Protecting tools | [throttle](throttle.md), [leases](leases.md), [finding-limits](finding-limits.md), [server-windows](server-windows.md), [overstated-limits](overstated-limits.md), [retry-storm](retry-storm.md), [priority](priority.md), [read-budget](read-budget.md), [pauses](pauses.md), [step-limits](step-limits.md) |
+| What to guess | [predictor](predictor.md), [idle-tools](idle-tools.md), [pieces-of-names](pieces-of-names.md), [width](width.md), [start-timing](start-timing.md), [cancelling](cancelling.md), [who-chains-a-fork](who-chains-a-fork.md), [scouts](scouts.md), [hints](hints.md), [hedging](hedging.md), [learned-hedges](learned-hedges.md), [prices](prices.md), [one-price](one-price.md), [cold-start](cold-start.md), [sooner-start](sooner-start.md), [real-replies](real-replies.md), [missed-waits](missed-waits.md), [advice](advice.md), [time-saved](time-saved.md), [refuted-by](refuted-by.md) |
+| Protecting tools | [throttle](throttle.md), [leases](leases.md), [finding-limits](finding-limits.md), [server-windows](server-windows.md), [proving-room-sooner](proving-room-sooner.md), [overstated-limits](overstated-limits.md), [retry-storm](retry-storm.md), [priority](priority.md), [read-budget](read-budget.md), [pauses](pauses.md), [step-limits](step-limits.md) |
 | Storms of alerts | [alerts](alerts.md), [sharing-design](sharing-design.md), [shared-reads](shared-reads.md), [preparations](preparations.md), [prepare-all](prepare-all.md), [jobs](jobs.md) |
 | Writes | [write-fencing](write-fencing.md), [write-attempts](write-attempts.md), [one-write-turn](one-write-turn.md), [shared-keys](shared-keys.md), [older-keys](older-keys.md), [holds](holds.md), [settle](settle.md), [resolved-outputs](resolved-outputs.md), [writes-side-by-side](writes-side-by-side.md), [undo](undo.md), [locks](locks.md), [signals](signals.md) |
 | Runbooks and tools | [expressions](expressions.md), [dialects](dialects.md), [numbers-and-text](numbers-and-text.md), [blocks](blocks.md), [labels](labels.md), [runbooks-and-their-tools](runbooks-and-their-tools.md), [reading-replies](reading-replies.md), [replies-by-definition](replies-by-definition.md), [masks](masks.md) |

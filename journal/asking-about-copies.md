@@ -50,6 +50,7 @@ A new leader used to fail a step on a long `Retry-After` that an early read had 
 - We expected to delete `EarlierLeaders`. Workers cannot name what died with them, so its reasoning lives on in `InheritedReads`, and applies only after a worker's loss.
 - The simulator's seed 1424 showed a new leader failing a step, unsent, on an inherited `Retry-After` that a copy had caused. Doubting inherited pauses mended only that case: in seed 18575 one item failed on an equal item's pause. Now every pause has a minute of grace until its own failure stands, and a new leader doubts the longer ones.
 - Two of 490,000 seeds failed a read for a copy. In 58613 the new leader's node had never had a link to the lost worker, so now any node's word that one was lost counts for every shard. In 434798 a sleeping workflow had left a guess in a pool that the new leader had no other reason to ask, so now a failure there makes it ask.
+- In 636135 and 973736, of a million, the node that had lost the worker led no shard. Where workers link to only some nodes, every new leader now supposes a loss. That holds a true rejection for up to a `timeout` after a change of leader, as a visitor's leaving already could.
 - To ask again after any two rejections of a hedged pair would cost each slow, true rejection a third call. So only a 409 does that, which is the one place where a status still matters.
 
 ## What it costs
@@ -60,5 +61,5 @@ A failing step takes one message to each shard, and a round of each shard's log.
 
 - A copy from another namespace. Comparing those would let one tenant watch or hold up another.
 - A copy that outlives its tool's `timeout` or its connection.
-- A copy that was lost with both its worker and its leader, if its workflow had ended or was only prepared.
+- A copy that was lost with both its worker and its leader, if its workflow had ended or was only prepared, or if every node that knew of that worker has restarted (seed 797389).
 - Other shards' copies, until every node has format 6. A leader of 0.3 keeps no record of them.

@@ -6,12 +6,12 @@ A changed test must be replaced by one as strict, and read by someone who did no
 
 | Check | What goes unchecked |
 | --- | --- |
-| Oracle, `RetryRules` | Mended. An attempt is now free only beside an extra or lost copy, or within 2 s of a change of leader. In seeds that crash a coordinator, that lasts for its own tool's `timeout`. |
+| Oracle, `RetryRules` | Mended. An attempt is now free only beside an extra or lost copy, or a call that one has put off, or within 2 s of a change of leader. In seeds that crash a coordinator, or whose workers link to only some, that lasts for its own tool's `timeout`. |
 | `SimulationTest`, the six rarest seeds | They tell other stories now, so nothing repeats their [six cases](bugs/eight-seeds-in-a-million.md). |
 | The simulator's pooled seeds | Only a quarter take the path of a 0.3 worker, and another quarter have no fault but a slow line. |
 | Job tools in `JobStories`, `Story`, the simulator, the fault runs and the checker | All say `uncached`. Only unit tests have a job with the default, and none asks whether it starts early when it needs no guess. |
 | `CallerTest`, VW1's marked test | `CachedGuessesTest` checks the fix. Nothing marks that a leader of 0.3 can still leave such a job during an upgrade. |
-| `LabTest`, scouts (from 59afbeb3, and not in 0.3) | The bound after 60 s fell from 1.2 to 1.1, since the gain [fell from 1.44 to 1.17](scouts.md) for an unknown cause. No rule explains that. |
+| `LabTest`, scouts (from 59afbeb3, and not in 0.3) | The bound after 60 s fell from 1.2 to 1.1, since the gain [fell from 1.44 to 1.17](scouts.md) since [writes wait for proof of room](proving-room-sooner.md). To end that would put more of them in doubt. |
 | `ConflictTest`, four stories of a lost leader | Each now tells the node of the lost worker. None has a node that is too new to know. |
 | `RetryBehindAnEarlyReadTest`, a read at another tool | The test now gives its fake gate the answer. |
 | `LateReportTest`, a worker that stood still | The pause fell from 10 s to 2 s, so none outlasts the window of 3 s. |

@@ -15,7 +15,7 @@ The README's known issues and [the testers' leads](testing-0.4.md) are not repea
 - Once one tool's failures show a server full, healthy tools at that host lose their early reads. Five of `ContractTest`'s stories met this, and now have servers of their own.
 - With no queue after 429s, [p99 rises](no-invented-queue.md) by 38 to 65%.
 - A pool's token [is held for a round trip](staging.md), which slows a tool with `max_burst: 1`.
-- Scouts gain 1.17 after a minute, where they gained 1.44 before the merge. Both reach 1.46.
+- Scouts gain 1.17 after a minute, where they gained 1.44 before the merge. Both reach 1.46. [Each cure that was tried](proving-room-sooner.md) puts more writes in doubt.
 
 ## Checks that are due
 

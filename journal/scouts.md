@@ -41,6 +41,6 @@ So what the predictor knows is not scouted, and a chain's last read is not eithe
 
 The second row surprised us. No guess in `aftermath` was right, so the price had risen beyond any scout, and nothing could bring it down.
 
-In 0.4 a cold cluster gains later. With `LabTest`'s setup (10 a second, seed 1, one run each), `aftermath` was 1.17 times as quick as the serial run after 60 s of warm-up, against 1.44 at 59afbeb3. After 200 s both gave 1.46. The loss came with the fixes of release 0.3, and was not traced to one of them.
+In 0.4 a cold cluster gains later. With `LabTest`'s setup (10 a second, seed 1, one run each), `aftermath` was 1.17 times as quick as the serial run after 60 s of warm-up, against 1.44 at 59afbeb3. After 200 s both gave 1.46. The loss came with the fixes of release 0.3, from [writes that wait for proof of room](proving-room-sooner.md).
 
 A first version also scouted on the predictor's poor guess while the scout before it was still open. A fork now waits for that reply.

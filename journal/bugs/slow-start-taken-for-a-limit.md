@@ -3,7 +3,7 @@
 - **Showed.** On busy cores a new cluster made almost no guess for minutes, and `stats` blamed the server.
 - **Cause.** Open calls are the rate times the latency, so whatever slows calls also raises the load, and `LatencyKnee` finds a bend. The window then kept out the calls that could refute it. And each new call was compared with means that still held the slow ones, which proved the bend again for 60 rounds.
 - **A second cause, at large loads.** One overdue call that failed marked its server for two minutes as one that drops calls, where guesses never pass a bend. Among thousands of calls a second, there is always such a call.
-- **Fix.** `BendTrial`: each call that just passes a bend weakens it and those means, so only a bend that such calls bear out lasts. One that comes back beyond doubt lasts four times as long. Ending the mark after ten answered overdue calls was left out of 0.4: `DroppingServerTest` then had a write in doubt.
+- **Fix.** `BendTrial`: each call that just passes a bend weakens it and those means, so only a bend that such calls bear out lasts. One that comes back beyond doubt lasts four times as long. Ending the mark after ten answered overdue calls was left out of 0.4: `DroppingServerTest` then had a write in doubt. [Another rule](../proving-room-sooner.md#a-bend-that-nothing-could-refute) ends it now.
 - **Tests.** `FoundLimitTest.aSlowStartIsNotTakenForALimit` let in 8% to 17% of its guesses before, on six seeds, and over 90% after. `DroppedCallsTest` has the second cause.
 
 ## What was tried
