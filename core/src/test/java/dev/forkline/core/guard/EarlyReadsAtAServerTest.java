@@ -141,6 +141,18 @@ class EarlyReadsAtAServerTest {
     assertThat(first.wasCrowdedOut()).isEqualTo(excused);
   }
 
+  /** Its step may have given it up just before its reply, and then waits for this. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void theLastCallOfAServerThatFallsIdleIsJudgedToo(int shard) {
+    site.latency = _ -> 10;
+    var last = requireNonNull(site.confirmed(shard, "cart").permit);
+
+    site.run(2_000);
+
+    assertThat(last.isUnjudged()).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "4, 100, 4000, 0, 0",

@@ -37,6 +37,10 @@ final class UnjudgedCalls {
     }
   }
 
+  boolean isEmpty() {
+    return calls.isEmpty();
+  }
+
   boolean holdsAFailure() {
     return calls.stream().anyMatch(call -> call.unjudged && call.failed);
   }
