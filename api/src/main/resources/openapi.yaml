@@ -53,6 +53,7 @@ paths:
         - {$ref: "#/components/parameters/wait"}
         - {$ref: "#/components/parameters/after"}
         - {$ref: "#/components/parameters/from"}
+        - {name: digests, in: query, description: "Give each of `steps` an `output_digest` in place of its `output`.", schema: {type: boolean, default: false}}
         - {$ref: "#/components/parameters/while"}
       responses:
         "200":
@@ -1720,6 +1721,7 @@ components:
         id: {type: string}
         index: {type: integer, description: "Of the undo of an item, its place in the list."}
         status: {enum: [completed, skipped, failed, in_doubt]}
+        output_digest: {type: string, description: "With `digests`, the first 128 bits of the SHA-256 of the output's text, in hex."}
         args: {}
         output: {description: "An approval's is {approved, by, at, comment}."}
         error: {type: string}

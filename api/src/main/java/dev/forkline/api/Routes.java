@@ -77,7 +77,7 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
   private List<Route> ofWorkflows() {
     return List.of(
         Route.of(GET, WORKFLOW, READ, WorkflowRoutes::get)
-            .withQuery("wait", "while", "after", "from"),
+            .withQuery("wait", "while", "after", "from", "digests"),
         Route.of(PUT, WORKFLOW, RUN, workflows::submit).withLargeBody(),
         Route.of(PUT, WORKFLOW + "/preparation", RUN, WorkflowRoutes::prepare).withLargeBody(),
         Route.of(GET, WORKFLOW + "/events", READ, WorkflowEvents::follow).withQuery("statuses"),

@@ -56,6 +56,18 @@ class LargeAnswersTest {
   }
 
   @Test
+  void aClientCanAskForDigestsInPlaceOfOutputs() {
+    for (String query : List.of("digests=true", "digests=true&wait=10s")) {
+      JsonNode steps = team.get("/workflows/w?" + query).expect(200).get("steps");
+      for (int i = 0; i < 3; i++) {
+        assertThat(steps.get(i).has("output")).isFalse();
+        assertThat(steps.get(i).get("output_digest").asText())
+            .isEqualTo(Json.inOrder(state.at("/steps/" + i + "/output")).digest());
+      }
+    }
+  }
+
+  @Test
   void aClientCanLeaveOutTheStepsThatItHas() {
     JsonNode rest = team.get("/workflows/w?wait=10s&after=2&from=2").expect(200);
 

@@ -1,5 +1,6 @@
 package dev.forkline.api.workflows;
 
+import dev.forkline.api.http.PieceSource;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.StepRecord;
@@ -16,6 +17,7 @@ record StepView(
     StepRecord.Result status,
     @Nullable Json args,
     @Nullable Json output,
+    @Nullable String outputDigest,
     @Nullable String error,
     @Nullable Boolean shared,
     @Nullable String sharedFrom,
@@ -76,6 +78,24 @@ record StepView(
     return of(step, step.id(), null);
   }
 
+  /** With the digest of its output in place of that. It blocks while a large one is fetched. */
+  StepView digested(PieceSource source) {
+    String digest = output == null ? null : source.load(output).digest();
+    return new StepView(
+        id,
+        index,
+        status,
+        args,
+        null,
+        digest,
+        error,
+        shared,
+        sharedFrom,
+        resolved,
+        settledBy,
+        carriedOn);
+  }
+
   private static StepView of(StepRecord step, String id, @Nullable Integer index) {
     return new StepView(
         id,
@@ -83,6 +103,7 @@ record StepView(
         step.result(),
         step.args(),
         step.output(),
+        null,
         step.error(),
         step.timing().isShared() ? true : null,
         step.sharedFrom(),

@@ -120,10 +120,14 @@ public final class WorkflowRoutes {
                 : 0,
             query.choice("while", Status.RUNNING),
             query.has("after") ? query.integer("after", 0, Integer.MAX_VALUE) : Integer.MAX_VALUE);
-    return get.waitMillis() == 0 ? ask(apiRequest, get) : poll(apiRequest, get);
+    boolean digests = query.flag("digests", false);
+    return get.waitMillis() == 0
+        ? apiRequest.coordinator().ask(get).thenCompose(reply -> show(apiRequest, reply, digests))
+        : poll(apiRequest, get, digests);
   }
 
-  private static CompletableFuture<ApiAnswer> poll(ApiRequest apiRequest, Request.Get get) {
+  private static CompletableFuture<ApiAnswer> poll(
+      ApiRequest apiRequest, Request.Get get, boolean digests) {
     long until = ClusterClock.monotonicMillis() + get.waitMillis();
     return apiRequest
         .park(() -> apiRequest.coordinator().ask(get))
@@ -136,8 +140,8 @@ public final class WorkflowRoutes {
                       && reply instanceof Reply.Found found
                       && get.whileStatus() == Status.IN_DOUBT
                       && !get.isMetBy(found.progress())
-                  ? poll(apiRequest, get.waiting(left))
-                  : show(apiRequest, reply).whenComplete((_, _) -> letGoOfSteps(reply));
+                  ? poll(apiRequest, get.waiting(left), digests)
+                  : show(apiRequest, reply, digests).whenComplete((_, _) -> letGoOfSteps(reply));
             });
   }
 
@@ -223,9 +227,17 @@ public final class WorkflowRoutes {
   }
 
   private static CompletableFuture<ApiAnswer> show(ApiRequest apiRequest, Reply reply) {
+    return show(apiRequest, reply, false);
+  }
+
+  private static CompletableFuture<ApiAnswer> show(
+      ApiRequest apiRequest, Reply reply, boolean digests) {
     Reply.Found found = RefusalProblems.found(reply);
     var source = new PieceSource(apiRequest.coordinator(), found.submission());
-    return WorkflowView.of(found, apiRequest)
-        .thenCompose(view -> apiRequest.show(found.created() ? 201 : 200, view, source));
+    var shown =
+        digests
+            ? WorkflowView.withDigests(found, source, apiRequest)
+            : WorkflowView.of(found, apiRequest);
+    return shown.thenCompose(view -> apiRequest.show(found.created() ? 201 : 200, view, source));
   }
 }

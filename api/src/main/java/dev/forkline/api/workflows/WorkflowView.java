@@ -3,6 +3,7 @@ package dev.forkline.api.workflows;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.api.http.ApiRequest;
+import dev.forkline.api.http.PieceSource;
 import dev.forkline.api.observe.TraceParent;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.clock.Lead;
@@ -89,6 +90,14 @@ record WorkflowView(
 
   static CompletableFuture<WorkflowView> of(Reply.Found found, ApiRequest apiRequest) {
     return of(found, found.steps().stream().map(StepView::of).toList(), apiRequest);
+  }
+
+  static CompletableFuture<WorkflowView> withDigests(
+      Reply.Found found, PieceSource source, ApiRequest apiRequest) {
+    return CompletableFuture.supplyAsync(
+            () -> found.steps().stream().map(step -> StepView.of(step).digested(source)).toList(),
+            Thread::startVirtualThread)
+        .thenCompose(steps -> of(found, steps, apiRequest));
   }
 
   static CompletableFuture<WorkflowView> withoutSteps(Reply.Found found, ApiRequest apiRequest) {

@@ -1,5 +1,6 @@
 package dev.forkline.bench;
 
+import dev.forkline.bench.audit.DigestedOutputs;
 import dev.forkline.bench.http.Http;
 import dev.forkline.bench.machine.WatchCommand;
 import dev.forkline.bench.neighbour.NeighbourCommand;
@@ -122,6 +123,11 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Put every tool server's tools and runbooks in the same namespace.")
   boolean oneNamespace;
 
+  @Option(
+      names = "--digests",
+      description = "Check outputs by their digests, and read only one workflow in 100 whole.")
+  boolean digests;
+
   @Mixin SiteOptions where = new SiteOptions();
 
   @Override
@@ -146,6 +152,10 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--prefix takes 1 to 16 letters and digits");
     }
     var loaded = WorkloadFiles.load(workload, changes.overrides());
+    if (digests && (recheckSeconds > 0 || !DigestedOutputs.suit(loaded))) {
+      throw new IllegalArgumentException(
+          "--digests cannot go with --recheck, or a workload with changes, bursts, envelopes or for_each");
+    }
     var settings = guessing == null ? null : Documents.JSON.readValue(guessing, Map.class);
     return new Plan(
         loaded,
@@ -158,7 +168,8 @@ public final class BenchCommand implements Callable<Integer> {
         settle,
         kills,
         recheckSeconds,
-        oneNamespace);
+        oneNamespace,
+        digests);
   }
 
   private int run(Plan plan) throws IOException {

@@ -121,6 +121,31 @@ class BenchCommandTest {
   void aWorkflowThatTakesTooLongFailsTheRunForThatAlone() {
     assertThat(bench("chain", Flaw.NEVER_COMMITS, Map.of(), "--patience", "1")).isOne();
     assertThat(output.toString()).contains("it is waiting with 0 of").doesNotContain("got a write");
+    assertThat(output.toString()).containsPattern("late=[1-9]\\d* unchecked=0 .* mismatches=0");
+  }
+
+  @Test
+  void aWorkflowThatIsRefusedUntilItsDeadlineIsLateAndNotWrong() {
+    assertThat(bench("chain", Flaw.ALWAYS_REFUSES, Map.of(), "--patience", "1")).isOne();
+    assertThat(output.toString())
+        .contains("it is refused or unanswered")
+        .containsPattern("late=[1-9]\\d* unchecked=0 .* mismatches=0");
+  }
+
+  @Test
+  void theWritesOfALateWorkflowAreStillChecked() {
+    assertThat(bench("chain", Flaw.STUCK_AFTER_DOUBLED_WRITE, Map.of(), "--patience", "1")).isOne();
+    assertThat(output.toString()).contains("LATE", "the write took effect more than once");
+  }
+
+  @Test
+  void digestsPassForRightOutputsAndFailForAWrongOrInventedOne() {
+    assertThat(bench("chain", Flaw.NONE, Map.of(), "--digests")).isZero();
+    for (var flaw : List.of(Flaw.WRONG_OUTPUT, Flaw.INVENTED_REPLY)) {
+      assertThat(bench("chain", flaw, Map.of(), "--digests")).isOne();
+      assertThat(output.toString().lines().toList().getLast())
+          .containsPattern(" checked=(\\d+) .* mismatches=\\1$");
+    }
   }
 
   @Test

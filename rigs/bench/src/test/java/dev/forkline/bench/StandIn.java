@@ -2,6 +2,7 @@ package dev.forkline.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.bench.audit.DigestedOutputs;
 import dev.forkline.bench.oracle.Circumstances;
 import dev.forkline.bench.oracle.Oracle;
 import dev.forkline.bench.oracle.SerialRun;
@@ -24,6 +25,7 @@ import io.vertx.core.http.RequestOptions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +48,9 @@ final class StandIn implements AutoCloseable {
     IGNORED_KEY,
     OFTEN_UNAVAILABLE,
     NEVER_COMMITS,
+    /** The same, and it has made a write twice. */
+    STUCK_AFTER_DOUBLED_WRITE,
+    ALWAYS_REFUSES,
     /** A workflow's first answer shows a step that later ones do not have. */
     LOST_STEP,
     /** From its third answer on, a workflow is running again. */
@@ -101,6 +106,8 @@ final class StandIn implements AutoCloseable {
       response.end();
     } else if (flaw == Flaw.OFTEN_UNAVAILABLE && requests.incrementAndGet() % 3 == 0) {
       response.setStatusCode(503).putHeader("Retry-After", "0").end();
+    } else if (flaw == Flaw.ALWAYS_REFUSES) {
+      response.setStatusCode(429).end("{\"detail\":\"Too busy.\"}");
     } else if (request.method().equals(HttpMethod.PUT)) {
       var state = new CompletableFuture<Map<String, Object>>();
       boolean created = workflows.putIfAbsent(path, state) == null;
@@ -110,8 +117,28 @@ final class StandIn implements AutoCloseable {
       }
       response.setStatusCode(created ? 201 : 200).end();
     } else {
-      requireNonNull(workflows.get(path)).thenAccept(state -> show(path, state, response));
+      requireNonNull(workflows.get(path))
+          .thenAccept(
+              state ->
+                  show(
+                      path,
+                      request.getParam("digests") == null ? state : digested(state),
+                      response));
     }
+  }
+
+  private static Map<String, Object> digested(Map<String, Object> state) {
+    var steps = new ArrayList<Object>();
+    for (Object step : (List<?>) requireNonNull(state.get("steps"))) {
+      var entry = object(step);
+      if (entry.remove("output") instanceof Object output) {
+        entry.put("output_digest", DigestedOutputs.of(Documents.write(output)));
+      }
+      steps.add(entry);
+    }
+    var shown = object(state);
+    shown.put("steps", steps);
+    return shown;
   }
 
   private void show(String path, Map<String, Object> state, HttpServerResponse response) {
@@ -171,7 +198,7 @@ final class StandIn implements AutoCloseable {
         plan = oracle.run(arrival, new Circumstances(Instant.EPOCH, shared, Map.of()));
       }
     }
-    return flaw == Flaw.NEVER_COMMITS
+    return flaw == Flaw.NEVER_COMMITS || flaw == Flaw.STUCK_AFTER_DOUBLED_WRITE
         ? Map.of("status", "waiting", "steps", List.of())
         : Map.of("status", "completed", "steps", entries, "output", requireNonNull(plan.output()));
   }
@@ -197,7 +224,8 @@ final class StandIn implements AutoCloseable {
 
   /** The step's entry, or null if it is in doubt. */
   private @Nullable Map<String, Object> call(String namespace, SerialRun.Step step) {
-    if (flaw == Flaw.DOUBLED_WRITE && step.call().tool().equals("page")) {
+    if ((flaw == Flaw.DOUBLED_WRITE || flaw == Flaw.STUCK_AFTER_DOUBLED_WRITE)
+        && step.call().tool().equals("page")) {
       attempt(namespace, step);
     }
     while (true) {
@@ -247,7 +275,7 @@ final class StandIn implements AutoCloseable {
   }
 
   private static Map<String, Object> object(Object map) {
-    var copy = new HashMap<String, Object>();
+    var copy = new LinkedHashMap<String, Object>();
     ((Map<?, ?>) map).forEach((key, value) -> copy.put("" + key, value));
     return copy;
   }

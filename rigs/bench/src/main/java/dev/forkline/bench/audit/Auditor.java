@@ -43,7 +43,8 @@ public final class Auditor {
   }
 
   /** {@code due} is when the workflow was scheduled to arrive. */
-  public Verdict audit(Arrival arrival, long due, WorkflowState state, List<CallRecord> calls) {
+  public Verdict audit(Arrival arrival, long due, WorkflowState shown, List<CallRecord> calls) {
+    var state = DigestedOutputs.fillIn(oracle, arrival, shown, calls);
     var sendings = sendings(arrival, state);
     var byOthers = new HashMap<String, Call>();
     sendings.forEach(

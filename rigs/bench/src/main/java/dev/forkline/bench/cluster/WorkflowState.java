@@ -32,12 +32,21 @@ public record WorkflowState(
       @Nullable Object error,
       @Nullable String sharedFrom,
       boolean shared,
-      @Nullable String settledBy) {
+      @Nullable String settledBy,
+      @Nullable String outputDigest) {
+
+    public Entry withOutput(@Nullable Object whole) {
+      return new Entry(id, status, args, whole, error, sharedFrom, shared, settledBy, null);
+    }
 
     /** Which of the tool's replies this entry claims to hold. */
     public String requestId() {
       return output instanceof Map<?, ?> reply ? String.valueOf(reply.get("request_id")) : "";
     }
+  }
+
+  public WorkflowState withSteps(List<Entry> others) {
+    return new WorkflowState(status, others, output, startedAt, preparedAt, doubts);
   }
 
   /** What its expressions see as {@code workflow.started_at}. */

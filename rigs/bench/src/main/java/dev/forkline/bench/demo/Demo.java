@@ -54,6 +54,7 @@ public final class Demo {
             false,
             List.of(),
             0,
+            false,
             false);
   }
 

@@ -93,9 +93,14 @@ record Lane(Api api, String namespace, Suffix suffix, RemoteTools tools, Auditor
 
   /** The state once the workflow has ended or is in doubt, or at the deadline. */
   WorkflowState await(Arrival arrival, long deadline) throws IOException {
+    return await(arrival, false, deadline);
+  }
+
+  WorkflowState await(Arrival arrival, boolean digests, long deadline) throws IOException {
     while (true) {
       long seconds = Math.clamp((deadline - Micros.now()) / 1_000_000, 1, 60);
-      var state = get(path(arrival) + "?wait=" + seconds + "s", deadline);
+      var state =
+          get(path(arrival) + "?wait=" + seconds + (digests ? "s&digests=true" : "s"), deadline);
       if (!state.open() || Micros.now() > deadline) {
         return state;
       }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param workerKills the workload's times at which a worker process is killed
  * @param recheckSeconds if not 0, each workflow is also read midway, and so long after its end
  * @param oneNamespace whether the lanes of all tool servers share a namespace
+ * @param digests whether most workflows' outputs are checked by their digests
  */
 public record Plan(
     Workload workload,
@@ -33,7 +34,11 @@ public record Plan(
     boolean settles,
     List<Double> workerKills,
     double recheckSeconds,
-    boolean oneNamespace) {
+    boolean oneNamespace,
+    boolean digests) {
+
+  /** With digests, one workflow in so many is still read whole. */
+  private static final int READ_WHOLE = 100;
 
   /** With guessing, calls and idle connections come to about this many per serial workflow. */
   private static final double SOCKETS_PER_WORKFLOW = 1.6;
@@ -76,6 +81,10 @@ public record Plan(
 
   public Setup setup(int toolServers, boolean keepsArgs) {
     return new Setup(workload, seed, timeScale, slots(lanes(toolServers)), 0, keepsArgs, settles);
+  }
+
+  boolean readsDigests(Arrival arrival) {
+    return digests && arrival.index() % READ_WHOLE != 0;
   }
 
   public Arrivals arrivals() {

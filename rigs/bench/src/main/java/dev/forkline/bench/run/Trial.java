@@ -153,7 +153,7 @@ public final class Trial {
       state =
           plan.recheckSeconds() > 0
               ? awaitAndRecheck(arrival, deadline(due), tally)
-              : lane(arrival).await(arrival, deadline(due));
+              : lane(arrival).await(arrival, plan.readsDigests(arrival), deadline(due));
     } catch (OutOfPatience e) {
       state = WorkflowState.UNANSWERED;
     }

@@ -106,7 +106,7 @@ class AuditorTest {
               return reply;
             });
     return new WorkflowState.Entry(
-        turn.spec().id(), "completed", args, output, null, null, false, null);
+        turn.spec().id(), "completed", args, output, null, null, false, null, null);
   }
 
   private static @Nullable Object shown(

@@ -126,7 +126,7 @@ class SharedReadsTest {
     var moment = new ReadMoment(Math.round(asked * 1e3), 0);
     var stamp = world.stamp(call, Micros.of(asked), Micros.of(answered), moment);
     var reply = world.reply(call, world.answer(call, OwnWrites.NONE, moment), step, stamp);
-    return new WorkflowState.Entry(step, "completed", shown, reply, null, null, shared, null);
+    return new WorkflowState.Entry(step, "completed", shown, reply, null, null, shared, null, null);
   }
 
   private List<String> audit(WorkflowState.Entry before, WorkflowState.Entry after) {

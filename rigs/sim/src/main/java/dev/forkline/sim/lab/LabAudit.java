@@ -43,7 +43,8 @@ final class LabAudit {
             step.error(),
             step.sharedFrom(),
             step.timing().isShared(),
-            step.settledBy());
+            step.settledBy(),
+            null);
     entries.computeIfAbsent(workflow, _ -> new ArrayList<>()).add(entry);
   }
 
