@@ -19,6 +19,11 @@ A cold relay slows its calls as the load rises, which can look like a full serve
 
 A late workflow's committed steps are audited at its deadline. Its tools then keep its record, since without its writes they would answer its later reads wrongly. At the end of the run, all its writes are held against its serial run.
 
+## Digests
+
+With `--digests`, the generator makes the bytes of each reply that the tool gave to the serial run's call, and takes the one with the digest that the cluster shows. A guess, or another call's reply, matches none.
+Shared reads and writes, lists and envelopes would each need rules of their own, so those workloads are read whole. It has run only on one machine, and what it saves is not measured. The large runs read every output whole.
+
 ## Files
 
 The machines that we had allow 20,000 files to a process, and the one on which we tried refused more. So `files` has not been used, and `relays` spreads the sockets over processes instead.

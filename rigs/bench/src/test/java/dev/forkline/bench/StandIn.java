@@ -131,7 +131,8 @@ final class StandIn implements AutoCloseable {
     var steps = new ArrayList<Object>();
     for (Object step : (List<?>) requireNonNull(state.get("steps"))) {
       var entry = object(step);
-      if (entry.remove("output") instanceof Object output) {
+      var output = entry.remove("output");
+      if (output != null) {
         entry.put("output_digest", DigestedOutputs.of(Documents.write(output)));
       }
       steps.add(entry);
