@@ -172,6 +172,25 @@ class LateReportTest {
   }
 
   @Test
+  void orAboutOneThatWasWrittenOffWithForce() {
+    var resent = new Story(RUNBOOK.replace("page", "ticket"));
+    resent.stage.redefine("ticket", "deduplicates", "20s");
+    resent.submit("a");
+    resent.stage.holding = true;
+    resent.pass(30_000);
+    resent.stage.holding = false;
+    resent.resolve("a", "w", 1, null, true);
+    resent.endWrite(Story.success("{}"));
+
+    resent.submit("after");
+    resent.pass(3001);
+
+    assertThat(resent.writes)
+        .extracting(it -> it.write().workflow().id())
+        .containsExactly("a", "a", "after");
+  }
+
+  @Test
   void oneWhoWaitsBetweenTheBoundsShowsNoDoubtThatIsOver() {
     toolReplies(Story.success("{}"));
     story.on(new Event.WorkerLost(Story.WORKER));

@@ -391,12 +391,15 @@ final class WriteMachine {
     long at = Math.max(sentAt, repliedBy);
     Long notBefore = null;
     if (toolMillis != null) {
-      // A tool that deduplicates may only have repeated what it did for another attempt.
+      // A tool that deduplicates may only have repeated what it did for another attempt, even for
+      // one
+      // that was written off with force or refused after a time-out.
       WriteAttempts others =
           attempts.change(
-              it -> it.is(call) && it.isOpen(), it -> it.ended(Result.NOT_APPLIED, Witness.WORKER));
-      long earliest =
-          others.allow(RESEND) || hasOneUnknownAttempt() ? sentAt + toolMillis : firstAt;
+              it -> it.is(call) && it.isOpen(),
+              _ -> WriteAttempt.withoutIntent(Result.NOT_SENT, Witness.WORKER));
+      boolean alone = others.allow(tool.deduplicatesMillis() > 0 ? END_DOUBT : RESEND);
+      long earliest = alone || hasOneUnknownAttempt() ? sentAt + toolMillis : firstAt;
       notBefore = earliest < at ? Long.valueOf(earliest) : null;
     }
     if (attempts.any(attempt -> attempt.is(call))) {

@@ -178,6 +178,13 @@ final class UndoRules {
           course);
       return;
     }
+    if (entry.result() == StepRecord.Result.IN_DOUBT) {
+      require(
+          course.endedParked() && deed != null && (!deed.intents.isEmpty() || deed.restored),
+          "only a workflow that is set aside ends with an undo in doubt",
+          course);
+      return;
+    }
     String error = String.valueOf(entry.error());
     requireHarmless(course, due);
     require(
