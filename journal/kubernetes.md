@@ -70,7 +70,10 @@ A coordinator's JVM also kept a name's address for 30 s, and a pod comes back at
 Rendering the chart and rewriting its paths and ports would have tested the rewriting. Instead the real scheduler and controllers make and replace the pods, and a stand-in runs each under bubblewrap,
 with the paths and ports of its spec, at a new address. Names come from the real EndpointSlices. The guide's own commands drive it. It takes about 4 minutes on 4 cores.
 
-Its one failure was its own: after the restore it asked for a workflow that came after the backup. These were run once on the same rig, and are in no test:
+It has failed twice. After the restore it asked for a workflow that came after the backup. And in CI, the guide's first `status` came 4 s after the spread, and saw the election by which a leader was handed over.
+A rollout's end does not mean that leaders have stopped moving, so the guide says so, and the test waits for `balanced`.
+
+These were run once on the same rig, and are in no test:
 
 | Run | Result |
 | --- | --- |

@@ -137,6 +137,7 @@ class HelmChartTest {
     shell("kubectl create secret generic tool-secrets --from-literal=PAGER=s3cret").exits(0);
     follow("Certificates");
     assertThat(follow("Founding")).contains("Founded cluster");
+    awaitBalance();
     follow("Using it");
     shell(
             "helm template other deploy/helm --set coordinators.spread=preferred | kubectl create --dry-run=server -f -")
@@ -193,7 +194,7 @@ class HelmChartTest {
     follow("Upgrading");
 
     until("every old pod has gone", () -> before.stream().noneMatch(Pod::isAlive));
-    fl("status").exits(0);
+    awaitBalance();
     return true;
   }
 
@@ -204,7 +205,7 @@ class HelmChartTest {
 
     assertThat(directory.resolve(volumeOf(0) + "/data/founding")).doesNotExist();
     assertThat(fl("init").exits(0).out()).contains("nothing was changed");
-    fl("status").exits(0);
+    awaitBalance();
     return true;
   }
 
@@ -220,6 +221,16 @@ class HelmChartTest {
     until("no pod is ready", () -> kubelets.endpoints("forkline").isEmpty());
     follow("Most volumes");
     assertRestored();
+  }
+
+  /** Leaders move to a pod once it is ready, and each move is an election that `status` may see. */
+  private void awaitBalance() throws Exception {
+    until(
+        "no leader is due to move",
+        () -> {
+          Machine.Result status = fl("status --json");
+          return status.exit() == 0 && status.json().path("balanced").asBoolean();
+        });
   }
 
   private void assertRestored() throws Exception {
