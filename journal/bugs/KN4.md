@@ -5,6 +5,7 @@ Found by a developer, on real processes behind nginx.
 - **Showed.** A GET left on the guess that a write would be skipped. The write ran, and nginx answered the second GET with the first: 10 wrong pages in 10 restarts. The same followed from a read that was made again for `fresh_for`, from another workflow's wrong guess, and from a POST that a 303 turned into a GET.
 - **Cause.** A plain `proxy_cache` ignores `no-cache`, so the header of [CA1](CA1.md) does not pass it.
 - **Fix.** `Ordering.mayStartEarly` is false for a GET or HEAD, unless its tool declares `uncached`. That covers guesses, `parallel` mode and preparations. A worker follows no 303 for any early POST, which then waits for its turn and counts as no failure of its server. The order says that a read is early with `wantsAge`, which reads did not use: a new field could not go to a pool's worker.
+- **Since.** A GET now [starts early on evidence](../early-gets.md), with a parameter of its own.
 - **Cost.** Such a tool gains nothing until it is declared, and `forkline explain` says so. That includes the examples for Loki and Kubernetes. POST is the default, and what the demo, the benchmarks and the Prometheus example use.
 - **Case.** Behind nginx 1.22, CA1's aged read paged before the fix, as a GET and through a 303, and does neither now. Nor does it with `uncached` and the manual's bypass.
 - **Tests.** `CachedGuessesTest`, `RedirectedReadTest` and `CallerTest.aGuessIsNotRedirectedToAGetThatACacheMightKeep`.

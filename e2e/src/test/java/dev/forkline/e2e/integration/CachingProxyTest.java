@@ -30,6 +30,7 @@ class CachingProxyTest {
       vcl 4.1;
       backend tools { .host = "127.0.0.1"; .port = "PORT"; }
       sub vcl_recv {
+        if (req.url ~ "dropping") { set req.url = regsub(req.url, "&_=.*", ""); }
         if (req.url ~ "greedy") { return (hash); }
       }
       sub vcl_deliver {
@@ -77,7 +78,9 @@ class CachingProxyTest {
       cluster.api().put("/tools/fix", json("{effect: 'write', url: '%s'}", fix.url())).isCreated();
 
       Api api = cluster.api();
-      assertThat(scoutsOfFourRuns(api, tools.tool("silent"), "GET", port)).isZero();
+      assertThat(scoutsOfFourRuns(api, tools.tool("silent-dropping"), "GET", port)).isZero();
+      // Once it is probed it is scouted, with a buster, and must still see the fix.
+      var _ = scoutsOfFourRuns(api, tools.tool("silent"), "GET", port);
       assertThat(scoutsOfFourRuns(api, tools.tool("silent-post"), "POST", port)).isPositive();
       assertThat(scoutsOfFourRuns(api, tools.tool("greedy"), "POST", port)).isZero();
     }
