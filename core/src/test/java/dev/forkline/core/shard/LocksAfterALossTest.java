@@ -1,5 +1,6 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.KeyMessage;
@@ -34,6 +35,10 @@ class LocksAfterALossTest {
   private void cancel(String id) {
     story.ask(new Request.Cancel(Story.key(id), "test"));
     story.pass(1000);
+  }
+
+  private Fact awardTo(String id, long at) {
+    return new Fact.LockChanged(new LockTicket(bid(id), 0, new LockTicket.Award(at, null)));
   }
 
   /** The line hears from no shard until {@link #release}. */
@@ -87,9 +92,9 @@ class LocksAfterALossTest {
     story.submit("a");
     story.submit("b");
     story.submit("c");
-    var successor = new Fact.LockChanged(new LockTicket(bid("b"), 0, true));
+    story.pass(1000);
 
-    lose(new Fact.LockLeft(bid("a")), successor);
+    lose(new Fact.LockLeft(bid("a")), awardTo("b", story.now()));
     release();
     story.submit("d");
     story.failOver();
@@ -100,6 +105,21 @@ class LocksAfterALossTest {
     assertThat(lookers()).containsExactly("a", "b", "c");
     cancel("c");
     assertThat(lookers()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void anAwardThatOnlyTheLineRemembersDoesNotOutrankALaterWin() {
+    story.submit("last");
+    story.submit("earlier");
+    long wonAt = requireNonNull(requireNonNull(story.get("last").progress().lock()).wonAt());
+
+    lose(new Fact.LockLeft(bid("last")), awardTo("earlier", wonAt - 1000));
+    release();
+
+    assertThat(story.status("last")).isEqualTo(Status.RUNNING);
+    assertThat(story.status("earlier")).isEqualTo(Status.CANCELLED);
+    assertThat(((Phase.Ended) story.get("earlier").progress().phase()).error())
+        .contains("passed to last");
   }
 
   /** Both have won by their own logs, and the line is back at the first. */

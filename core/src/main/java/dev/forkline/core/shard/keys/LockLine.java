@@ -51,6 +51,10 @@ final class LockLine {
   private final Map<LockBid, Long> winners = new LinkedHashMap<>();
 
   private @Nullable LockBid holder;
+
+  /** When the holder was awarded the lock. A loss can take that from the holder's own log. */
+  private long awardedAt;
+
   private @Nullable String question;
 
   LockLine(LockMail mail) {
@@ -60,8 +64,10 @@ final class LockLine {
 
   /** In the order of their numbers. */
   void load(LockTicket ticket) {
-    if (ticket.holds()) {
+    LockTicket.Award award = ticket.award();
+    if (award != null) {
       holder = ticket.bid();
+      awardedAt = context.isCleared(award.after()) ? SINCE_THE_LOSS : award.at();
     } else {
       waiting.put(ticket.bid(), ticket);
     }
@@ -77,7 +83,7 @@ final class LockLine {
 
   void onWants(LockBid bid, boolean skips, @Nullable Long wonAt) {
     if (wonAt != null || bid.equals(holder)) {
-      noteWinner(bid, requireNonNullElse(wonAt, SINCE_THE_LOSS));
+      noteWinner(bid, requireNonNullElse(wonAt, awardedAt));
     }
     if (bid.equals(holder)) {
       askHolder();
@@ -88,7 +94,7 @@ final class LockLine {
     } else {
       if (!skips && !waiting.containsKey(bid)) {
         long last = waiting.isEmpty() ? 0 : waiting.lastEntry().getValue().number();
-        waiting.put(bid, log(new LockTicket(bid, Math.max(last, 0) + 1, false)));
+        waiting.put(bid, log(new LockTicket(bid, Math.max(last, 0) + 1, null)));
       }
       if (!covered.contains(bid) && later.add(bid) && question == null && holder != null) {
         askHolder();
@@ -111,7 +117,7 @@ final class LockLine {
   }
 
   private void putFirst(LockBid winner) {
-    waiting.putFirst(winner, log(new LockTicket(winner, Math.min(firstNumber(), 0) - 1, false)));
+    waiting.putFirst(winner, log(new LockTicket(winner, Math.min(firstNumber(), 0) - 1, null)));
   }
 
   private long firstNumber() {
@@ -159,8 +165,9 @@ final class LockLine {
   private void award(LockBid bid) {
     holder = bid;
     later.remove(bid);
-    noteWinner(bid, SINCE_THE_LOSS);
-    log(new LockTicket(bid, 0, true));
+    awardedAt = SINCE_THE_LOSS;
+    noteWinner(bid, awardedAt);
+    log(new LockTicket(bid, 0, new LockTicket.Award(context.now(), context.restoreId())));
     askHolder();
   }
 

@@ -318,14 +318,11 @@ public final class ProgressLog {
   }
 
   public void winLock() {
+    LockStanding lock = requireNonNull(progress.lock());
     progress =
         progress.withLock(
             new LockStanding(
-                requireNonNull(progress.lock()).key(),
-                context.now(),
-                null,
-                context.restoreId(),
-                null));
+                lock.key(), context.now(), null, context.restoreId(), lock.passedTo()));
     update(progress.committed(), Phase.RUNNING, progress.items(), progress.stop());
   }
 

@@ -1,7 +1,5 @@
 package dev.forkline.core.shard.workflow;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.forkline.core.protocol.LockMessage;
 import dev.forkline.core.shard.keys.LockMail;
 import dev.forkline.core.shard.progress.ProgressLog;
@@ -103,9 +101,7 @@ public final class LockBids {
   public void on(LockMessage.Superseded news) {
     WorkflowKey key = news.bid().workflow();
     ProgressLog log = unended(news.bid());
-    if (log == null
-        || log.progress().wasCancelledPlainly()
-        || requireNonNull(wishes.get(key)).wonAt() == null) {
+    if (log == null || log.progress().wasCancelledPlainly()) {
       return;
     }
     log.passLockTo(news.successor());

@@ -135,7 +135,7 @@ final class MetadataLog {
     for (LockTicket ticket : parent.lockTickets()) {
       WorkflowKey lock = ticket.bid().lock();
       compare(parent, lock.shard(to), lock, store -> lineOf(lock, store));
-      world.reachedIf(!ticket.holds() && lock.shard(to) != shard, Race.GROWS_WITH_A_LINE);
+      world.reachedIf(ticket.award() == null && lock.shard(to) != shard, Race.GROWS_WITH_A_LINE);
     }
     parent.alerts(null, ALL).stream()
         .filter(key -> key.shard(done.from()) == shard)
