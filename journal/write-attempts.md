@@ -33,7 +33,7 @@ Each move now checks that the new stage claims no more than the attempts prove.
 Commit `5b3b7a26` has both machines. There each move is made on the old one, the new one, and the new one after a trip through
 format 5. Every answer and state is compared, but for fields that no code reads at that stage.
 
-Seeds 0 to 999,999 ran so, with 45.5 million moves that changed a state. The comparison then in use flagged 62 seeds, all for `clearedFor`
+Seeds 0 to 999,999 ran so, before that commit was rebased from `9b9ca21d`, so some tell other stories on it. They made 45.5 million moves that changed a state. The comparison then in use flagged 62 seeds, all for `clearedFor`
 of an applied write, which nothing reads. With that field left out, those 62 ran again and agreed. No other seed differed.
 
 41 seeds broke a rule of the oracle, with both machines agreeing.
