@@ -89,3 +89,19 @@ The route started the shipped `error-triage`, whose tools had only their `url` c
 
 Two services began to fail. Each got one workflow, one page and one message with its three worst pods' logs, though every alert went to all three coordinators and was repeated.
 The third got nothing. After a recovery and a relapse, each of the two paged once more. The first pages came 2.6 s after the alerts fired, on cold nodes and four shared cores.
+
+## Early GETs
+
+On `b8209e68`, with three coordinators and two workers: sixteen stand-in servers, caches and firewalls each got seven calm runs and then three that mattered, by default and in `serial` mode.
+
+**Found.** [LB1](bugs/LB1.md), [LB2](bugs/LB2.md), [LB3](bugs/LB3.md) and [LB4](bugs/LB4.md).
+
+**Held.** A server that filters by the buster and gives an empty list; a near cache that ignores the buster; a cache that keeps only the second reply; and firewalls that answer a buster with 403, 404, 503, an HTML page or silence.
+
+**Leads.**
+
+- Evidence is never renewed, so a server that later begins to heed unknown parameters goes unseen.
+- A buster that changes only a number other than zero never counts against a tool.
+- Numbers from 1.4 to 3 billion count as times, and values past a reply's first 10,000 are not compared.
+- Behind several caches that share nothing, a probe can miss where the plain call was kept.
+- Pages, and evidence from one region's workers used in another, were not tried.

@@ -39,13 +39,13 @@ public final class CacheEvidence {
 
   /** A call in its turn has just had this reply. Returns the probe to make of it, if one is due. */
   public @Nullable Comparison probe(
-      String namespace, Tool tool, long buster, Json reply, long tookMillis, long now) {
+      String namespace, Tool tool, long buster, Json args, Json reply, long tookMillis, long now) {
     synchronized (this) {
       if (!of(namespace, tool.digest()).isDueAProbe(now)) {
         return null;
       }
     }
-    var probe = new Comparison(namespace, tool.digest(), buster, reply, tookMillis, now);
+    var probe = new Comparison(namespace, tool.digest(), buster, args, reply, tookMillis, now);
     synchronized (this) {
       ToolFindings known = of(namespace, tool.digest());
       if (!known.hasUseFor(probe.plain)) {

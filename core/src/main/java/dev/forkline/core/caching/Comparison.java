@@ -22,16 +22,24 @@ public final class Comparison {
   final ReplyLeaves plain;
   final long startedAt;
   private final long buster;
-  private final String plainDigest;
+  private final Echoes echoes;
   private final long plainMillis;
   private @Nullable ReplyLeaves first;
+  private long firstMillis;
 
-  Comparison(String namespace, String tool, long buster, Json reply, long tookMillis, long now) {
+  Comparison(
+      String namespace,
+      String tool,
+      long buster,
+      Json args,
+      Json reply,
+      long tookMillis,
+      long now) {
     this.namespace = namespace;
     this.tool = tool;
     this.buster = buster;
-    plain = ReplyLeaves.of(reply);
-    plainDigest = reply.digest();
+    echoes = new Echoes(args);
+    plain = ReplyLeaves.of(reply, echoes);
     plainMillis = tookMillis;
     startedAt = now;
   }
@@ -49,24 +57,28 @@ public final class Comparison {
               : outcome.awaitsItsTurn() ? Kind.REFUSED : Kind.UNCLEAR;
       return finding(kind, plain, now);
     }
-    ReplyLeaves leaves = ReplyLeaves.of(reply);
+    ReplyLeaves leaves = ReplyLeaves.of(reply, echoes);
     if (first != null) {
       Set<Long> noise = first.differences(leaves);
       return finding(judge(plain.without(noise), first.without(noise)), plain.without(noise), now);
     }
     if (!leaves.differences(plain).isEmpty()) {
       first = leaves;
+      firstMillis = tookMillis;
       return null;
     }
-    boolean quick = tookMillis < Math.max(QUICK_MILLIS, plainMillis / QUICKER_BY);
-    return finding(
-        quick && reply.digest().equals(plainDigest) ? Kind.QUICK : Kind.SAME, plain, now);
+    return finding(agreement(tookMillis), plain, now);
   }
 
-  private static Kind judge(ReplyLeaves plain, ReplyLeaves busted) {
+  /** Noise does not show that a reply was made afresh: a gateway can add it to a cache's copy. */
+  private Kind agreement(long tookMillis) {
+    return tookMillis < Math.max(QUICK_MILLIS, plainMillis / QUICKER_BY) ? Kind.QUICK : Kind.SAME;
+  }
+
+  private Kind judge(ReplyLeaves plain, ReplyLeaves busted) {
     Set<Long> differences = plain.differences(busted);
     if (differences.isEmpty()) {
-      return Kind.SAME;
+      return agreement(firstMillis);
     }
     return differences.stream().allMatch(at -> plain.measuresAt(at) && busted.measuresAt(at))
         ? Kind.UNCLEAR

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 
 /**
@@ -34,10 +35,16 @@ final class ReplyLeaves {
     NUMBER,
     EMPTY_LIST,
     LIST,
+
+    /** Null, false, or an empty text or object. */
+    NOTHING,
+
     OTHER
   }
 
-  private record Leaf(Sort sort, int hash) {}
+  private static final Set<String> NOTHINGS = Set.of("null", "false", "");
+
+  private record Leaf(Sort sort, int hash, int hashWithoutEchoes) {}
 
   /** By a hash of the place, so that a deep reply with long names takes little room. */
   private final Map<Long, Leaf> leaves;
@@ -46,43 +53,52 @@ final class ReplyLeaves {
     this.leaves = leaves;
   }
 
-  static ReplyLeaves of(Json reply) {
+  static ReplyLeaves of(Json reply, Echoes echoes) {
     var leaves = new HashMap<Long, Leaf>();
     try (JsonParser parser = JSON.createParser(reply.bytes())) {
       parser.nextToken();
-      read(parser, 0, leaves);
+      read(parser, 0, echoes, leaves);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return new ReplyLeaves(leaves);
   }
 
-  private static void read(JsonParser parser, long place, Map<Long, Leaf> leaves)
+  private static void read(JsonParser parser, long place, Echoes echoes, Map<Long, Leaf> leaves)
       throws IOException {
     if (parser.currentToken() == JsonToken.START_ARRAY) {
       int items = 0;
       while (leaves.size() < MAX_LEAVES && parser.nextToken() != JsonToken.END_ARRAY) {
-        read(parser, mix(place, items++), leaves);
+        read(parser, mix(place, items++), echoes, leaves);
       }
-      leaves.put(place, new Leaf(items == 0 ? Sort.EMPTY_LIST : Sort.LIST, items));
+      leaves.put(place, new Leaf(items == 0 ? Sort.EMPTY_LIST : Sort.LIST, items, items));
     } else if (parser.currentToken() == JsonToken.START_OBJECT) {
+      int before = leaves.size();
       while (leaves.size() < MAX_LEAVES && parser.nextToken() != JsonToken.END_OBJECT) {
         long field = mix(~place, parser.currentName().hashCode());
         parser.nextToken();
-        read(parser, field, leaves);
+        read(parser, field, echoes, leaves);
+      }
+      if (leaves.size() == before) {
+        leaves.put(place, new Leaf(Sort.NOTHING, 0, 0));
       }
     } else {
-      leaves.put(place, leaf(parser.getText()));
+      leaves.put(place, leaf(parser.getText(), echoes));
     }
   }
 
-  private static Leaf leaf(String text) {
+  private static Leaf leaf(String text, Echoes echoes) {
     if (TIME.matcher(text).matches()) {
-      return new Leaf(Sort.OTHER, 0);
-    } else if (NUMBER.matcher(text).matches()) {
-      return new Leaf(Double.parseDouble(text) == 0 ? Sort.ZERO : Sort.NUMBER, text.hashCode());
+      return new Leaf(Sort.OTHER, 0, 0);
     }
-    return new Leaf(Sort.OTHER, text.hashCode());
+    return new Leaf(sortOf(text), text.hashCode(), echoes.removeFrom(text).hashCode());
+  }
+
+  private static Sort sortOf(String text) {
+    if (NUMBER.matcher(text).matches()) {
+      return Double.parseDouble(text) == 0 ? Sort.ZERO : Sort.NUMBER;
+    }
+    return NOTHINGS.contains(text) ? Sort.NOTHING : Sort.OTHER;
   }
 
   private static long mix(long one, int other) {
@@ -118,7 +134,12 @@ final class ReplyLeaves {
     return leaves.values().stream().anyMatch(leaf -> leaf.sort() == sort);
   }
 
+  /** Replies that may say "no hits" have one hash if they differ only in repeating their calls. */
   long hash() {
-    return leaves.entrySet().stream().mapToLong(it -> mix(it.getKey(), it.getValue().hash())).sum();
+    boolean mayLackHits = has(Sort.NOTHING) || has(Sort.ZERO) || has(Sort.EMPTY_LIST);
+    ToIntFunction<Leaf> hash = mayLackHits ? Leaf::hashWithoutEchoes : Leaf::hash;
+    return leaves.entrySet().stream()
+        .mapToLong(it -> mix(it.getKey(), hash.applyAsInt(it.getValue())))
+        .sum();
   }
 }

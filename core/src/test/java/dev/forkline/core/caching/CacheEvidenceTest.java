@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ class CacheEvidenceTest {
   private final CacheEvidence evidence = new CacheEvidence();
   private long now = 1_000;
   private int calls;
+  private Json args = json("{}");
 
   private static Tool tool(String fields) {
     return Tool.of(
@@ -45,7 +47,7 @@ class CacheEvidenceTest {
    * A call in its turn gets {@code plain}, and any probe's calls these, of which the last repeats.
    */
   private void run(String plain, long millis, Outcome... busted) {
-    Comparison probe = evidence.probe("ns", GET, ++now, json(plain), USUAL_MILLIS, now);
+    Comparison probe = evidence.probe("ns", GET, ++now, args, json(plain), USUAL_MILLIS, now);
     Finding finding = null;
     for (int call = 0; probe != null && finding == null; call++) {
       calls++;
@@ -93,10 +95,48 @@ class CacheEvidenceTest {
   void whatDiffersBetweenEqualRequestsIsNoise() {
     for (String team : List.of("a", "b")) {
       String text = "{'team':'" + team + "','id':'%s'}";
-      run(text.formatted("x"), 1, reply(text.formatted("y")), reply(text.formatted("z")));
+      run(
+          text.formatted("x"),
+          USUAL_MILLIS,
+          reply(text.formatted("y")),
+          reply(text.formatted("z")));
     }
 
     assertThat(objection()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'of':'%s','alert':null}             | ALIKE
+          {'of':'%s','firing':false}           | ALIKE
+          {'of':'%s','alerts':{}}              | ALIKE
+          {'of':'%s','total':0,'limit':20}     | ALIKE
+          {'filters':['service=%s'],'hits':[]} | ALIKE
+          {'owner':'team-%s'}                  |
+          {'owner':'team%s','away':false}      |
+          """)
+  void noHitsIsNoVarietyForRepeatingItsCall(String shape, @Nullable NotEarly expected) {
+    for (String service : List.of("cart", "search", "db", "mail")) {
+      args = json("{'where':{'service':'" + service + "'}}");
+      agree(shape.formatted(service));
+    }
+
+    assertThat(objection()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"request-%d", "180000000%d"})
+  void aQuickReplyMayBeACopyWhateverAGatewayAddsToIt(String added) {
+    for (String team : List.of("a", "b", "c")) {
+      String text = "{'team':'" + team + "','added':'" + added + "'}";
+      run(text.formatted(1), 2, reply(text.formatted(2)), reply(text.formatted(3)));
+    }
+
+    assertThat(objection()).isEqualTo(NotEarly.QUICK);
   }
 
   @Test
@@ -152,6 +192,17 @@ class CacheEvidenceTest {
     }
 
     assertThat(objection()).isEqualTo(expected);
+  }
+
+  /** The line to the cache takes half of the plain call's time, and the repeats are its copies. */
+  @Test
+  @KnownBug("LB3")
+  void soMayThoseOfASilentCacheThatIsFarAway() {
+    for (int run = 0; run < 5; run++) {
+      run("'s" + run + "'", USUAL_MILLIS / 2, reply("'s" + run + "'"));
+    }
+
+    assertThat(objection()).isNotNull();
   }
 
   @Test

@@ -89,6 +89,22 @@ class EarlyGetsTest {
     assertThat(guess("d")).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLongPauseThatOnlyABusterMayHaveEarnedFailsNoStep(boolean sure) {
+    story.stage.sure = sure;
+    prove();
+    guess("c");
+
+    story.end(looksOf("c").getFirst(), new Outcome.NotApplied("429", 3_600_000, true));
+    story.reply("judge", "1");
+    story.pass(1_000);
+
+    assertThat(looksOf("c").getLast().call().buster()).isNull();
+    answer(looksOf("c").getLast(), "'c'");
+    assertThat(story.status("c")).isEqualTo(Status.COMPLETED);
+  }
+
   @Test
   void aNewLeaderTakesNoProbesReplyForItsStep() {
     runInTurn("a");

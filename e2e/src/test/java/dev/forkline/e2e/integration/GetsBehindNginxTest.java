@@ -78,7 +78,7 @@ class GetsBehindNginxTest {
     }
     boolean sick = SICK.contains(service);
     Thread.sleep(200);
-    return Stub.Answer.json(200, "{'sick': %s, 'of': '%s'}".formatted(sick, service));
+    return Stub.Answer.json(200, "{'sick': %s, 'build': %d}".formatted(sick, service.hashCode()));
   }
 
   private static String apply(String name) throws Exception {

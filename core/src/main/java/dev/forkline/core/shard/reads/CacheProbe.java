@@ -29,6 +29,7 @@ record CacheProbe(ReadCall call, WorkflowReads reads, Context context, Compariso
                 call.version().workflow().namespace(),
                 call.tool(),
                 plain.ownBuster(),
+                call.version().args(),
                 reply,
                 plain.tookMillis,
                 context.now());

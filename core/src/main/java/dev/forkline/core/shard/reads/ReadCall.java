@@ -678,7 +678,9 @@ public final class ReadCall implements Outlook.Call {
     if (pause != null && reads.isToCome(version)) {
       Origin origin = originOf(attempt, pause);
       notePause(attempt, pause, origin);
-      if (origin != Origin.EXTRA && !reads.isAtTool(attempt.id)) {
+      if (attempt.kind == ReadAttempt.Kind.EARLY && tool.needsCacheBuster()) {
+        reads.pauses.excuse(version, tool); // A firewall may have refused only its buster.
+      } else if (origin != Origin.EXTRA && !reads.isAtTool(attempt.id)) {
         unasked = new Refusal(attempt, outcome);
       }
       if (attempt.wasCrowdedOut() && isTooLongOnlyForItsDeadline(pause)) {
