@@ -224,20 +224,23 @@ if (scenario !== "one") delayLinks();
 nodes.forEach(start);
 await until((status) => isWhole(status) && status.workers.length === WORKERS.length);
 const slowest = await stopwatch();
-const startedAt = (Math.ceil(Date.now() / 1000) + 15) * 1000;
 const bench = spawn(
   options.forkline,
   [
-    ...["bench", "incident", "--modes=speculative", "--settle", `--api=${apis}`, `--start-at=${startedAt / 1000}`],
+    ...["bench", "incident", "--modes=speculative", "--settle", `--api=${apis}`],
     ...[`--rate=${options.rate}`, `--seed=${options.seed}`, `--warmup=${WARM_UP_SECONDS}`],
     ...[`--measure=${options.seconds}`, `--trace=${directory}/trace.jsonl`],
   ],
-  { stdio: "inherit", env: { ...process.env, FORKLINE_TOKEN: token } },
+  { stdio: ["ignore", "inherit", "pipe"], env: { ...process.env, FORKLINE_TOKEN: token } },
 );
 process.on("exit", () => bench.kill());
 const ended = once(bench, "exit");
-ended.then(([status]) => fs.existsSync(`${directory}/trace.jsonl`) || process.exit(status));
-await sleep(startedAt + WARM_UP_SECONDS * 1000 - Date.now());
+bench.stderr.pipe(process.stderr);
+const startedAt = await new Promise((resolve, reject) => {
+  bench.stderr.on("data", (text) => text.includes("speculative: 0 of") && resolve(Date.now()));
+  ended.then(() => reject(new Error("The load never began.")));
+});
+await sleep(WARM_UP_SECONDS * 1000);
 slowest();
 const note = (what) => {
   const second = (Date.now() - startedAt) / 1000 - WARM_UP_SECONDS;
