@@ -67,3 +67,22 @@ Shrinking to three members in the regions that are left would need no spare mach
 | `pagerduty` | New. The key goes in `custom_details`, which the REST API's schema gives back with an incident's first trigger. "An incident with this `dedup_key` is open" would settle more, but it may be another service's, and the page would be lost. A page that never arrived is now announced 15 s later. |
 | `issue-certificate` | New. Its script already left a receipt. |
 | `delete-pod`, `end-session`, `slack-webhook` | None. The first two leave no key, and the third cannot read. |
+
+## Measured
+
+[The guide](../docs/regions.md#what-it-costs) has the method, and the three runs whose cores were 40 to 52% busy. They are one run each, of 361 measured workflows with one seed, and not three alternating ones. A cold predictor's luck is
+as large as the difference between one region and three. Nothing was run at the peak, or on separate machines.
+
+| Goal | Found |
+| --- | --- |
+| p50 within 1.05 times one region's, and p99 within 1.1 | 0.98 and 1.03 |
+| A lost region: serves within 5 s | 1.7 s. The check found four writes, none was left in doubt, and all 545 workflows were right. |
+| The usual wait after 30 s | **Missed.** p50 was 1.07 times the usual for arrivals 15 to 30 s after the loss, and 1.12 for the next 15 s. We take the witness's 80 ms in each commit for the cause, and did not profile it. |
+| Cut off for 30 s, and back | 2.1 s, and 0.3 s at the return. No doubt, and all 545 right. |
+| A reboot after the rebuild | 0.8 s. The rebuild of seven small groups ended 18 s after `replace_after`, and the return took 31 s, with 1.2 s at most. All 721 right. |
+
+The last two ran on cores that were over 90% busy with other work, so their waits are void and their stalls are upper bounds. So was a first run with one region, and a loss at 15 a second, which stalled for 2.7 s.
+
+Two fault runs passed, on full cores, where slow spells excuse some stalls. Seed 1 had a loss, two cuts and a rebuild of the witness's replicas. Seed 2 took a cluster of 0.3 to regions under load, and then to five replicas in 5.9 s, by when only the stopwatch still ran.
+
+The delays found [one bug](bugs/check-ins-without-end.md) that loopback had hidden. Following the guide found two gaps: nothing said when a reboot was safe again, and witnesses counted as a reason for more shards.
