@@ -31,7 +31,7 @@ So none is safe alone. We ship the parameter, and look for a cache with it: a pr
 
 ## Results
 
-All are on real processes, with 3 coordinators and 2 workers unless it says otherwise.
+All are of 65e96161 or just before it, and so precede the testers' fixes to the evidence. They are on real processes, with 3 coordinators and 2 workers unless it says otherwise.
 
 **Safety.** A check follows a fix that is usually skipped. There were 23 fronts, each with three kinds of `Cache-Control`, and the argument in the query or the path: 3,312 workflows.
 The fronts are 11 set-ups of nginx, three of Squid 5.7 and two of Varnish; a server that does not decode, a firewall, a signed URL and a filter, all stand-ins; two caches that drop the buster behind a line of 400 ms; and a silent one that drops it.
