@@ -78,6 +78,23 @@ class RestoredUndosTest {
   }
 
   @Test
+  void aWriteThatFollowedTheBackupMayHaveBeenUndoneToo() {
+    var story =
+        new Story(
+            "steps: [{id: look, tool: logs}, %s, {id: cordon, tool: page, undo: {tool: chat}}]"
+                .formatted(DRAIN));
+    story.submit("a");
+    story.restore(story.batches.size());
+    story.pass(1);
+    story.reply("look", "{}");
+    assertThat(story.doubt("a").reason()).contains(QUESTION);
+
+    story.resolve("a", "drain", 1, "{}", false);
+
+    assertThat(story.doubt("a").reason()).contains("may have undone cordon");
+  }
+
+  @Test
   void soDoesTheNextItemOfAList() {
     var story =
         new Story("steps: [{id: drain, tool: page, for_each: '[1, 2]', undo: {tool: chat}}]");

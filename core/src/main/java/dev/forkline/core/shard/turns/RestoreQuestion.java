@@ -9,6 +9,8 @@ import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Step;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,7 @@ final class RestoreQuestion implements Turn {
 
   /** Null unless a workflow that has no step left has yet to be asked. */
   static @Nullable Turn beforeTheEnd(Context context, TurnHost host) {
-    String question = about(context, host);
+    String question = about(context, host, null);
     if (question == null || host.progress().stop() != null) {
       return null;
     }
@@ -45,18 +47,27 @@ final class RestoreQuestion implements Turn {
                 Alarms.NEVER));
   }
 
-  /** Null if there is nothing to ask. */
-  static @Nullable String about(Context context, TurnHost host) {
+  /**
+   * Null if there is nothing to ask.
+   *
+   * @param unlogged a step whose write the old cluster may have made, and so undone too
+   */
+  static @Nullable String about(Context context, TurnHost host, @Nullable Step unlogged) {
     Restore restore = context.node.catalog().restore();
     Progress progress = host.progress();
     if (restore == null
         || host.isCleared()
         || progress.undoing() != null
-        || progress.wasCancelled()
-        || host.prefix().wasResolvedAfter(restore.at())) {
+        || progress.wasCancelled()) {
       return null;
     }
-    List<String> steps = undoable(host.prefix(), progress.items());
+    var steps = new LinkedHashSet<String>();
+    if (!host.prefix().wasResolvedAfter(restore.at())) {
+      steps.addAll(undoable(host.prefix(), progress.items()));
+    }
+    if (unlogged != null && unlogged.undo() != null) {
+      steps.add(unlogged.id());
+    }
     return steps.isEmpty()
         ? null
         : "the old cluster may have undone %s since. Look for that in its tool, and if so cancel the workflow with undo"
@@ -70,7 +81,7 @@ final class RestoreQuestion implements Turn {
             .filter(item -> item.output() != null)
             .map(StepRecord::id)
             .filter(id -> runbook.steps().get(runbook.indexOf(id)).undo() != null);
-    return Stream.concat(prefix.undoable().stream(), begun).distinct().toList();
+    return Stream.concat(prefix.undoable().stream(), begun).toList();
   }
 
   @Override

@@ -170,7 +170,8 @@ public final class StepWrite {
   }
 
   private Standing doubted(Doubt doubt) {
-    String question = RestoreQuestion.about(parts.context(), host);
+    String question =
+        RestoreQuestion.about(parts.context(), host, doubt.restored() != null ? step : null);
     return new Standing.Doubted(question == null ? doubt : doubt.adding(question));
   }
 
