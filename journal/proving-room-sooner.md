@@ -26,7 +26,7 @@ The harm is from `lab sweep --runs 120 --seed 95001`, changed to 160 s and to dr
 The last two rows' gains and harm are with a bound of 5 s on that wait, except for the sixth row's gains, which had 10 s. The last row's harm includes [the idle discount](idle-tools.md), which by itself had 145 doubts.
 
 The last row gives all the gain back, and nearly doubles the doubts. Most of those came in a burst at the very start, at a server that drops calls, which until its first time-out answers as a roomy one does.
-A write in doubt waits for a person, so we kept the slow proof, and `LabTest`'s bound after 60 s stays at 1.16. To declare the server's limit removes the need for proof.
+A write in doubt waits for a person, so we kept the slow proof, and `LabTest`'s bound after 60 s stays at 1.16.
 
 We first took the cap of a tenth for the cause. It is hardly ever reached.
 
