@@ -9,7 +9,7 @@ Each later build ran alternately with 76b0e516 on a quiet machine of 32 cores, t
 | 76b0e516 | 8.11, 8.11, 8.10 | 16.4, 16.4, 16.5 | 0.90, 0.90, 0.90 | 13.8, 13.8, 13.7 | 1.88, 1.42, 1.32 |
 | df52b7f4 | 8.71, 8.53, 8.53 | 17.8, 17.3, 17.3 | 0.84, 0.86, 0.86 | 12.6, 12.9, 12.9 | 1.37, 1.46, 1.59 |
 
-The fixes first made the median wait 41% longer. With the change below, **it was 5% longer**, and the CPU is within the spread of the runs. [The last measurement](../docs/benchmarks.md#what-030s-fixes-cost), near the release, gave 4%.
+The fixes first made the median wait 41% longer. With the change below, **it was 5% longer**, and the CPU is within the spread of the runs. [The last measurement](earlier-figures.md#what-030s-fixes-cost), near the release, gave 4%.
 
 ## The cause
 

@@ -363,3 +363,40 @@ machine.
 Growing 24 shards to 96 under `bench incident --rate 200`, with all nodes on 10 cores, took 12 s. The slowest probe
 waited 1.4 s.
 
+
+## The wait, from 0.1.0 to 0.3.0
+
+`721e5327` and release 0.1.0 ran alternately from cold, at a tenth of peak: `forkline bench NAME --modes speculative --seed N --warmup 50 --measure 30 --workers 3`, with seeds 93001 to 93003.
+Each workload had 16 cores of one machine. Every workflow was right. The host was short of CPU for 0.1.0's first seed and for the other build's last two, whose CPU figures are therefore high.
+
+| Each of three seeds | p50 wait, s | p99 wait, s | Tool seconds for each workflow | CPU a step, ms |
+| --- | --- | --- | --- | --- |
+| `chain`, 0.1.0 | 11.79, 11.73, 11.81 | 23.6, 24.2, 23.0 | 41.6, 40.5, 39.9 | 2.97, 2.83, 2.89 |
+| `chain`, `721e5327` | 11.48, 11.58, 11.56 | 23.2, 23.2, 21.8 | **46.4, 45.0, 45.4** | 3.01, 3.25, 3.21 |
+| `incident`, 0.1.0 | 8.32, 8.14, 8.16 | 17.7, 16.8, 17.0 | 25.7, 27.8, 27.8 | 2.49, 2.40, 2.36 |
+| `incident`, `721e5327` | 8.09, 8.14, **8.39** | 16.8, 16.8, 17.3 | **28.0, 28.3, 26.7** | 2.39, 2.74, 2.70 |
+
+The goal was a wait within 2% of 0.1.0's, with a tenth less tool time on `incident`. **In these first 80 s it took no less tool time, and `chain` took an eighth more.**
+After a warm-up of 100 s, single runs of `incident` took 4% to 6% less. [The journal](sooner-start.md) explains how a new cluster learns.
+
+### What 0.2.0's fixes cost
+
+`db653faf` and `266f25f2` ran alternately on one 32-core machine, three times each: `forkline bench incident --modes speculative --share 0.1 --seed 94001 --warmup 50 --measure 30 --workers 3`.
+Each run checked 18,330 workflows, with no mismatch. The host was a little busier during the later build's runs.
+
+| Each of three runs | p50 wait, s | p99 wait, s | Calls for each workflow | CPU a step, ms |
+| --- | --- | --- | --- | --- |
+| `db653faf` | 8.04, 8.05, 8.05 | 16.5, 16.4, 16.6 | 13.8, 13.8, 13.7 | 2.01, 1.96, 2.09 |
+| `266f25f2` | 8.07, 8.11, 8.07 | 16.6, 16.7, 16.6 | 13.6, 13.5, 13.7 | 2.15, 2.06, 2.17 |
+
+### What 0.3.0's fixes cost
+
+`76b0e516` and `37486c42` ran alternately on one 32-core machine, three times each: `forkline bench incident --modes speculative --share 0.1 --seed 95101 --warmup 30 --measure 20 --workers 3`.
+Each run checked 11,177 workflows, with no mismatch. The benchmarks' tools read by POST.
+
+| Each of three runs | p50 wait, s | p99 wait, s | Calls for each workflow | CPU a step, ms |
+| --- | --- | --- | --- | --- |
+| `76b0e516` | 8.13, 8.13, 8.13 | 16.5, 16.5, 16.5 | 13.8, 13.8, 13.8 | 2.46, 1.97, 1.93 |
+| `37486c42` | **8.48, 8.76, 8.41** | **17.0, 18.0, 17.2** | 12.9, 12.6, 12.9 | 2.07, 1.79, 2.11 |
+
+The median is 4% longer, since a server that takes writes [must first prove its room](cost-of-the-fixes.md).
