@@ -105,3 +105,21 @@ On `b8209e68`, with three coordinators and two workers: sixteen stand-in servers
 - Numbers from 1.4 to 3 billion count as times, and values past a reply's first 10,000 are not compared.
 - Behind several caches that share nothing, a probe can miss where the plain call was kept.
 - Pages, and evidence from one region's workers used in another, were not tried.
+
+## Writes, after their reshaping
+
+A model that had written none of it found [LA1](bugs/LA1.md) in locks after a lost majority, [LA2](bugs/LA2.md) in a restore's question, and [LA3](bugs/LA3.md) in the notices of a workflow that is set aside.
+
+**Held.**
+
+- 300 random runbooks of lone writes, lists and groups met refusals, unknown outcomes, cancels, resolves and resumes. They ran once on 0.3, and once through a node-by-node upgrade with writes open,
+  in which two nodes also went back. Calls and states were the same, apart from times, attempts' numbers and `retrying`, which were not compared.
+- 77 to 200 of them began on each of the four older builds, and went on after a stop of all nodes. They differed from a run on 0.4 alone only in newer fields and wording.
+  One stalled on `c462a9c` before the stop, and so got another answer from the script.
+- Undos in lists, groups, blocks and before an `end` were asked about after a backup's restore or a lost majority, and through restarts.
+- Workflows that a small heap set aside at eight places repeated no write, whether a deadline, a cancel or a larger heap ended that.
+
+**Leads.**
+
+- A coordinator with 256 MiB logged `IllegalStateException: available = -1 < 0` once, in a run with restarts. The text is not Forkline's, and the log was not kept.
+- `recover --disks-intact`, and a pool's waiting write at a change of leader, were only read.
