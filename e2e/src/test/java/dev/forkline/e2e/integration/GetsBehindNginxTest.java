@@ -18,8 +18,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A default GET starts early behind a real nginx that keeps nothing, and is never stale. */
 @Tag("long")
 class GetsBehindNginxTest {
-  private static final String NGINX =
-      """
+  private static final Set<String> SICK = ConcurrentHashMap.newKeySet();
+
+  @TempDir static Path directory;
+  @AutoClose private static Machine machine;
+  private static Site site;
+  private static Stub tools;
+  private static int port;
+
+  @BeforeAll
+  static void start() throws Exception {
+    machine = new Machine(directory);
+    tools = machine.own(new Stub(GetsBehindNginxTest::answer));
+    port = FreePorts.inARow(1);
+    machine.write(
+        "nginx.conf",
+        """
       user root root; daemon off; pid nginx.pid; error_log stderr; events {}
       http { access_log off; client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp;
         scgi_temp_path tmp; uwsgi_temp_path tmp; proxy_cache_path kept keys_zone=z:1m;
@@ -27,10 +41,28 @@ class GetsBehindNginxTest {
           location /plain { proxy_pass %2$s; }
           location /by-url { proxy_pass %2$s; proxy_cache z; }
           location /by-service { proxy_pass %2$s; proxy_cache z; proxy_cache_key $uri$arg_service; } } }
-      """;
-
-  private static final String DEFINITIONS =
       """
+            .formatted(port, tools.url()));
+    Path nginx = Machine.SERVERS.resolve("nginx/sbin/nginx");
+    machine.serve(machine.command(nginx, "-p", directory, "-c", "nginx.conf", "-e", "stderr"));
+    site = new Site(machine);
+  }
+
+  /** Each workflow is named after its service. */
+  private static Stub.Answer answer(Stub.Call call) throws InterruptedException {
+    String service = call.header("Forkline-Workflow");
+    if (call.target().getPath().equals("/fix")) {
+      SICK.remove(service);
+    }
+    boolean sick = SICK.contains(service);
+    Thread.sleep(200);
+    return Stub.Answer.json(200, "{'sick': %s, 'build': %d}".formatted(sick, service.hashCode()));
+  }
+
+  private static String apply(String name) throws Exception {
+    machine.write(
+        name + ".yaml",
+        """
       {kind: tool, name: look, effect: read, url: '%2$s/look'}
       ---
       {kind: tool, name: fix, effect: write, url: '%2$s/fix'}
@@ -49,40 +81,8 @@ class GetsBehindNginxTest {
         - {id: fix, tool: fix, if: steps.look.sick}
         - {id: check, tool: %1$s, args: {service: '${{ input.service }}'}}
       output: ${{ steps.check.sick }}
-      """;
-
-  private static final Set<String> SICK = ConcurrentHashMap.newKeySet();
-
-  @TempDir static Path directory;
-  @AutoClose private static Machine machine;
-  private static Site site;
-  private static Stub tools;
-  private static int port;
-
-  @BeforeAll
-  static void start() throws Exception {
-    machine = new Machine(directory);
-    tools = machine.own(new Stub(GetsBehindNginxTest::answer));
-    port = FreePorts.inARow(1);
-    machine.write("nginx.conf", NGINX.formatted(port, tools.url()));
-    Path nginx = Machine.SERVERS.resolve("nginx/sbin/nginx");
-    machine.serve(machine.command(nginx, "-p", directory, "-c", "nginx.conf", "-e", "stderr"));
-    site = new Site(machine);
-  }
-
-  /** Each workflow is named after its service. */
-  private static Stub.Answer answer(Stub.Call call) throws InterruptedException {
-    String service = call.header("Forkline-Workflow");
-    if (call.target().getPath().equals("/fix")) {
-      SICK.remove(service);
-    }
-    boolean sick = SICK.contains(service);
-    Thread.sleep(200);
-    return Stub.Answer.json(200, "{'sick': %s, 'build': %d}".formatted(sick, service.hashCode()));
-  }
-
-  private static String apply(String name) throws Exception {
-    machine.write(name + ".yaml", DEFINITIONS.formatted(name, tools.url(), port));
+      """
+            .formatted(name, tools.url(), port));
     return site.forkline("apply", name + ".yaml").exits(0).err();
   }
 
