@@ -15,7 +15,7 @@ To see why Forkline has its shape, read [facts-in-the-log](facts-in-the-log.md),
 | Writes | [write-fencing](write-fencing.md), [write-attempts](write-attempts.md), [one-write-turn](one-write-turn.md), [shared-keys](shared-keys.md), [older-keys](older-keys.md), [holds](holds.md), [settle](settle.md), [resolved-outputs](resolved-outputs.md), [writes-side-by-side](writes-side-by-side.md), [undo](undo.md), [locks](locks.md), [signals](signals.md) |
 | Runbooks and tools | [expressions](expressions.md), [dialects](dialects.md), [numbers-and-text](numbers-and-text.md), [blocks](blocks.md), [labels](labels.md), [runbooks-and-their-tools](runbooks-and-their-tools.md), [reading-replies](reading-replies.md), [replies-by-definition](replies-by-definition.md), [masks](masks.md) |
 | Workers | [tool-connections](tool-connections.md), [reaching-tools](reaching-tools.md), [filling-workers](filling-workers.md), [near-workers](near-workers.md), [subsets-of-workers](subsets-of-workers.md), [worker-size](worker-size.md), [worker-trust](worker-trust.md), [pools](pools.md) |
-| Replication | [facts-in-the-log](facts-in-the-log.md), [items-in-the-log](items-in-the-log.md), [replication-transport](replication-transport.md), [safe-recovery](safe-recovery.md), [farewells](farewells.md), [marks](marks.md), [catching-up](catching-up.md), [replacing-a-replica](replacing-a-replica.md), [failover](failover.md), [quick-return](quick-return.md), [clocks](clocks.md), [metadata](metadata.md), [restore](restore.md), [regions](regions.md) |
+| Replication | [facts-in-the-log](facts-in-the-log.md), [items-in-the-log](items-in-the-log.md), [replication-transport](replication-transport.md), [safe-recovery](safe-recovery.md), [farewells](farewells.md), [marks](marks.md), [catching-up](catching-up.md), [replacing-a-replica](replacing-a-replica.md), [failover](failover.md), [syncs-of-an-election](syncs-of-an-election.md), [quick-return](quick-return.md), [clocks](clocks.md), [metadata](metadata.md), [restore](restore.md), [regions](regions.md) |
 | Storage and formats | [storage](storage.md), [history-files](history-files.md), [large-values](large-values.md), [positional-codec](positional-codec.md), [cluster-format](cluster-format.md), [third-format](third-format.md), [fourth-format](fourth-format.md) |
 | Overload and tenants | [admission](admission.md), [one-controller](one-controller.md), [timeshare](timeshare.md), [rooms](rooms.md), [bulk-pace](bulk-pace.md), [health](health.md), [leaders-by-load](leaders-by-load.md), [idle-tenants](idle-tenants.md), [leeway](leeway.md), [link-storms](link-storms.md), [passing-shards-on](passing-shards-on.md) |
 | The cost of a step | [overhead](overhead.md), [cost-so-far](cost-so-far.md), [cost-of-the-merge](cost-of-the-merge.md), [batching](batching.md), [rounds](rounds.md), [ticks](ticks.md), [applying](set-aside/applying.md), [compiled-planner](compiled-planner.md), [lean-worker](lean-worker.md), [garbage](garbage.md), [one-shard](one-shard.md), [light-load](light-load.md), [side-effects-of-speed](side-effects-of-speed.md) |

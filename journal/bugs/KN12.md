@@ -25,3 +25,7 @@ It cost time, and no right answer. **Four causes are mended, and a floor remains
 In `ShortRunTest`'s upgrade at bba3f4b1, c2 was paused for 3.7 s. c0 had been upgraded 5 s before, and called itself sick, since it waited 203 ms for each core. c1 and c2 still ran 76b0e516.
 Both others missed c2 after 1.5 s. Its shards answered again between 2.9 and 4.4 s after the pause began, but for one that took 5.5 s. No answer was wrong.
 Elections are not logged, so we cannot tell a split vote from a win by c0 and then a hand-over. It is not mended, and the test is unchanged, so it can still fail on cores that other work fills.
+
+## With four syncs, and reserved CPU
+
+[Measured again](../syncs-of-an-election.md#measured) beside two spinning processes a core, a kill takes up to 1.7 s with CPU reserved, and still up to 11.6 s without.
