@@ -44,12 +44,12 @@ Heartbeats would not do: a replica says "busy" on some paths before it looks at 
 | A node was `behind` for commits that waited for disks. | Not while two disks explain the delay. |
 | When all cores filled, two of three nodes fell sick at once. Vitals left with the pulses, which had slowed. | They leave from the health check's thread. |
 | An heir had the slower disk. | Heirs are ordered by disk after their rank. A hand-over that can wait does so while the heir or a majority syncs in over 0.5 s. |
-| On equal disks of 2.2 s, 2 to 17 shards still had elections, of 11 to 12.5 s, in four runs of six. We first blamed busy cores. | A leader that its followers have outrun stays, if they were slow too and its own disk is not twice as slow. This cause is inferred, not traced. |
+| On equal disks of 2.2 s, 2 to 17 shards still had elections, of 11 to 12.5 s, in four runs of six. We first blamed busy cores. | **Open.** The likely cause is the hand-over of a leader that its followers have outrun by 3 s. The reverted commit "Keep a shard whose followers' disks are as slow as its leader's" had no election in two runs, but `SlowDiskTest` then got no successor for a hung store. It should judge by the peers' own syncs. |
 
 ## Measured
 
 The slowest submission to any of 24 shards, in seconds, in five trials. Three coordinators had four cores of a busy machine, and a preloaded library slowed the syncs. Kills and pauses alternated.
-The builds ran one after the other, before the last row above was mended, and the changes were not measured apart.
+The builds ran one after the other, and the changes were not measured apart.
 
 | | 4cd04b30 | Now | Goal |
 | --- | --- | --- | --- |
