@@ -54,3 +54,45 @@ A changed test must be replaced by one as strict, and read by someone who did no
 `ConflictTest`, `EarlyReadsTest`, `LateReportTest`, `GatewayRelayTest` and `BulkTest` have their missing cases, and `LostMajorityTest` also runs without the restarts. `CachedGuessesTest` has the job that needs no guess. The new cases of `ConflictTest`, `EarlyReadsTest` and `CachedGuessesTest` were seen to fail with the code broken. `LabTest`'s bound is 1.16.
 
 Still weaker are the six seeds, the pooled seeds, jobs with the default on real processes, VW1 during an upgrade, `LabTest` against its first bound, and the second namespace of `LostMajorityTest`.
+
+## From 01ed59a2 to 3550519d
+
+Another model read this range in the same way, and ran no test.
+
+### Weaker
+
+| Check | What goes unchecked |
+| --- | --- |
+| `CachingProxyTest`, `CachedGuessesTest`, `ScoutTest` | The contract now lets a GET start early, but the new checks of KN4 are looser. Behind the silent Varnish no scout is required, so that case can pass with no early GET. The simulator's cache never answers a call with no buster, so no seed can show a later read taking an early one's reply. No test has a default HEAD. |
+| Planted bugs that insert a line with no context | They always apply, but drift as the code moves. `hide-a-late-refusal` now lands inside another case, where it cannot compile. `append-to-a-snapshots-file` and `queue-after-429s` had drifted before this range, and plant cruder bugs than they name: the second counts every call as a 429. |
+| Oracle, `PaceRules.checkRate` | A burst above `max_rate` that includes a read which stalled for room. It is [real](bugs/three-rare-seeds.md), and the promises' limits were widened to fit. |
+| Oracle, `PaceRules.checkPause` | A pool's read that reaches its tool within a `Retry-After`, if it was ordered before the refusal and has no limit. That too is real, and now a limit. Under a `deadline`, a long pause may also be skipped wherever a copy is possible, which includes any change of leader. |
+| `HeldPauseTest`, a new leader | It now expects a call within an early read's `Retry-After` of an hour. The manual says so, but the contract says that retries honour it. |
+| Oracle, `RetryRules.patienceMillis` | A write's resend past `retry_for`, if any other write of its limited tool left meanwhile. The rule does not ask whether the limit was full. |
+| Oracle, `CopyRules.mayHaveMetACopy` | Where workers link to only some nodes, every failed read within its tool's `timeout` of a change of leader is free. |
+| Oracle, `UndoRules`, `EndRules` | A refusal of a restore's question excuses a cancel and undos, but requires neither. Only `RestoredUndosTest` does. A workflow that is set aside may show any released undo in doubt, even one with a known result. |
+| Oracle, `LogRules` | Nothing asks whether a lost write's receipt follows a loss. |
+| The checker's two `recover` episodes | They vouch for the disks. None runs a plain `recover`, and the hold that follows it, under load. |
+| `GatewayRelayTest`, XP7 | A cancel that the old leader answers just before it loses its link to the gateway. Its one message can be lost, and the write then leaves late, as the promise allows. |
+| `RedefinedWriteTest`, `SharedReadsTest`, after their move to stored records | The exact number of resends, and of the older workflow's calls. |
+
+### Outdated by a stated rule
+
+| Check | The rule, and what checks it now |
+| --- | --- |
+| Deleted: two upgrades of `ShortRunTest`, `ApplyDuringUpgradeTest`, `OlderKeysAtHandTest`, and cases beside formats 3 and 4 in about a dozen other classes | A rolling upgrade starts only from 0.3 (issue 64). `ShortRunTest` keeps that one. `MixedReleasesTest` refuses the older ones and upgrades them stopped. Stories now store older records, and a new leader reads them. |
+| `EmptyMajorityTest`, `LocksAfterALossTest`, `EarlyReadsAtAServerTest` | They expected known bugs, which issue 57 ends. Each asserts the safer outcome. KB6 keeps a marked test for what is left. |
+| `OnCallTest`, `error-triage.test.yaml` | The example's page now has a check. A lost page is still announced and sent once, but 15 s later. |
+
+### As strict, or stricter
+
+| Check | Note |
+| --- | --- |
+| Oracle, the rest of `CopyRules`, `RetryRules`, `PaceRules` and `UndoRules` | Only an extra, lost or displaced copy excuses a failure. The other changes go by when a leader ordered or heard a call, or judge an undo as any write. |
+| `write.pml`, the other planted bugs | The model keeps each assertion and variant. `fail-a-doubtful-write` also disables the new invariant, so the oracle must catch it. |
+| `HelmChartTest`, replication's `MembershipTest` | The two added waits. One ends only once leaders are balanced. The other is for a notice, and the assertion after it stands. |
+| `CacheEvidenceTest`, `GetsBehindNginxTest` | The replies that they took for evidence were those of LB1 and LB2. New cases require that such replies are refused. |
+| `SyncTest`, `StalledReplicaTest`, `BadLogDiskTest` | They follow the vote that is written in place. |
+| `ReplyIntakeTest` (deleted), `ServerTest` and other tests of budgets | `MemoryPlanTest` fits all budgets in the heap. The others keep their counts in new units. |
+| The benchmark's audit, the fault runs' rules | A late workflow still fails a run, and its writes are checked. The fault runs' new exceptions are for regions only. |
+| The stored formats' lists | One record and some packages are renamed. No data changed. |
