@@ -59,6 +59,9 @@ final class HeldReads {
   /** For each shard, the last read that was forgotten. No read up to it is made any more. */
   private final Map<Integer, CallId> floors = new HashMap<>();
 
+  /** The same, without the reads that were forgotten only for their age. */
+  private final Map<Integer, CallId> cancelledFloors = new HashMap<>();
+
   /** Their places are free, so they are never made, even if their orders come after all. */
   private final SequencedSet<CallId> disowned = new LinkedHashSet<>();
 
@@ -172,6 +175,18 @@ final class HeldReads {
 
   /** Were a read made twice, a new leader could take the first's result with the second's age. */
   boolean mayBeForgotten(CallId call) {
+    return isWithin(floors, call);
+  }
+
+  /**
+   * The same for a staged read, which may be on its line for longer than any result is kept. A copy
+   * that came so late would get no leave to go.
+   */
+  boolean mayBeCancelled(CallId call) {
+    return isWithin(cancelledFloors, call);
+  }
+
+  private static boolean isWithin(Map<Integer, CallId> floors, CallId call) {
     CallId floor = floors.get(call.shard());
     return floor != null && ISSUED.compare(call, floor) <= 0;
   }
@@ -261,6 +276,7 @@ final class HeldReads {
 
   /** Its leader has no more use for it. */
   void cancel(CallId call) {
+    cancelledFloors.merge(call.shard(), call, BinaryOperator.maxBy(ISSUED));
     forget(call);
     if (open.containsKey(call) || delayed.containsKey(call)) {
       effects.accept(new WorkerEffect.Discard(call));
@@ -271,6 +287,7 @@ final class HeldReads {
   void forgetAll() {
     cancelEach(_ -> true);
     floors.clear();
+    cancelledFloors.clear();
     disowned.clear();
   }
 
@@ -278,6 +295,7 @@ final class HeldReads {
   void forgetLaterTerms(CallId current) {
     cancelEach(call -> call.shard() == current.shard() && call.term() > current.term());
     floors.remove(current.shard());
+    cancelledFloors.remove(current.shard());
   }
 
   private void cancelEach(Predicate<CallId> lost) {

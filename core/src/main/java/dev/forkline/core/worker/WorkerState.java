@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -175,7 +176,7 @@ public final class WorkerState {
 
   private void obey(String from, ToWorker message, boolean late, long now) {
     switch (message) {
-      case ToWorker.Read read -> ask(from, read, late, now);
+      case ToWorker.Read read -> ask(from, read, call -> !late && reads.mayBeForgotten(call), now);
       case ToWorker.StageRead staged -> stage(from, staged, late, now);
       case ToWorker.StageWrite staged -> stagedWrites.add(from, staged);
       case ToWorker.GoRead(var call, long deadline) -> {
@@ -215,8 +216,8 @@ public final class WorkerState {
     }
   }
 
-  private void ask(String from, ToWorker.Read read, boolean late, long now) {
-    boolean refused = isRefused(read, now) || (!late && reads.mayBeForgotten(read.call().id()));
+  private void ask(String from, ToWorker.Read read, Predicate<CallId> mayBeACopy, long now) {
+    boolean refused = isRefused(read, now) || mayBeACopy.test(read.call().id());
     reads.asked(from, read, refused, now);
   }
 
@@ -225,7 +226,8 @@ public final class WorkerState {
    */
   private void stage(String from, ToWorker.StageRead order, boolean late, long now) {
     ToolCall call = order.read().call();
-    ask(from, new ToWorker.Read(call, order.read().version(), Long.MAX_VALUE), late, now);
+    var read = new ToWorker.Read(call, order.read().version(), Long.MAX_VALUE);
+    ask(from, read, id -> !late && reads.mayBeCancelled(id), now);
     if (effects.removeIf(WorkerEffect.MakeRead.class::isInstance)) {
       stagedReads.add(from, order);
       effects.add(new WorkerEffect.FindPlace(call));

@@ -220,6 +220,25 @@ class PoolLinkTest {
     assertThat(effects).contains(new WorkerEffect.Proceed(CALL, Long.MIN_VALUE));
   }
 
+  /** Its order waited for a commit, so a later one went first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStagedReadThatComesMinutesAfterALaterOneIsRefusedOnlyIfItsLeaderForgotThat(boolean forgot) {
+    order(new ToWorker.Read(call(CALL, null), VERSION, Long.MAX_VALUE));
+    on(new WorkerEvent.CallEnded(CALL, DONE));
+    carry();
+    if (forgot) {
+      order(new ToWorker.Forget(List.of(CALL)));
+    }
+    pass(2 * HeldReads.MAX_KEPT_MILLIS);
+    assertThat(worker.remembered()).isZero();
+
+    var read = new ToWorker.Read(call(STAGED, null), VERSION, 2_000);
+    order(new ToWorker.StageRead(read, true));
+
+    assertThat(effects.contains(new WorkerEffect.FindPlace(read.call()))).isEqualTo(!forgot);
+  }
+
   private void stageRead(long placeAt) {
     order(new ToWorker.StageRead(new ToWorker.Read(call(CALL, null), VERSION, 2_000), true));
     now = placeAt;

@@ -47,6 +47,10 @@ public final class ReadCall implements Outlook.Call {
   private final WorkflowReads reads;
   private final Context context;
   private final Step step;
+
+  /** Looked up beforehand: a bug met between a permit and its attempt would leak the permit. */
+  private final boolean hasBusters;
+
   private Tool tool;
   private CallLimits limits;
   private Version version;
@@ -89,6 +93,7 @@ public final class ReadCall implements Outlook.Call {
     this.context = context;
     this.step = step;
     this.tool = tool;
+    hasBusters = context.hasFormat(Formats.SIXTH);
     limits = step.limits(tool);
     this.version = version;
     room = new CallRoom(reads.room(step), version.args());
@@ -440,8 +445,7 @@ public final class ReadCall implements Outlook.Call {
 
   /** A pool's worker learned of them with staging. */
   private boolean knowsBusters(WorkerId worker) {
-    return context.hasFormat(Formats.SIXTH)
-        && (tool.pool() == null || workers().stagesCalls(worker));
+    return hasBusters && (tool.pool() == null || workers().stagesCalls(worker));
   }
 
   /** Returns whether a worker could take it. */

@@ -9,6 +9,8 @@ import dev.forkline.core.state.Progress.OwedNotice;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,19 @@ import org.jspecify.annotations.Nullable;
  * They are then reported lost.
  */
 final class ParkedNotices implements Notifier {
+  private enum Kind {
+    ON_END,
+    ON_FAILURE,
+    ON_DOUBT;
+
+    static Kind of(OwedNotice news) {
+      if (news.ending() != null) {
+        return ON_END;
+      }
+      return news.ofFailure() ? ON_FAILURE : ON_DOUBT;
+    }
+  }
+
   private final Context context;
   private final Quarantine quarantine;
   private final WorkflowKey key;
@@ -26,7 +41,11 @@ final class ParkedNotices implements Notifier {
   /** Null if the workflow cannot be loaded. */
   private final @Nullable Notices notices;
 
-  private boolean muted;
+  /** Set if sending one of them has ended a leader's term, which does not tell which it was. */
+  private final boolean muted;
+
+  /** Those whose arguments could not be worked out. The others are still sent. */
+  private final Set<Kind> broken = EnumSet.noneOf(Kind.class);
 
   /** Set once a notice of this round must wait. */
   private boolean waiting;
@@ -65,14 +84,24 @@ final class ParkedNotices implements Notifier {
     }
     waiting =
         waiting
-            || (!muted
-                && !quarantine.surviving(key, () -> notices.isReady(news), _ -> muted = true));
+            || (!isLost(news)
+                && !quarantine.surviving(key, () -> notices.isReady(news), _ -> lose(news)));
     return !waiting;
+  }
+
+  private boolean isLost(OwedNotice news) {
+    return muted || broken.contains(Kind.of(news));
+  }
+
+  /** Returns true: nothing need wait for it any more. */
+  private boolean lose(OwedNotice news) {
+    broken.add(Kind.of(news));
+    return true;
   }
 
   @Override
   public void send(OwedNotice news, boolean cleared) {
-    if (notices != null && !muted) {
+    if (notices != null && !isLost(news)) {
       quarantine.blaming(key, null, () -> notices.send(news, cleared));
     } else if (isWanted(news)) {
       String name =
