@@ -1,7 +1,7 @@
 # What the merge and the new mechanisms cost
 
 The work that had been set aside took 515 µs a step with six shards, against 710. It came back with 24 shards, and without its changes to replication and to the worker's HTTP.
-The gate, the copies of reads and pools' orders were replaced at the same time. The goal was no longer a wait than 4cd04b30's, and less CPU. **Neither is shown at the peak.**
+The gate, the copies of reads and pools' orders were replaced at the same time. The goal was no longer a wait than 4cd04b30's, and less CPU. The first runs at the peak showed neither, and [later ones](#at-the-peak-again) show both in two pairs of three.
 
 ## At the peak
 
@@ -33,3 +33,20 @@ Each run checked 11,407 workflows, with no mismatch. Here the goal is met: the m
 | `2b6af956` | 8.51, 8.32, 8.38 | 17.3, 17.0, 17.1 | 13.8, 13.8, 13.8 | 1.10, 1.02, 0.97 |
 
 These measure all the changes together. What each new mechanism costs by itself is in its own entry.
+
+## At the peak again
+
+`4cd04b30` and `b3ecb9ae`, alternately, on one 32-core machine, with the first command above, `--tool-processes 8` and the seed 130077. [Eight servers](where-the-time-goes.md#workers-that-took-16-times-the-cpu) keep the workers from the search for ports.
+Each run checked 187,350 workflows, with no mismatch.
+
+| Run | p50, s | p99, s | CPU a step, µs | Of that, workers | Requests retried | Cores waited, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, `4cd04b30` | 8.65 | 17.71 | 867 | 238 | 93,156 | 33 |
+| 1, `b3ecb9ae` | 8.41 | 17.06 | 626 | 180 | 12,174 | 6 |
+| 2, `4cd04b30` | 8.55 | 17.38 | 808 | 230 | 103,741 | 54 |
+| 2, `b3ecb9ae` | 8.41 | 17.01 | 670 | 189 | 25,542 | 10 |
+| 3, `4cd04b30` | 59.9 | 97.3 | 1,878 | 370 | 762,470 | 1,508 |
+| 3, `b3ecb9ae` | 26.7 | 55.9 | 761 | 197 | 399,993 | 669 |
+
+The third pair is void: the host was short of CPU, and both builds fell far behind. In the other two the wait is 2 to 3% shorter, and a step costs 17 to 28% less, though the older build's cores waited longer for the host.
+Clients still retry over 10,000 requests from cold on one machine. These measure all the changes together.
