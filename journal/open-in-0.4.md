@@ -56,7 +56,7 @@ The README's known issues and [the testers' leads](testing-0.4.md) are not repea
 | `5d216d7d`, beside other work | Stopped after 36 min, with 40% of its checks done | Lint; `HelmChartTest`, which asked too soon; five seeds, of which three were [two](bugs/unjudged-for-ever.md) [bugs](bugs/key-dated-after-force.md) |
 | `ad7c8663`, `3550519d` | Each stopped within 4 min | A planted bug was known not to compile. |
 | `b3ecb9ae`, nearly alone | Stopped after 20 min, with 40% done | Three seeds, which were [two](bugs/permit-of-a-probe.md) [bugs](bugs/staged-read-behind-a-later-one.md) |
-| `09fd458f`, alone | CI8 |
+| `09fd458f`, alone | 25.5 min | One of 6,564: [a story's port was taken](bugs/port-of-a-late-tool.md). After that mend, `ContractTest` passed three times, and lint once. No whole run followed. |
 
 ## The outside cases on `2b6af956`
 

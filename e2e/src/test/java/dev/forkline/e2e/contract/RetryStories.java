@@ -12,10 +12,8 @@ import dev.forkline.e2e.rig.Story;
 import dev.forkline.e2e.rig.Tool;
 import dev.forkline.e2e.rig.ToolServer;
 import dev.forkline.e2e.rig.Workflow;
+import dev.forkline.testkit.FreePorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -88,17 +86,11 @@ abstract class RetryStories extends Story {
   @ValueSource(strings = {READ, WRITE, DEDUPLICATING})
   void aCallIsRetriedUntilAConnectionIsMade(String kind) throws IOException {
     String name = fresh("late");
-    int port;
-    Workflow workflow;
-    // A bound socket that does not listen refuses connections, and keeps the port ours.
-    try (var holder = new Socket()) {
-      holder.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-      port = holder.getLocalPort();
-      api.put("/tools/" + name, json("{url: 'http://127.0.0.1:%d/%s/call', %s}", port, name, kind))
-          .isCreated();
-      workflow = start(runbook("steps: [{id: 'a', tool: '%s'}]", name));
-      assertAt(api.get(workflow.path() + "?wait=2s").json(), "/status", "'running'");
-    }
+    int port = FreePorts.one();
+    api.put("/tools/" + name, json("{url: 'http://127.0.0.1:%d/%s/call', %s}", port, name, kind))
+        .isCreated();
+    Workflow workflow = start(runbook("steps: [{id: 'a', tool: '%s'}]", name));
+    assertAt(api.get(workflow.path() + "?wait=2s").json(), "/status", "'running'");
     try (var server = new ToolServer(port, name)) {
       workflow.stops("completed");
       assertThat(server.tool(name).calls()).hasSize(1);
