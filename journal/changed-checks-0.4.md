@@ -25,7 +25,7 @@ A changed test must be replaced by one as strict, and read by someone who did no
 | --- | --- |
 | `EarlyReadsAtALimitTest`, `EarlyReadsOfOthersTest`, `StepOrderTest`, `EarlyRetriesTest`, `CallAccountingTest`, three tests of `RetryBehindAnEarlyReadTest` | An early read is an extra call, which never queues and fails no step. `EarlyReadsTest` uses the real gate. |
 | `OrderingStories` | An extra call may be refused at a server that has been seen full (`EarlyReadsAtAServerTest`). The assertions stand, and on a server of their own no such refusal can hide a call that comes too early. |
-| Oracle, `PaceRules` | An early read's `Retry-After` [gives way to a deadline](../docs/limits.md). `EarlyReadsTest` checks both sides. |
+| Oracle, `PaceRules` | An early read's `Retry-After` [gives way to a deadline](../docs/reference/limits.md). `EarlyReadsTest` checks both sides. |
 | `RefusedWorkflowTest`, one test each of `DeadlineTest` and `FoundLimitTest` | No call queues for a limit that nobody declared. `FoundLimitTest` asserts that. |
 | `ConflictTest`, the rest; `WorkerStateTest` | No step fails for an extra or lost copy. The wait ends at the tool's time-out, which is checked on both sides. |
 | `LateReportTest`, the rest; oracle, `WriteRules` | A window has two bounds, each asserted to the millisecond. A person may ask for a new key, which must then differ. An unsent write's key may also follow a tool that is changed and changed back, where the old check was wrong. |

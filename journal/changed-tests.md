@@ -91,7 +91,7 @@ A further reader, who wrote none of these changes, checked the next ones.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| The simulator's `PaceRules` | It no longer judges a hedge's `Retry-After` in a poll or under a deadline, and now judges a write's. | Looser, by the exception that docs/speculation.md makes. Seed 10016201 had failed on it. |
+| The simulator's `PaceRules` | It no longer judges a hedge's `Retry-After` in a poll or under a deadline, and now judges a write's. | Looser, by the exception that docs/reference/speculation.md makes. Seed 10016201 had failed on it. |
 | `StoredFormatTest` | Fixture 1 was written again by c462a9c, with a half-done `for_each`, which the test no longer skips. | Stricter. |
 | `RareAnswersTest`, an undone `apply` | It demanded the rule that caused F401. It now has both outcomes. | Stricter. |
 | `WorkerClocksTest` | It follows a new signature. A worker beside all coordinators speaks only for the earlier clock (F82). | As strict. |
@@ -154,7 +154,7 @@ A model that wrote none of them judged these by reading, and ran no test. The si
 | `ShortRunTest`'s upgrade | It rolled from c462a9c, whose deposed leaders could pass `max_concurrency`. That is the best lead for its one failure, and was not proved. | It rolls from 467f7b0b, and the excuses for older leaders and formats are gone. Holds, stalls, rates, `Retry-After` and shared reads are now judged throughout the upgrade. Stricter. |
 | `LeadDuringAppendTest`, a deposed leader | Its leader was a majority by itself, so it could commit its last entry before it was deposed, and then rightly answered `Mismatch`: 8 times in 400 on two cores. | The group has a second member, which is dead. The assertions are the same, and it still fails without the fix of F111. |
 | The checker's V89 | It charged a whole backoff to `retry_for`, though the power was cut 0.2 s into it. A new leader cannot know how much of it had passed. | In a gap that outlasts the backoff, the cluster's delay begins when a coordinator stops. Looser by at most one backoff for each such stop. |
-| The checker's R71 | It promised more than docs/tools.md. | Only time in which the worker ran counts. V54 is unchanged. |
+| The checker's R71 | It promised more than docs/reference/tools.md. | Only time in which the worker ran counts. V54 is unchanged. |
 
 A model that wrote none of these accepted each, by reading. It noted that a write released up to 3 s into a hold, whose turn came before the hold, now passes on real processes,
 and that V89 counts the stop of any coordinator, since the checker does not know which one leads.

@@ -149,10 +149,10 @@ A further script hung a read tool past its `timeout` of 2 s, under 400 workflows
     as completed. It takes a reply that arrives while the shards are being copied: 6 and 3 of 60 such keys, in two runs.
     It is fixed since `d1a0c5f`: at `9bf83ab`, none of 60 was written again.
 11. A workflow that runs again after a restore sends the old cluster's `Idempotency-Key` with new arguments. A tool that deduplicates gives its
-    old reply, which is committed beside them. The documents had not said so. That was settled in the documents: [tools](../docs/tools.md) now does.
+    old reply, which is committed beside them. The documents had not said so. That was settled in the documents: [tools](../docs/reference/tools.md) now does.
 12. A held workflow took its shared key, so another runbook's write waited for the release, shown only as `running`. Since `9f87a2e` it does not ask for the key.
 13. An alert that was still firing started a second workflow once its route named another runbook. The documents had promised that a repeat starts nothing.
-    The behaviour stays, and [the API's page](../docs/api.md#alertmanager) now names the exception.
+    The behaviour stays, and [the API's page](../docs/reference/api.md#alertmanager) now names the exception.
 
 ## Mistakes of the rig
 

@@ -37,7 +37,7 @@ The first ruling checked a quotient only against a fraction. That left the commo
 | Check every comparison | It breaks `n / 2 * 2 == n`, `s / 60 == 2` and `up >= n / 2 + 1`, whose meaning is plain. |
 | **Check every comparison, unless the spelling would be pointless with exact numbers** | An answer is given only on proof of what was meant, or where both meanings agree. |
 
-- `WholeDivisions` knows those spellings, and docs/runbooks.md lists them. It goes by the source and not by values, or `errors / total * 100` would pass for rounding whenever the total is 100.
+- `WholeDivisions` knows those spellings, and docs/reference/runbooks.md lists them. It goes by the source and not by values, or `errors / total * 100` would pass for rounding whenever the total is 100.
 - Equality with an integer asks which unit it is only if the divisor is a constant and nothing scales the result. `errors / total == 0` and `ready / desired == 1` can mean either, so they are checked.
 - **The price.** `s / 60 > 2` now fails from 121 to 179, and `status / 100 > 4` for 404. Nothing tells them from `ms / 100 > 4`. `validate` lists them, and the changelog has the step.
 - **Only there.** The exact value was a `double`, in which `7 / 100 * 100.0` is above 7, so a right answer was refused. It is now a `Rational`, cut at 2,048 bits.

@@ -54,7 +54,7 @@ The steps were there: a silent member leaves first, and five never become three.
 | All four changes and two more elections | Over 5 million | Not finished |
 | Dropping both at once; a poll of a majority; a poll by the own disk's members; no spare | | Each fails, as it should |
 
-So recovery needed no change. Reboots as states of their own did not finish either, and a reboot is now one step with its poll. Two reboots with old disks were not searched: beside a replaced replica that is [beyond the limits](../docs/recovery.md#beyond-the-limits).
+So recovery needed no change. Reboots as states of their own did not finish either, and a reboot is now one step with its poll. Two reboots with old disks were not searched: beside a replaced replica that is [beyond the limits](../docs/reference/recovery.md#beyond-the-limits).
 
 Shrinking to three members in the regions that are left would need no spare machine. It was not built, since a commit would then need fewer disks.
 
@@ -70,7 +70,7 @@ Shrinking to three members in the regions that are left would need no spare mach
 
 ## Measured
 
-[The guide](../docs/regions.md#what-it-costs) has the method, and the three runs whose cores were 40 to 52% busy. They are one run each, of 361 measured workflows with one seed, and not three alternating ones. A cold predictor's luck is
+[The guide](../docs/guides/regions.md#what-it-costs) has the method, and the three runs whose cores were 40 to 52% busy. They are one run each, of 361 measured workflows with one seed, and not three alternating ones. A cold predictor's luck is
 as large as the difference between one region and three. Nothing was run at the peak, or on separate machines.
 
 | Goal | Found |

@@ -35,10 +35,10 @@ It covers `60528240` to `b873146f`, by a reader who wrote none of the changes. N
 3. **`StepRules.java:103`** counts an outage from the submission, so one that ended before the step's turn excuses it. Start at `turn.came()`. `Report.java:49` exempts `COMMAND_IS_WHOLE` in pool runs too. KN46's failing run was not repeated.
 4. **Weaker promises, with no known issue or marked test.**
    - `docs/promises.md:84`: before format 4, an early read's `Retry-After` can be lost. The cause of the observed call is not proved.
-   - `docs/tools.md:44`: a tool keeps its old definition only "while it stays in its pool".
-   - `docs/api.md:187`: a minute became 75 s. That is a recorded cost of a fix, but ON1 also counts up to 3 lost pages in 4,000 outages with a later start time.
-5. **Remainders that are only stated as limits:** OP3 (`docs/recovery.md:82`), LE2 (`docs/namespaces.md:33`), KN34 (`docs/promises.md:59`), and misfits inside a pattern or JSON (`docs/promises.md:46`), whose marked test and known issue are gone.
-6. **Open bugs.** Eight rows of the README's known issues have no marked test, and CO1 has no mark of its own. ON6, now a limit in `docs/api.md`, and CR4 each name a fix that "was not tried".
+   - `docs/reference/tools.md:44`: a tool keeps its old definition only "while it stays in its pool".
+   - `docs/reference/api.md:187`: a minute became 75 s. That is a recorded cost of a fix, but ON1 also counts up to 3 lost pages in 4,000 outages with a later start time.
+5. **Remainders that are only stated as limits:** OP3 (`docs/reference/recovery.md:82`), LE2 (`docs/guides/namespaces.md:33`), KN34 (`docs/promises.md:59`), and misfits inside a pattern or JSON (`docs/promises.md:46`), whose marked test and known issue are gone.
+6. **Open bugs.** Eight rows of the README's known issues have no marked test, and CO1 has no mark of its own. ON6, now a limit in `docs/reference/api.md`, and CR4 each name a fix that "was not tried".
 
 A search of the added lines found no word or path that is foreign to the project.
 

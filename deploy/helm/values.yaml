@@ -1,4 +1,4 @@
-# docs/kubernetes.md is the guide. NAME below is the release's, with "-forkline" added unless it has that word.
+# docs/guides/kubernetes.md is the guide. NAME below is the release's, with "-forkline" added unless it has that word.
 
 image:
   repository: forkline # Build it from the Dockerfile, and push it to your registry.
@@ -26,7 +26,7 @@ otherCoordinators: []
 coordinators:
   count: 3
   witness: false
-  # More fields of docs/cluster.md, such as shards, replicas, history and disk_budget.
+  # More fields of docs/reference/cluster.md, such as shards, replicas, history and disk_budget.
   config: {}
   # "required" gives each coordinator a machine to itself, and keeps the zones even. "preferred" also suits a laptop.
   spread: required
@@ -50,7 +50,7 @@ coordinators:
 
 workers:
   count: 3
-  # More fields of docs/workers.md, such as link_local.
+  # More fields of docs/reference/workers.md, such as link_local.
   config: {}
   # For each of Forkline's namespaces, a Secret whose keys are its tools' secrets, such as {default: tool-secrets}.
   toolSecrets: {}

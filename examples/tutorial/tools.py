@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Three slow practice tools for docs/tutorial.md, on loopback. Usage: tools.py PORT"""
+"""Three slow practice tools for docs/guides/tutorial.md, on loopback. Usage: tools.py PORT"""
 
 import json
 import sys

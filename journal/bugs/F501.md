@@ -7,4 +7,4 @@ Found by following a lead of the tester of connectors.
 - **Fix.** A fetch that gets no 2xx fails the read, unless the tool's `output` reads `status`, and so is written for it.
 - **Test.** `JobCallsTest.aResultThatHasExpiredIsNotAnEmptyOneUnlessTheOutputSaysSo`, which fails without the fix.
 - **Cost.** A tool that answers "no rows" with a 404 must say so in its `output`.
-- **Also.** Another lead stands, in [Jobs](../../docs/jobs.md): where a tool gives equal queries one job, one workflow's cancel ends another's. No worker can know who else waits for a job.
+- **Also.** Another lead stands, in [Jobs](../../docs/guides/jobs.md): where a tool gives equal queries one job, one workflow's cancel ends another's. No worker can know who else waits for a job.

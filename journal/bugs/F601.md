@@ -1,6 +1,6 @@
 # F601. Eight ways for clients to fill a node's heap
 
-Found by a model that went through `docs/bounds.md`, and tried each suspect on a node with 256 MiB.
+Found by a model that went through `docs/reference/bounds.md`, and tried each suspect on a node with 256 MiB.
 
 | What ended the node | Cause | Fix |
 | --- | --- | --- |

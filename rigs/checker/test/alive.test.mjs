@@ -143,9 +143,11 @@ test("each promise names the rules that name it", () => {
 
 test("each promise names pages that exist", () => {
   const pages = promises.flatMap(([, , where]) => where.split("; ")).map((name) => name.split(" ")[0]);
-  const missing = pages.filter(
-    (page) => !["README", "changelog", "openapi"].includes(page) && !existsSync(pathOf(`../../../docs/${page}.md`)),
-  );
+  const exists = (page) =>
+    [".", "guides", "reference", "internals"].some((folder) =>
+      existsSync(pathOf(`../../../docs/${folder}/${page}.md`)),
+    );
+  const missing = pages.filter((page) => !["README", "changelog", "openapi"].includes(page) && !exists(page));
   assert.deepEqual(missing, []);
 });
 

@@ -32,7 +32,7 @@ class MetricsTest {
         List.of(
             "deploy/prometheus/forkline.rules.yml",
             "deploy/grafana/forkline.json",
-            "docs/observability.md")) {
+            "docs/reference/observability.md")) {
       assertThat(names(Files.readString(Path.of("..", file))))
           .as(file)
           .isNotEmpty()

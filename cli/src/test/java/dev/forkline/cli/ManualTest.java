@@ -37,9 +37,9 @@ class ManualTest {
 
   @Test
   void theIndexLeadsToEveryPage() throws IOException {
-    Path index = ROOT.resolve("README.md");
+    Path index = ROOT.resolve("docs/README.md");
 
-    assertThat(pages().filter(page -> ROOT.resolve("docs").equals(page.getParent())))
+    assertThat(pages().filter(page -> page.startsWith(index.getParent()) && !page.equals(index)))
         .isNotEmpty()
         .isSubsetOf(linksOf(index).map(Link::target).toList());
   }

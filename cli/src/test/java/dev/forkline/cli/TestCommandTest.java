@@ -45,7 +45,7 @@ class TestCommandTest {
 
   @Test
   void theManualsExamplePasses() throws IOException {
-    String example = Files.readString(Path.of("../docs/testing.md")).split("```(yaml)?")[1];
+    String example = Files.readString(Path.of("../docs/guides/testing.md")).split("```(yaml)?")[1];
     String examples = Path.of("../examples").toAbsolutePath() + "/";
 
     forkline(

@@ -105,7 +105,7 @@ class SchemaTest {
   @Test
   void everyFieldIsInTheSchemaAndThePages() {
     JsonNode definitions = Json.parse(SCHEMA_TEXT).tree().path("$defs");
-    String pages = read("docs/runbooks.md") + read("docs/tools.md");
+    String pages = read("docs/reference/runbooks.md") + read("docs/reference/tools.md");
     Map.of(
             "tool",
             Tool.FIELDS,

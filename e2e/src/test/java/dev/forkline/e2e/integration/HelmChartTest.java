@@ -22,7 +22,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/kubernetes.md on a real control plane, whose pods run as processes. */
+/** Follows docs/guides/kubernetes.md on a real control plane, whose pods run as processes. */
 @Tag("long")
 @EnabledOnOs(OS.LINUX)
 class HelmChartTest {
@@ -334,7 +334,7 @@ class HelmChartTest {
 
   /** Those under this heading, up to the next of any level. */
   private static String blocks(String heading, String language) throws IOException {
-    String page = Files.readString(Machine.ROOT.resolve("docs/kubernetes.md"));
+    String page = Files.readString(Machine.ROOT.resolve("docs/guides/kubernetes.md"));
     String section = page.split("(?m)^##+ " + heading + "$", -1)[1].split("(?m)^##", -1)[0];
     String commands =
         Pattern.compile("(?ms)^```" + language + "\n(.*?)^```$")

@@ -31,7 +31,7 @@ class TutorialTest {
 
   @Test
   void everyCommandWorksAndPrintsWhatThePageShows(@TempDir Path directory) throws Exception {
-    String page = Files.readString(Machine.ROOT.resolve("docs/tutorial.md"));
+    String page = Files.readString(Machine.ROOT.resolve("docs/guides/tutorial.md"));
     int port = FreePorts.inARow(20);
     String commands =
         blocks(page, "sh").replace("7400", "" + port).replace("7490", "" + (port + 9));

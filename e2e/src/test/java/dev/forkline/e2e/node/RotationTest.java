@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The three rounds in docs/operations.md, for the token and the authority at once. */
+/** The three rounds in docs/guides/operations.md, for the token and the authority at once. */
 @Tag("long")
 class RotationTest {
   private static final String NEW_TOKEN = "the-new-token-".repeat(3);
