@@ -8,7 +8,8 @@ info:
     503 and 429 carry `Retry-After` and mean "ask again, here or at another node".
 
     `x-role` is the least role that a route needs: read, run, approve or admin, each including those
-    before it. `signal` may only send signals, which `run` includes. With `cluster`, the token must be one for the whole cluster. `any` takes every valid
+    before it. `signal` may only send signals, which `run` includes. `deploy` may read, and change definitions, which
+    only `admin` includes. With `cluster`, the token must be one for the whole cluster. `any` takes every valid
     token, and `none` needs no token.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 security:
@@ -562,7 +563,7 @@ paths:
       operationId: apply
       summary: Define tools and runbooks together, all or none
       tags: [definitions]
-      x-role: admin
+      x-role: deploy
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Apply"}}}
       responses:
@@ -594,7 +595,7 @@ paths:
       operationId: putTool
       summary: Define a tool, as JSON or YAML
       tags: [definitions]
-      x-role: admin
+      x-role: deploy
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
       responses:
@@ -622,7 +623,7 @@ paths:
       operationId: deleteTool
       summary: Delete a tool; running workflows keep their copy
       tags: [definitions]
-      x-role: admin
+      x-role: deploy
       responses:
         "204": {description: Deleted.}
         "409":
@@ -650,7 +651,7 @@ paths:
       operationId: putRunbook
       summary: Define a runbook, as JSON or YAML
       tags: [definitions]
-      x-role: admin
+      x-role: deploy
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
       responses:
@@ -679,7 +680,7 @@ paths:
       operationId: deleteRunbook
       summary: Delete a runbook; running workflows keep their copy
       tags: [definitions]
-      x-role: admin
+      x-role: deploy
       responses:
         "204": {description: Deleted.}
         "409":
@@ -1495,7 +1496,7 @@ components:
       description: Orders calls at a full tool, and refusals under overload, among one namespace's workflows. A state leaves out `normal`.
       enum: [high, normal, low]
       default: normal
-    Role: {enum: [read, run, approve, admin, worker, signal]}
+    Role: {enum: [read, run, approve, admin, worker, signal, deploy]}
     Labels:
       type: object
       maxProperties: 16
@@ -1888,6 +1889,7 @@ components:
         force: {type: boolean, description: "With `not_applied`, even if a worker might still send it. With `applied`, even if the output does not fit what reads it later."}
         new_key: {type: boolean, description: "With `not_applied`: its later attempts have one new Idempotency-Key. It gets 409 unless the doubt has `sender_stopped`, even with `force`."}
         send_rest: {type: boolean, description: "After a restore: the old cluster made none of this workflow's later writes, so they are sent without asking."}
+        not_undone: {type: boolean, description: "After a restore: the old cluster undid none of these workflows' writes. Without it, those that it may have undone are left out or refused."}
     BulkItem:
       type: object
       required: [id]
@@ -2252,6 +2254,7 @@ components:
       properties:
         name: {$ref: "#/components/schemas/Name"}
         role: {$ref: "#/components/schemas/Role"}
+        expires: {type: string, description: "A duration such as `30d`, of at most `3650d`, after which the token is revoked."}
     Token:
       type: object
       required: [name, role]
@@ -2261,6 +2264,7 @@ components:
         namespace: {type: string, description: Absent for a token of the whole cluster.}
         created_by: {type: string}
         created_at: {$ref: "#/components/schemas/Time"}
+        expires_at: {$ref: "#/components/schemas/Time"}
         restored: {type: boolean, description: "Set on a backup's token, which gets 503 until it is kept."}
         sha256: {type: string, description: "Of the secret of a worker's token, in hex."}
         token: {type: string, description: The secret. Only the answer that makes the token has it.}

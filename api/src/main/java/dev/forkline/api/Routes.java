@@ -7,6 +7,7 @@ import static dev.forkline.api.http.RouteAccess.APPROVE;
 import static dev.forkline.api.http.RouteAccess.CLUSTER_ADMIN;
 import static dev.forkline.api.http.RouteAccess.CLUSTER_APPROVE;
 import static dev.forkline.api.http.RouteAccess.CLUSTER_READ;
+import static dev.forkline.api.http.RouteAccess.DEPLOY;
 import static dev.forkline.api.http.RouteAccess.NONE;
 import static dev.forkline.api.http.RouteAccess.READ;
 import static dev.forkline.api.http.RouteAccess.RUN;
@@ -115,18 +116,18 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
         Route.of(GET, NAMESPACE + "/quota", READ, blocking(QuotaRoutes::get)),
         Route.of(PUT, NAMESPACE + "/quota", CLUSTER_ADMIN, blocking(QuotaRoutes::put)),
         Route.of(DELETE, NAMESPACE + "/quota", CLUSTER_ADMIN, blocking(QuotaRoutes::delete)),
-        Route.of(POST, NAMESPACE + "/apply", ADMIN, blocking(Apply::post))
+        Route.of(POST, NAMESPACE + "/apply", DEPLOY, blocking(Apply::post))
             .takingTurns()
             .withLargeBody(),
         Route.of(GET, NAMESPACE + "/tools", READ, blocking(ToolRoutes::list)).takingTurns(),
         Route.of(GET, TOOL, READ, blocking(ToolRoutes::get)),
-        Route.of(PUT, TOOL, ADMIN, blocking(ToolRoutes::put)).takingTurns().withLargeBody(),
-        Route.of(DELETE, TOOL, ADMIN, blocking(ToolRoutes::delete)),
+        Route.of(PUT, TOOL, DEPLOY, blocking(ToolRoutes::put)).takingTurns().withLargeBody(),
+        Route.of(DELETE, TOOL, DEPLOY, blocking(ToolRoutes::delete)),
         Route.of(GET, NAMESPACE + "/runbooks", READ, blocking(RunbookRoutes::list)).takingTurns(),
         Route.of(GET, RUNBOOK, READ, blocking(RunbookRoutes::get)).withQuery("version", "text"),
         Route.of(GET, RUNBOOK + "/explanation", READ, blocking(statistics::explain)).takingTurns(),
-        Route.of(PUT, RUNBOOK, ADMIN, blocking(RunbookRoutes::put)).takingTurns().withLargeBody(),
-        Route.of(DELETE, RUNBOOK, ADMIN, blocking(RunbookRoutes::delete)),
+        Route.of(PUT, RUNBOOK, DEPLOY, blocking(RunbookRoutes::put)).takingTurns().withLargeBody(),
+        Route.of(DELETE, RUNBOOK, DEPLOY, blocking(RunbookRoutes::delete)),
         Route.of(GET, NAMESPACE + "/pools", READ, blocking(PoolRoutes::list))
             .takingTurns()
             .withQuery(PAGE),

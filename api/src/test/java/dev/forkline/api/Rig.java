@@ -51,6 +51,9 @@ final class Rig implements AutoCloseable {
 
   volatile boolean catalogIsBehind;
 
+  /** For the API alone. */
+  volatile Duration timeOfDayAhead = Duration.ZERO;
+
   /** Makes the API take the cluster for a restored one. */
   volatile @Nullable Restore restore;
 
@@ -139,6 +142,9 @@ final class Rig implements AutoCloseable {
               if (method.getName().equals("catalogIsCurrent")) {
                 return !catalogIsBehind; // The only node misses no change, even if its lease
                 // lapses.
+              }
+              if (method.getName().equals("timeOfDay")) {
+                return real.timeOfDay() + timeOfDayAhead.toMillis();
               }
               Restore restored = restore;
               if (restored != null && method.getName().equals("catalog")) {

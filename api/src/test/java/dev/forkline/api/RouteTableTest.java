@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,18 @@ import org.junit.jupiter.api.Test;
 class RouteTableTest {
   private static final Rig RIG = Rig.shared();
   private static final String HOME = "/v1/namespaces/walked";
+
+  /** Written out, so that a mistake in {@link Role#includes} cannot excuse itself. */
+  private static final Map<Role, Set<Role>> INCLUDED =
+      Map.of(
+          Role.SIGNAL, Set.of(Role.SIGNAL),
+          Role.READ, Set.of(Role.READ),
+          Role.DEPLOY, Set.of(Role.READ, Role.DEPLOY),
+          Role.RUN, Set.of(Role.READ, Role.SIGNAL, Role.RUN),
+          Role.APPROVE, Set.of(Role.READ, Role.SIGNAL, Role.RUN, Role.APPROVE),
+          Role.ADMIN, EnumSet.complementOf(EnumSet.of(Role.WORKER)));
+
+  private static final Set<Role> ROLES = EnumSet.complementOf(EnumSet.of(Role.WORKER));
 
   @BeforeAll
   static void makeNamespaces() {
@@ -78,10 +92,10 @@ class RouteTableTest {
 
   @Test
   void everyRouteTakesExactlyTheRolesFromItsOwnUpward() {
-    for (Role role : EnumSet.range(Role.READ, Role.ADMIN)) {
+    for (Role role : ROLES) {
       String token = RIG.root.under("/v1").as("cluster-" + role, ApiJson.word(role)).token();
       for (Route route : guarded()) {
-        expect(route, token, role.includes(requireNonNull(route.access().role())));
+        expect(route, token, opens(role, route));
       }
     }
   }
@@ -92,15 +106,14 @@ class RouteTableTest {
     for (Route route : guarded()) {
       expect(route, stranger, route.access() == RouteAccess.ANY);
     }
-    for (Role role : EnumSet.range(Role.READ, Role.ADMIN)) {
+    for (Role role : ROLES) {
       String token = RIG.root.under(HOME).as("local-" + role, ApiJson.word(role)).token();
       for (Route route : guarded()) {
         RouteAccess access = route.access();
         expect(
             route,
             token,
-            access == RouteAccess.ANY
-                || (access.isInNamespace() && role.includes(requireNonNull(access.role()))));
+            (access == RouteAccess.ANY || access.isInNamespace()) && opens(role, route));
       }
     }
     assertThat(RIG.root.with(stranger).get("/v1/namespaces").expect(200).findValuesAsText("name"))
@@ -133,6 +146,10 @@ class RouteTableTest {
     } finally {
       RIG.catalogIsBehind = false;
     }
+  }
+
+  private static boolean opens(Role role, Route route) {
+    return requireNonNull(INCLUDED.get(role)).contains(requireNonNull(route.access().role()));
   }
 
   private static List<Route> guarded() {

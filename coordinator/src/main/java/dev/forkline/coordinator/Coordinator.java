@@ -3,6 +3,7 @@ package dev.forkline.coordinator;
 import dev.forkline.coordinator.backup.Unpacker;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
+import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.coordinator.growing.GrowthReport;
@@ -107,6 +108,11 @@ public interface Coordinator extends AutoCloseable {
   /** Turns that clock's times into times of day. */
   Lead lead();
 
+  /** What most wall clocks say, in epoch milliseconds. */
+  default long timeOfDay() {
+    return lead().timeOfDay(now());
+  }
+
   /**
    * Takes a request to its shard's leader. The reply is never {@link Reply.Elsewhere}. Cancel the
    * future when the client goes away.
@@ -153,10 +159,11 @@ public interface Coordinator extends AutoCloseable {
   /**
    * Refuses if the namespace has an open workflow.
    *
-   * @param by names the token that asks
+   * @param by who asks, with this token or grant
    * @param command a {@link Command#id}, which all tries of one request share
    */
-  CompletableFuture<Verdict> deleteNamespace(String namespace, String by, String command);
+  CompletableFuture<Verdict> deleteNamespace(
+      String namespace, String by, Token credential, String command);
 
   /**
    * Null if every replica on this node has caught up and votes, and the node has taken on its share

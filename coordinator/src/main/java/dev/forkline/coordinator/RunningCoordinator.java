@@ -3,6 +3,7 @@ package dev.forkline.coordinator;
 import dev.forkline.coordinator.backup.Backup;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
+import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.coordinator.growing.GrowthReport;
@@ -107,8 +108,9 @@ final class RunningCoordinator implements Coordinator {
   }
 
   @Override
-  public CompletableFuture<Verdict> deleteNamespace(String namespace, String by, String command) {
-    return parts.deletion.delete(namespace, by, command);
+  public CompletableFuture<Verdict> deleteNamespace(
+      String namespace, String by, Token credential, String command) {
+    return parts.deletion.delete(namespace, by, credential, command);
   }
 
   @Override

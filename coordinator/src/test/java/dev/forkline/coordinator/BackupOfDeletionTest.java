@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.backup.Backup;
 import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.peers.PeerQuestion;
 import dev.forkline.coordinator.peers.Peers;
@@ -71,7 +72,13 @@ class BackupOfDeletionTest {
               && !deleted.getAndSet(true)) {
             Object taken = ((CompletableFuture<?>) answer).join();
             cluster.ask(new Request.Cancel(OPEN, "test"));
-            assertThat(cluster.any().parts.deletion.delete("team", "root", "deletion").join())
+            assertThat(
+                    cluster
+                        .any()
+                        .parts
+                        .deletion
+                        .delete("team", "root", Token.OF_ROOT, "deletion")
+                        .join())
                 .isInstanceOf(Verdict.Accepted.class);
             return completedFuture(taken);
           }

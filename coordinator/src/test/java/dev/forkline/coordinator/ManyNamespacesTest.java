@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -46,9 +47,9 @@ class ManyNamespacesTest {
       RunningCoordinator node = cluster.node(outsider);
       assertThat(node.catalog().state()).isEqualTo(cluster.node("c0").catalog().state());
       assertThat(node.ask(submission("t1499")).join()).isInstanceOf(Reply.Found.class);
-      assertThat(node.deleteNamespace("t1499", "root", "first").join())
+      assertThat(node.deleteNamespace("t1499", "root", Token.OF_ROOT, "first").join())
           .isInstanceOf(Verdict.Refused.class);
-      assertThat(node.deleteNamespace("t7", "root", "second").join())
+      assertThat(node.deleteNamespace("t7", "root", Token.OF_ROOT, "second").join())
           .isInstanceOf(Verdict.Accepted.class);
 
       // As if the node that was deleting it had stopped here.

@@ -3,6 +3,7 @@ package dev.forkline.api.admin;
 import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.ApiRequest;
+import dev.forkline.api.http.Caller;
 import dev.forkline.api.http.CatalogAccess;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.CatalogState;
@@ -26,7 +27,7 @@ public final class NamespaceRoutes {
   }
 
   public static ApiAnswer list(ApiRequest apiRequest) {
-    String own = apiRequest.token().namespace();
+    String own = apiRequest.caller().credential().namespace();
     CatalogState catalog = apiRequest.catalog();
     return NamePages.answer(
         apiRequest.query(),
@@ -51,10 +52,13 @@ public final class NamespaceRoutes {
   }
 
   public static ApiAnswer delete(ApiRequest apiRequest) {
-    String by = apiRequest.token().name();
+    Caller by = apiRequest.caller();
     String command = apiRequest.changes().id();
     CatalogAccess.accepted(
-        apiRequest.coordinator().deleteNamespace(apiRequest.namespace(), by, command).join());
+        apiRequest
+            .coordinator()
+            .deleteNamespace(apiRequest.namespace(), by.name(), by.credential(), command)
+            .join());
     return ApiAnswer.NO_CONTENT;
   }
 }

@@ -76,7 +76,7 @@ public final class PoolRoutes {
             pool.tokenName(),
             pool.namespace(),
             Role.WORKER,
-            apiRequest.token().name(),
+            apiRequest.caller().name(),
             apiRequest.coordinator().now());
     return ApiAnswer.put(true, View.of(token, apiRequest, issue.token().secret()));
   }

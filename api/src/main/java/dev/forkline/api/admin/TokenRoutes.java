@@ -5,6 +5,7 @@ import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.Gatekeeper;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Grant;
 import dev.forkline.coordinator.catalog.Role;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.TokenTable;
@@ -29,19 +30,21 @@ public final class TokenRoutes {
       @Nullable String namespace,
       @Nullable String createdBy,
       @Nullable Instant createdAt,
+      @Nullable Instant expiresAt,
       @Nullable Boolean restored,
       @Nullable String sha256,
       @Nullable String token) {
     /** No route tells a worker's token who it is, so its hash is the way to recognise one. */
     static View of(Token token, @Nullable String hash, @Nullable String secret) {
       return token.name().equals(Token.ROOT)
-          ? new View(token.name(), token.role(), null, null, null, null, null, null)
+          ? new View(token.name(), token.role(), null, null, null, null, null, null, null)
           : new View(
               token.name(),
               token.role(),
               token.namespace(),
               token.by(),
               Instant.ofEpochMilli(token.at()),
+              token.expiresAt() == null ? null : Instant.ofEpochMilli(token.expiresAt()),
               token.restored(),
               token.role() == Role.WORKER ? hash : null,
               secret);
@@ -51,7 +54,7 @@ public final class TokenRoutes {
   private record Count(int tokens) {}
 
   public static ApiAnswer whoAmI(ApiRequest apiRequest) {
-    return ApiAnswer.ok(View.of(apiRequest.token(), null, null));
+    return ApiAnswer.ok(View.of(apiRequest.caller().credential(), null, null));
   }
 
   public static ApiAnswer list(ApiRequest apiRequest) {
@@ -63,20 +66,24 @@ public final class TokenRoutes {
         TOKENS_IN_A_PAGE,
         after ->
             all.after(after)
+                .filter(token -> Grant.of(token) == null)
                 .filter(token -> scope == null || scope.equals(token.namespace()))
                 .map(token -> View.of(token, all.hashOf(token.name()), null)),
         View::name);
   }
 
   public static ApiAnswer create(ApiRequest apiRequest) {
-    RequestFields body = apiRequest.body().only("name", "role");
+    RequestFields body = apiRequest.body().only("name", "role", "expires");
     var token =
         new Token(
             body.text("name", Names.NAME),
             apiRequest.scope(),
             body.choice("role", Role.class),
-            apiRequest.token().name(),
-            apiRequest.coordinator().now());
+            apiRequest.caller().name(),
+            apiRequest.coordinator().now(),
+            null,
+            null,
+            body.has("expires") ? apiRequest.coordinator().timeOfDay() + lifetime(body) : null);
     if (token.role() == Role.WORKER && token.namespace() != null) {
       throw body.wrong(
           "role",
@@ -91,8 +98,18 @@ public final class TokenRoutes {
             token.name(),
             token.namespace(),
             token.role(),
-            issue == null ? null : issue.forCoordinators()));
+            issue == null ? null : issue.forCoordinators(),
+            token.expiresAt()));
     return ApiAnswer.put(true, View.of(token, hash, secret));
+  }
+
+  private static long lifetime(RequestFields body) {
+    long millis = body.durationMillis("expires");
+    if (millis <= 0) {
+      throw body.wrong(
+          "expires", "must be longer than 0s. Leave it out for a token that never expires");
+    }
+    return millis;
   }
 
   private static String randomSecret() {

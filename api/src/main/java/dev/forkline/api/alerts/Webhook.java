@@ -91,7 +91,7 @@ public final class Webhook {
         tracing,
         apiRequest.namespace(),
         () -> apiRequest.definitions().alertRoutes(),
-        apiRequest.token().name(),
+        apiRequest.caller().name(),
         apiRequest.header("traceparent"));
   }
 }

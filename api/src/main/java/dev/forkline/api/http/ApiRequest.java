@@ -42,7 +42,7 @@ public final class ApiRequest {
   private final Coordinator coordinator;
   private final RoutingContext routing;
   private final Runnable admission;
-  private final @Nullable Token token;
+  private final @Nullable Caller caller;
   private final OpenRequests.@Nullable Seat seat;
   private final byte[] body;
   private final @Nullable Upload upload;
@@ -52,7 +52,7 @@ public final class ApiRequest {
       Coordinator coordinator,
       RoutingContext routing,
       Runnable admission,
-      @Nullable Token token,
+      @Nullable Caller caller,
       OpenRequests.@Nullable Seat seat,
       byte[] body,
       @Nullable Upload upload,
@@ -60,7 +60,7 @@ public final class ApiRequest {
     this.coordinator = coordinator;
     this.routing = routing;
     this.admission = admission;
-    this.token = token;
+    this.caller = caller;
     this.seat = seat;
     this.body = body;
     this.upload = upload;
@@ -72,7 +72,11 @@ public final class ApiRequest {
   }
 
   public Token token() {
-    return requireNonNull(token, "this route takes no token");
+    return caller().credential();
+  }
+
+  public Caller caller() {
+    return requireNonNull(caller, "this route takes no token");
   }
 
   /** Checks the token again, since a long wait can outlast it. */
@@ -204,13 +208,13 @@ public final class ApiRequest {
     return found;
   }
 
-  /** Changes the catalog in the token's name, blocking. Returns whether something was made. */
+  /** Changes the catalog in the caller's name, blocking. Returns whether something was made. */
   public boolean change(Change change) {
     return changes().make(change, null);
   }
 
   public CatalogChanges changes() {
-    return new CatalogChanges(this, RequestMark.of(routing.request(), token(), body));
+    return new CatalogChanges(this, RequestMark.of(routing.request(), caller(), body));
   }
 
   /**

@@ -3,7 +3,6 @@ package dev.forkline.api.http;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
-import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.Verdict;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Makes one request's change in its token's name, once however many tries it has. */
+/** Makes one request's change in its caller's name, once however many tries it has. */
 public final class CatalogChanges {
   private final ApiRequest apiRequest;
   private final Coordinator coordinator;
@@ -80,7 +79,8 @@ public final class CatalogChanges {
       return CompletableFuture.failedFuture(failure);
     }
     var note =
-        new Change.Note(apiRequest.token().namespace(), "repeated a request that was refused");
+        new Change.Note(
+            apiRequest.caller().credential().namespace(), "repeated a request that was refused");
     return coordinator
         .change(command(Command.refusalOf(id), note))
         .thenCompose(
@@ -105,17 +105,17 @@ public final class CatalogChanges {
   }
 
   private Command log(String action) {
-    LoggerFactory.getLogger(CatalogChanges.class).info("{} {}", apiRequest.token().name(), action);
+    LoggerFactory.getLogger(CatalogChanges.class).info("{} {}", apiRequest.caller().name(), action);
     return command(id, new Change.Note(apiRequest.scope(), action));
   }
 
   private Command command(String under, Change change) {
-    Token token = apiRequest.token();
-    // The clock of the node that made the token may be a little ahead of this one's.
-    long now = Math.max(coordinator.now(), token.at());
+    Caller caller = apiRequest.caller();
     // A note must not fail the emergency that it tells of, whatever this node has yet to hear.
     int format =
         change instanceof Change.Note ? coordinator.catalog().format() : coordinator.format();
-    return new Command(under, token.name(), now, change).in(format);
+    return new Command(under, caller.name(), coordinator.now(), change)
+        .under(caller.credential())
+        .in(format);
   }
 }

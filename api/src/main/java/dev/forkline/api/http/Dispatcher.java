@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.coordinator.Coordinator;
-import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.memory.MemoryPlan;
 import io.vertx.core.Promise;
@@ -76,10 +75,11 @@ final class Dispatcher {
           route.access() == RouteAccess.NONE
               ? null
               : Gatekeeper.presented(request.getHeader(HttpHeaders.AUTHORIZATION));
-      Token token = secret == null ? null : tokenFor(route, secret, namespace);
+      Caller caller = secret == null ? null : callerOf(route, secret, namespace);
       Runnable admission =
           secret == null ? () -> {} : () -> gatekeeper.admit(secret, route.access(), namespace);
-      OpenRequests.Seat seat = token == null ? null : open.seat(holder(token, namespace), request);
+      OpenRequests.Seat seat =
+          caller == null ? null : open.seat(holder(caller, namespace), request);
       if (seat != null) {
         answered.whenComplete((_, _) -> seat.leave());
       }
@@ -94,7 +94,7 @@ final class Dispatcher {
         whole = whole.thenCompose(body -> responder.whileAwaited().thenApply(_ -> body));
       }
       if (turns != null) {
-        String holder = holder(requireNonNull(token), namespace);
+        String holder = holder(requireNonNull(caller), namespace);
         // Until it is written, the answer is as large as the work on it.
         Runnable passLater = () -> finished.thenRun(() -> responder.later(turns::pass));
         whole =
@@ -106,7 +106,7 @@ final class Dispatcher {
                   serve(
                       route,
                       new ApiRequest(
-                          coordinator, routing, admission, token, seat, body, upload, responder)));
+                          coordinator, routing, admission, caller, seat, body, upload, responder)));
     } catch (RuntimeException refusal) {
       answer = CompletableFuture.failedFuture(refusal);
     }
@@ -129,7 +129,7 @@ final class Dispatcher {
         .whenComplete((_, _) -> finished.complete(true));
   }
 
-  private Token tokenFor(Route route, Gatekeeper.Presented secret, @Nullable String namespace) {
+  private Caller callerOf(Route route, Gatekeeper.Presented secret, @Nullable String namespace) {
     // A change is refused for its namespace only once it is read, so that this can be remembered.
     return route.isAdminsChange()
         ? gatekeeper.permit(secret, route.access(), namespace)
@@ -154,8 +154,8 @@ final class Dispatcher {
   }
 
   /** Whose share of the node a request uses. A tenant has one, whatever path it asks for. */
-  private static String holder(Token token, @Nullable String namespace) {
-    return requireNonNullElse(token.namespace(), requireNonNullElse(namespace, ""));
+  private static String holder(Caller caller, @Nullable String namespace) {
+    return requireNonNullElse(caller.credential().namespace(), requireNonNullElse(namespace, ""));
   }
 
   /** When the answer leaves, since a long poll may have come before the sickness or the cure. */

@@ -15,7 +15,6 @@ public final class Gatekeeper {
   public static final String ISSUED_PREFIX = "fl_";
 
   private static final String SCHEME = "Bearer ";
-  private static final Token ROOT = new Token(Token.ROOT, null, Role.ADMIN, "", 0);
 
   private final Coordinator coordinator;
   private final List<String> rootHashes;
@@ -25,20 +24,20 @@ public final class Gatekeeper {
     rootHashes = new ClusterTokens(clusterToken).accepted().stream().map(Token::hash).toList();
   }
 
-  /** Returns the token, or throws the refusal. {@code namespace} is the path's. */
-  Token admit(Presented secret, RouteAccess access, @Nullable String namespace) {
-    Token token = permit(secret, access, namespace);
+  /** Returns the caller, or throws the refusal. {@code namespace} is the path's. */
+  Caller admit(Presented secret, RouteAccess access, @Nullable String namespace) {
+    Caller caller = permit(secret, access, namespace);
     if (access.isInNamespace()
         && !coordinator.catalog().state().namespaces().containsKey(namespace)) {
       if (!CatalogAccess.current(coordinator).namespaces().containsKey(namespace)) {
         throw ProblemException.missing("namespace " + namespace);
       }
     }
-    return token;
+    return caller;
   }
 
   /** The same, whether or not the namespace exists. */
-  Token permit(Presented secret, RouteAccess access, @Nullable String namespace) {
+  Caller permit(Presented secret, RouteAccess access, @Nullable String namespace) {
     Token token = identify(secret);
     String own = token.namespace();
     if (own != null
@@ -54,7 +53,7 @@ public final class Gatekeeper {
           "This needs the role %s, and token %s has %s."
               .formatted(ApiJson.word(needed), token.name(), ApiJson.word(token.role())));
     }
-    return token;
+    return Caller.of(token);
   }
 
   /** What a request's secret is judged by, each time. */
@@ -73,13 +72,16 @@ public final class Gatekeeper {
     // Only hashes are compared, so the time that a comparison takes tells nothing of a secret.
     String hash = secret.hash();
     if (rootHashes.contains(hash)) {
-      return ROOT;
+      return Token.OF_ROOT;
     }
     // A copy that is behind could hold a revoked token, or lack a new one.
     Token token =
         secret.looksIssued() ? CatalogAccess.current(coordinator).tokens().get(hash) : null;
     if (token == null) {
       throw new ProblemException(401, "This token is unknown or revoked.");
+    }
+    if (token.expiresAt() != null && token.hasExpired(coordinator.timeOfDay())) {
+      throw new ProblemException(401, "This token has expired.");
     }
     if (token.awaitsKeeping()) {
       throw new ProblemException(

@@ -40,7 +40,7 @@ record RequestMark(String command, boolean again) {
   }
 
   /** Null if it has none. */
-  static @Nullable RequestMark of(HttpServerRequest request, Token token, byte[] body) {
+  static @Nullable RequestMark of(HttpServerRequest request, Caller caller, byte[] body) {
     String header = request.getHeader(HEADER);
     if (header == null || !suits(request.method(), requireNonNullElse(request.path(), ""))) {
       return null;
@@ -52,7 +52,7 @@ record RequestMark(String command, boolean again) {
     String whole =
         String.join(
             " ",
-            token.name(),
+            caller.name(),
             parts.group(1),
             request.method().name(),
             request.uri(),

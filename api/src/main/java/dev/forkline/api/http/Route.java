@@ -93,7 +93,8 @@ public record Route(
    * RequestMark}.
    */
   boolean isAdminsChange() {
-    return access.role() == Role.ADMIN && RequestMark.suits(method, path);
+    return (access.role() == Role.ADMIN || access.role() == Role.DEPLOY)
+        && RequestMark.suits(method, path);
   }
 
   /** A GET or a DELETE has no fields, and one that is given any would not do as it was told. */

@@ -13,6 +13,7 @@ public enum RouteAccess {
   SIGNAL(Role.SIGNAL, true),
   RUN(Role.RUN, true),
   APPROVE(Role.APPROVE, true),
+  DEPLOY(Role.DEPLOY, true),
   ADMIN(Role.ADMIN, true),
   CLUSTER_READ(Role.READ, false),
   CLUSTER_APPROVE(Role.APPROVE, false),

@@ -27,7 +27,7 @@ final class CancelBody {
           "A cancel has no \"dry_run\". POST /bulk/cancel gives a preview.");
     }
     WorkflowKey key = WorkflowRoutes.key(apiRequest);
-    String by = apiRequest.token().name();
+    String by = apiRequest.caller().name();
     boolean upgraded = apiRequest.coordinator().format() >= Formats.SIXTH;
     boolean undo;
     try {

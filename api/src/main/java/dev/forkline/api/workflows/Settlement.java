@@ -74,7 +74,7 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest, boolea
         doubt.integer("attempt", 0, Integer.MAX_VALUE),
         output,
         force,
-        apiRequest.token().name(),
+        apiRequest.caller().name(),
         (sendRest && restored) ? true : null,
         index,
         newKey ? true : null);

@@ -57,7 +57,7 @@ public final class WorkflowRoutes {
     var defined = apiRequest.definitions().runbooks().get(runbook);
     if (defined != null && defined.current().version() != version) {
       throw new ProblemException(
-          apiRequest.token().role().includes(Role.ADMIN) ? 400 : 403,
+          apiRequest.caller().may(Role.ADMIN) ? 400 : 403,
           "Only the latest version, %d, can be prepared.".formatted(defined.current().version()));
     }
   }
@@ -91,7 +91,7 @@ public final class WorkflowRoutes {
             LabelFields.read(body),
             false,
             body.has("version") ? body.integer("version", 1, Integer.MAX_VALUE) : null,
-            apiRequest.token().role().includes(Role.ADMIN));
+            apiRequest.caller().may(Role.ADMIN));
     if (!particulars.labels().isEmpty() || particulars.version() != null) {
       LabelFields.requireUpgraded(apiRequest, "A submission with \"labels\" or \"version\"");
     }
@@ -103,7 +103,7 @@ public final class WorkflowRoutes {
             body.json("input", NO_INPUT, Limits.MAX_INPUT_BYTES),
             body.choice("mode", Mode.SPECULATIVE),
             body.flag("dry_run", false),
-            apiRequest.token().name(),
+            apiRequest.caller().name(),
             traceParent)
         .withPriority(priority)
         .with(particulars);
@@ -205,7 +205,7 @@ public final class WorkflowRoutes {
             body.text("step", Names.FULL_STEP_ID),
             approved,
             body.comment("comment"),
-            apiRequest.token().name());
+            apiRequest.caller().name());
     return apiRequest
         .coordinator()
         .ask(decide)
@@ -215,7 +215,7 @@ public final class WorkflowRoutes {
 
   public static CompletableFuture<ApiAnswer> resume(ApiRequest apiRequest) {
     apiRequest.body().only();
-    return ask(apiRequest, new Request.Resume(key(apiRequest), apiRequest.token().name()));
+    return ask(apiRequest, new Request.Resume(key(apiRequest), apiRequest.caller().name()));
   }
 
   static WorkflowKey key(ApiRequest apiRequest) {

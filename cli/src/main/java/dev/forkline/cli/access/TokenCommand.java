@@ -6,6 +6,8 @@ import dev.forkline.client.Cluster;
 import dev.forkline.client.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,9 +32,9 @@ public final class TokenCommand {
       JsonNode answer = cluster.sendForAll(scoped("tokens"), "tokens");
       var fields =
           new ArrayList<>(List.of("name", "role", "namespace", "created_by", "created_at"));
-      if (answer.findValue("restored") != null) {
-        fields.add("restored");
-      }
+      Stream.of("expires_at", "restored")
+          .filter(it -> answer.findValue(it) != null)
+          .forEach(fields::add);
       return showList(answer, "tokens", fields.toArray(String[]::new));
     }
   }
@@ -47,13 +49,21 @@ public final class TokenCommand {
         required = true,
         paramLabel = "ROLE",
         description =
-            "read, run, approve or admin, each of which includes those before it. Or signal, which only sends signals. Or worker, with --cluster.")
+            "read, run, approve or admin, each of which includes those before it. Or deploy, which reads and changes definitions. Or signal, which only sends signals. Or worker, with --cluster.")
     String role;
+
+    @Option(
+        names = "--expires",
+        paramLabel = "DURATION",
+        description = "Revoke it after this long, such as 30d.")
+    @Nullable String expires;
 
     @Override
     protected int run(Cluster cluster) throws InterruptedException {
+      var body = object().put("name", name).put("role", role);
       JsonNode made =
-          cluster.send(scoped("tokens").post(object().put("name", name).put("role", role)));
+          cluster.send(
+              scoped("tokens").post(expires == null ? body : body.put("expires", expires)));
       return show(made, () -> terminal.line(made.path("token").asText()));
     }
   }

@@ -9,8 +9,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a namespace's admin from undoing what an admin of the cluster has set. Only the metadata
- * leader asks it, before a command is logged, so old logs replay as they were.
+ * Keeps a namespace's admin from undoing what an admin of the cluster has set, and a deployer from
+ * undoing what anyone has. Only the metadata leader asks it, before a command is logged, so old
+ * logs replay as they were.
  */
 public record AdminAuthority(CatalogState catalog) {
 
@@ -23,24 +24,31 @@ public record AdminAuthority(CatalogState catalog) {
         command.change(),
         isByTenant(command),
         command.rules(),
-        command.expectedHold());
+        command.expectedHold(),
+        command.grant());
   }
 
   /** Why the sender may not do this, or null if it may. */
   public @Nullable String objection(Command command) {
     if (hasLostItsToken(command)) {
-      return "Token %s has been revoked.".formatted(command.by());
+      return (command.grant() == null
+              ? "Token %s has been revoked."
+              : "The grant of %s has been changed or taken back.")
+          .formatted(command.by());
     }
+    boolean deploys =
+        token(command.credential()).filter(it -> it.role() == Role.DEPLOY).isPresent();
     return touchedBy(command.change())
-        .filter(control -> !isTenants(control) && isByTenant(command))
+        .filter(control -> deploys || (!isTenants(control) && isByTenant(command)))
         .findFirst()
         .map(
             control ->
-                "The %s of %s was set by %s, so only an admin of the cluster can change it."
+                "The %s of %s was set by %s, so only an admin%s can change it."
                     .formatted(
                         control instanceof Hold ? "hold" : "guessing setting",
                         control.level(),
-                        control.by()))
+                        control.by(),
+                        isTenants(control) ? "" : " of the cluster"))
         .orElse(null);
   }
 
@@ -73,7 +81,10 @@ public record AdminAuthority(CatalogState catalog) {
    */
   private boolean hasLostItsToken(Command command) {
     return !command.by().equals(Token.ROOT)
-        && token(command.by()).filter(token -> token.at() <= command.at()).isEmpty()
+        && token(command.credential())
+            .filter(token -> token.at() <= command.at())
+            .filter(token -> command.grant() == null || token.role().includes(Role.DEPLOY))
+            .isEmpty()
         && !(command.change() instanceof Change.Note
             || command.change() instanceof Change.ReopenNamespace
             || command.change() instanceof Change.RememberAlerts)
@@ -139,7 +150,7 @@ public record AdminAuthority(CatalogState catalog) {
   /** A token that has gone has no more rights than a tenant. */
   private boolean isByTenant(Command command) {
     return !command.by().equals(Token.ROOT)
-        && token(command.by()).map(token -> token.namespace() != null).orElse(true);
+        && token(command.credential()).map(token -> token.namespace() != null).orElse(true);
   }
 
   /** Release 0.1 kept only a name, which a later token can have taken. */

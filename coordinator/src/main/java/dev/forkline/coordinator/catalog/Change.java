@@ -74,8 +74,14 @@ public sealed interface Change {
       String name,
       @Nullable String namespace,
       Role role,
-      @Since(Formats.FOURTH) @Nullable LinkKeys keys)
+      @Since(Formats.FOURTH) @Nullable LinkKeys keys,
+      @Since(Formats.SIXTH) @Nullable Long expiresAt)
       implements Change {
+    public CreateToken(
+        String hash, String name, @Nullable String namespace, Role role, @Nullable LinkKeys keys) {
+      this(hash, name, namespace, role, keys, null);
+    }
+
     public CreateToken(String hash, String name, @Nullable String namespace, Role role) {
       this(hash, name, namespace, role, null);
     }
@@ -83,6 +89,11 @@ public sealed interface Change {
 
   /** With a namespace, only a token of that namespace is revoked. */
   record RevokeToken(String name, @Nullable String namespace) implements Change {}
+
+  /** Gives a role to a group of people, in place of any that it has there. Null takes it back. */
+  @Since(Formats.SIXTH)
+  record SetGrant(String group, @Nullable String namespace, @Nullable Role role)
+      implements Change {}
 
   /** Lets a backup's tokens work again. */
   @Since(Formats.FOURTH)

@@ -4,6 +4,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkflowKey;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -109,6 +110,7 @@ final class Edit {
       case Change.RememberAlerts(var workflows) -> rememberAlerts(workflows);
       case Change.CreateToken create -> createToken(create);
       case Change.RevokeToken(var name, var in) -> revokeToken(name, in);
+      case Change.SetGrant(var group, var in, var role) -> setGrant(new Grant(group, in), role);
       case Change.KeepRestoredTokens() -> keepRestoredTokens();
       case Change.DropRestoredTokens() -> dropRestoredTokens();
       case Change.HoldWrites(var level, var reason) -> hold(level, reason);
@@ -242,17 +244,7 @@ final class Edit {
     if (name.equals(Token.ROOT) || tokens.named(name) != null) {
       throw Refusal.conflict("The token name %s is taken. Choose another.".formatted(name));
     }
-    if (tokens.size() >= CatalogLimits.MAX_TOKENS) {
-      throw Refusal.conflict(
-          "A cluster holds at most %d tokens. Revoke some.".formatted(CatalogLimits.MAX_TOKENS));
-    }
-    int share = CatalogLimits.MAX_NAMESPACE_TOKENS;
-    if (tokens.size() >= share
-        && create.namespace() != null
-        && command.follows(Formats.FIFTH)
-        && tokens.in(create.namespace()).size() >= share) {
-      throw Refusal.conflict("A namespace holds at most %d tokens. Revoke some.".formatted(share));
-    }
+    requireRoomForAToken(create.namespace());
     var token =
         new Token(
             name,
@@ -261,7 +253,8 @@ final class Edit {
             command.by(),
             command.at(),
             null,
-            create.keys());
+            create.keys(),
+            create.expiresAt());
     tokens = tokens.with(create.hash(), token);
     created = true;
     log(
@@ -271,7 +264,53 @@ final class Edit {
             : "created token "
                 + name
                 + " with role "
-                + token.role().name().toLowerCase(Locale.ROOT));
+                + token.role().name().toLowerCase(Locale.ROOT)
+                + (create.expiresAt() == null
+                    ? ""
+                    : ", until " + Instant.ofEpochMilli(create.expiresAt())));
+  }
+
+  private void requireRoomForAToken(@Nullable String namespace) {
+    if (tokens.size() >= CatalogLimits.MAX_TOKENS) {
+      throw Refusal.conflict(
+          "A cluster holds at most %d tokens and grants. Revoke some."
+              .formatted(CatalogLimits.MAX_TOKENS));
+    }
+    int share = CatalogLimits.MAX_NAMESPACE_TOKENS;
+    if (tokens.size() >= share
+        && namespace != null
+        && command.follows(Formats.FIFTH)
+        && tokens.in(namespace).size() >= share) {
+      throw Refusal.conflict(
+          "A namespace holds at most %d tokens and grants. Revoke some.".formatted(share));
+    }
+  }
+
+  private void setGrant(Grant grant, @Nullable Role role) {
+    if (grant.namespace() != null) {
+      requireExists(Level.namespace(grant.namespace()));
+    }
+    Token old = tokens.named(grant.tokenName());
+    if (role == null) {
+      if (old == null) {
+        throw Refusal.missing("grant to group " + grant.group());
+      }
+      tokens = tokens.without(old);
+      log(grant.namespace(), "took back the grant to group " + grant.group());
+    } else if (old == null || old.role() != role || old.awaitsKeeping()) {
+      created = old == null;
+      if (created) {
+        requireRoomForAToken(grant.namespace());
+      }
+      tokens =
+          tokens.with(
+              grant.tokenName(),
+              new Token(grant.tokenName(), grant.namespace(), role, command.by(), command.at()));
+      log(
+          grant.namespace(),
+          "granted the role %s to group %s"
+              .formatted(role.name().toLowerCase(Locale.ROOT), grant.group()));
+    }
   }
 
   private void revokeToken(String name, @Nullable String in) {

@@ -3,7 +3,7 @@ package dev.forkline.coordinator.catalog;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 
-/** What a token may do. Each role of the API includes those before it. */
+/** What a token or a group may do. Each of the first four includes those before it. */
 public enum Role {
   READ,
   RUN,
@@ -16,11 +16,20 @@ public enum Role {
 
   /** May send signals, as {@link #RUN} may, and do nothing else. */
   @Since(Formats.SIXTH)
-  SIGNAL;
+  SIGNAL,
+
+  /** May read, and may apply and delete definitions. Only {@link #ADMIN} includes it. */
+  @Since(Formats.SIXTH)
+  DEPLOY;
 
   public boolean includes(Role other) {
-    return (this == WORKER || this == SIGNAL)
-        ? other == this
-        : compareTo(other == SIGNAL ? RUN : other) >= 0;
+    return other == this
+        || switch (this) {
+          case ADMIN -> other != WORKER;
+          case APPROVE -> RUN.includes(other);
+          case RUN -> other == READ || other == SIGNAL;
+          case DEPLOY -> other == READ;
+          case READ, WORKER, SIGNAL -> false;
+        };
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param namespace null if it is good for the whole cluster
  * @param restored set while nobody has said that this token of a backup was not revoked since
  * @param keys the coordinators' half of a worker's token
+ * @param expiresAt the time of day at which it is revoked; null for never
  */
 public record Token(
     String name,
@@ -26,12 +27,16 @@ public record Token(
     String by,
     long at,
     @Since(Formats.FOURTH) @Nullable Boolean restored,
-    @Since(Formats.FOURTH) @Nullable LinkKeys keys) {
+    @Since(Formats.FOURTH) @Nullable LinkKeys keys,
+    @Since(Formats.SIXTH) @Nullable Long expiresAt) {
   /** The name under which the cluster's own token acts. */
   public static final String ROOT = "root";
 
+  /** That token, which is in the configs and not in the catalog. */
+  public static final Token OF_ROOT = new Token(ROOT, null, Role.ADMIN, "", 0);
+
   public Token(String name, @Nullable String namespace, Role role, String by, long at) {
-    this(name, namespace, role, by, at, null, null);
+    this(name, namespace, role, by, at, null, null, null);
   }
 
   /** The pool whose workers hold it, if any. */
@@ -44,8 +49,12 @@ public record Token(
     return restored != null;
   }
 
+  public boolean hasExpired(long timeOfDay) {
+    return expiresAt != null && timeOfDay >= expiresAt;
+  }
+
   Token awaitingKeeping(boolean awaits) {
-    return new Token(name, namespace, role, by, at, awaits ? true : null, keys);
+    return new Token(name, namespace, role, by, at, awaits ? true : null, keys, expiresAt);
   }
 
   /** Secrets are long and random, so a fast hash is enough to make a stolen catalog useless. */

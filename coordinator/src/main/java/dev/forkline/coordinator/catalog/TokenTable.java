@@ -4,6 +4,7 @@ import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.transport.TokenStanding;
 import java.util.AbstractMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,15 +13,27 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /** The tokens, by the hash of their secret. A changed copy shares all but a few entries. */
 public final class TokenTable extends AbstractMap<String, Token> {
-  private static final TokenTable NONE = new TokenTable(TreePMap.empty(), TreePMap.empty());
+  private static final TokenTable NONE =
+      new TokenTable(
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePSet.empty(Comparator.comparing(Expiry::at).thenComparing(Expiry::token)));
+
+  private record Expiry(long at, String token) {}
 
   private final TreePMap<String, Token> byHash;
   private final TreePMap<String, String> hashByName;
+  private final TreePSet<Expiry> expiries;
 
-  private TokenTable(TreePMap<String, Token> byHash, TreePMap<String, String> hashByName) {
+  private TokenTable(
+      TreePMap<String, Token> byHash,
+      TreePMap<String, String> hashByName,
+      TreePSet<Expiry> expiries) {
+    this.expiries = expiries;
     this.byHash = byHash;
     this.hashByName = hashByName;
   }
@@ -37,12 +50,25 @@ public final class TokenTable extends AbstractMap<String, Token> {
   }
 
   TokenTable with(String hash, Token token) {
-    return new TokenTable(byHash.plus(hash, token), hashByName.plus(token.name(), hash));
+    Long at = token.expiresAt();
+    return new TokenTable(
+        byHash.plus(hash, token),
+        hashByName.plus(token.name(), hash),
+        at == null ? expiries : expiries.plus(new Expiry(at, token.name())));
   }
 
   TokenTable without(Token token) {
+    Long at = token.expiresAt();
     return new TokenTable(
-        byHash.minus(hashByName.get(token.name())), hashByName.minus(token.name()));
+        byHash.minus(hashByName.get(token.name())),
+        hashByName.minus(token.name()),
+        at == null ? expiries : expiries.minus(new Expiry(at, token.name())));
+  }
+
+  /** The token that expired first, if any has. */
+  public @Nullable Token firstExpired(long timeOfDay) {
+    Token first = expiries.isEmpty() ? null : named(expiries.first().token());
+    return first != null && first.hasExpired(timeOfDay) ? first : null;
   }
 
   /** The same names and secrets, with each token as {@code change} makes it. */
@@ -51,7 +77,7 @@ public final class TokenTable extends AbstractMap<String, Token> {
     for (var entry : byHash.entrySet()) {
       changed = changed.plus(entry.getKey(), change.apply(entry.getValue()));
     }
-    return new TokenTable(changed, hashByName);
+    return new TokenTable(changed, hashByName, expiries);
   }
 
   /** A backup's tokens that have been neither kept nor dropped. */

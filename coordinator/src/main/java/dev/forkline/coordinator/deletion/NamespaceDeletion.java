@@ -86,35 +86,39 @@ public final class NamespaceDeletion {
         .orElse(new Occupant(null));
   }
 
-  /** {@code by} is the name of the token that asks, and {@code id} that of the last command. */
-  public CompletableFuture<Verdict> delete(String namespace, String by, String id) {
-
+  /** {@code by} asks with that token or grant, and {@code id} is that of the last command. */
+  public CompletableFuture<Verdict> delete(
+      String namespace, String by, Token credential, String id) {
     CatalogState catalog = metadata.catalog().state();
     if (catalog.removalsSoFar().deleted().contains(namespace)) {
       // It can never exist again, so this is a repeat whose first answer was lost.
       return completedFuture(new Verdict.Accepted(catalog.revision(), false));
     }
     // A first look, so that a namespace which is plainly in use is not closed even for a moment.
-    return unlessOccupied(namespace, () -> closeAndDelete(namespace, by, id));
+    return unlessOccupied(namespace, () -> closeAndDelete(namespace, by, credential, id));
   }
 
-  private CompletableFuture<Verdict> closeAndDelete(String namespace, String by, String id) {
-    Command closing = command(by, new Change.CloseNamespace(namespace));
+  private CompletableFuture<Verdict> closeAndDelete(
+      String namespace, String by, Token credential, String id) {
+    Command closing = command(by, new Change.CloseNamespace(namespace)).under(credential);
     return metadata
         .propose(new Proposal.Edit(closing))
         .thenCompose(
             closed ->
                 closed instanceof Verdict.Refused
                     ? completedFuture(closed)
-                    : deleteOrReopen(namespace, closing, id));
+                    : deleteOrReopen(namespace, closing, credential, id));
   }
 
-  private CompletableFuture<Verdict> deleteOrReopen(String namespace, Command closing, String id) {
+  private CompletableFuture<Verdict> deleteOrReopen(
+      String namespace, Command closing, Token credential, String id) {
     var deletion = new Change.DeleteNamespace(namespace, closing.id());
     CompletableFuture<Verdict> outcome =
         unlessOccupied(
             namespace,
-            () -> metadata.propose(new Proposal.Edit(command(id, closing.by(), deletion))));
+            () ->
+                metadata.propose(
+                    new Proposal.Edit(command(id, closing.by(), deletion).under(credential))));
     return outcome
         .handle((verdict, _) -> verdict instanceof Verdict.Accepted)
         .thenCompose(
@@ -180,12 +184,7 @@ public final class NamespaceDeletion {
     return command(UUID.randomUUID().toString(), by, change);
   }
 
-  /**
-   * A command that is older than its token passes for a revoked one's, and clocks differ a little.
-   */
   private Command command(String id, String by, Change change) {
-    Token token = metadata.catalog().state().tokenTable().named(by);
-    return new Command(id, by, Math.max(clock.now(), token == null ? 0 : token.at()), change)
-        .in(metadata.catalog().format());
+    return new Command(id, by, clock.now(), change).in(metadata.catalog().format());
   }
 }

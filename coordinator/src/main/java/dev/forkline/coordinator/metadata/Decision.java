@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.coordinator.catalog.AdminAuthority;
 import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.NewerChanges;
+import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Seeds;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param update null if nothing changes
  */
 record Decision(@Nullable Update update, Verdict verdict) {
+  /** For the audit trail. No token can have this name. */
+  private static final String BY_EXPIRY = "(expiry)";
 
   static Decision on(Proposal proposal, Metadata now, Seeds seeds, ClusterClock clock) {
     Topology topology = now.topology();
@@ -99,6 +103,19 @@ record Decision(@Nullable Update update, Verdict verdict) {
     return new Decision(
         due ? new Update.RestoreDated(clock.now()) : null,
         new Verdict.Accepted(now.catalog().revision(), false));
+  }
+
+  /** Revokes a token that has expired, which ends its workers' links and frees its name. */
+  static Decision expireToken(Metadata now, ClusterClock clock) {
+    long time = clock.now();
+    Token expired = now.catalog().tokenTable().firstExpired(clock.lead().timeOfDay(time));
+    var verdict = new Verdict.Accepted(now.catalog().revision(), false);
+    if (expired == null || !clock.isAgreed()) {
+      return new Decision(null, verdict);
+    }
+    var revoke = new Change.RevokeToken(expired.name(), null);
+    return new Decision(
+        new Update.Edited(Command.of(BY_EXPIRY, time, revoke).in(now.format())), verdict);
   }
 
   private static Decision edit(Command asked, Metadata now, ClusterClock clock) {

@@ -98,6 +98,7 @@ final class MetadataLeader {
     chores =
         List.of(
             new Queued(now -> Decision.dateRestore(now, clock), new CompletableFuture<>()),
+            new Queued(now -> Decision.expireToken(now, clock), new CompletableFuture<>()),
             new Queued(
                 now ->
                     Decision.tend(
