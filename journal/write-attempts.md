@@ -42,9 +42,9 @@ of an applied write, which nothing reads. With that field left out, those 62 ran
 | --- | --- | --- |
 | A write fails only when refused | 33803, 58240, 67207, 263004, 319256, 489020, 568974, 584234, 635040, 651322, 733278, 826504, 897134, 924028, 955318 | In the two that were traced, the oracle did not know that an undo fails once its tool has moved to another pool. It does now. |
 | A cancel ends as cancelled; undos go last first | 181940, 270225, 809227; 513256, 893836, 927478 | [Two bugs](bugs/parked-undoing.md), both mended. |
-| A group shows all its members | 657717 | A resume's deadline passed just as it won its lock. The oracle excuses that only before the lock is logged. Left. |
-| Retries end with `retry_for` | 324133, 747162 | A resend to a tool that deduplicates waited until the tool's time-out for the attempt before it, and that wait used up no retry time. It breaks no promise about effects. Left. |
-| A read is fresh | 975911 | It was sent at its turn, and answered after a growth had moved its workflow. Left. |
+| A group shows all its members | 657717 | A resume's deadline passed just as it won its lock. The oracle excuses that only before the lock is logged. [Traced later](bugs/three-seeds-of-write-attempts.md). |
+| Retries end with `retry_for` | 324133, 747162 | A resend to a tool that deduplicates waited until the tool's time-out for the attempt before it, and that wait used up no retry time. It breaks no promise about effects. [Traced later](bugs/three-seeds-of-write-attempts.md). |
+| A read is fresh | 975911 | It was sent at its turn, and answered after a growth had moved its workflow. [Traced later](bugs/three-seeds-of-write-attempts.md). |
 | Copies of reads | 58613, 70343, 119385, 124425, 142697, 434798, 636135, 717620, 797389, 925006, 973736 | Not about writes. |
 | `max_rate` and `Retry-After` of reads | 176938; 180579, 521648, 816022, 940606 | Not about writes. |
 

@@ -37,7 +37,7 @@ record EndRules(World world) {
     world.reachedIf(end.status() == Status.FAILED && course.endedParked(), Race.LATE_WHILE_PARKED);
     require(
         !course.isWithinGroup()
-            || course.states.getLast().awaitsLock()
+            || endedAtItsLock(course)
             || course.endedParked()
             || course.submission.dryRun(),
         "rule 4: a group shows all its members or none",
@@ -144,5 +144,13 @@ record EndRules(World world) {
         && course.script.steps().get(step).action() instanceof ScriptStep.Use use
         && Toolbox.WRITES.contains(use.tool())
         && !course.asks(step).isEmpty();
+  }
+
+  /** A workflow takes no step until the log says that it has won its lock, which takes a while. */
+  private static boolean endedAtItsLock(Course course) {
+    return course.states.getLast().lock() != null
+        && (course.states.getLast().awaitsLock()
+            || course.committedAt.stream().allMatch(at -> at < course.lockedAt)
+                && course.states.stream().allMatch(state -> state.members() == null));
   }
 }

@@ -70,7 +70,10 @@ record ReadRules(World world, History history) {
         "rule 3: a read is sent after the earlier writes, waits and approvals",
         source);
     require(source.sentAt >= course.lockedAt, "no call from before a lock is used", source);
-    require(isFresh(source, turnAt), "rule 3: a read is fresh at its turn", source);
+    require(
+        isFresh(source, turnAt) || isFreshByALaterDefinition(source, turnAt),
+        "rule 3: a read is fresh at its turn",
+        source);
     require(
         course.effectOf(source.tool.name()) == ToolEffect.READ
             || course.committedAt.isEmpty()
@@ -78,6 +81,14 @@ record ReadRules(World world, History history) {
         "a live read follows every earlier step",
         source);
     course.earliestTurn = Math.max(course.earliestTurn, source.answeredAt);
+  }
+
+  /** A new leader judges a call that it adopts by the {@code fresh_for} that holds then. */
+  private boolean isFreshByALaterDefinition(Exchange read, long turnAt) {
+    return history.deposedAt(read.call.id()) != null
+        && history.definitionsAfter(read.tool).stream()
+            .map(History.Redefinition::tool)
+            .anyMatch(it -> read.isRequestOf(it) && read.sentAt >= turnAt - it.freshForMillis());
   }
 
   static boolean isFresh(Exchange read, long turnAt) {

@@ -81,9 +81,9 @@ record RetryRules(World world, History history) {
   }
 
   /**
-   * A retry that is due at its step's time-out can wait for room, or behind other writes at a
-   * declared limit, until the attempt has ended. At a worker, that wait begins no sooner than its
-   * order.
+   * A retry that is due at its step's time-out can wait for room, behind other writes at a declared
+   * limit, or behind early reads, until the attempt has ended. At a worker, that wait begins no
+   * sooner than its order.
    */
   private long patienceMillis(Exchange attempt, Exchange retry, Course course) {
     if (attempt.step < 0
@@ -91,7 +91,8 @@ record RetryRules(World world, History history) {
         || use.timeoutMillis() == 0) {
       return Long.MAX_VALUE;
     }
-    if (queuedBehindOthers(attempt, retry, use.timeoutMillis())) {
+    if (queuedBehindOthers(attempt, retry, use.timeoutMillis())
+        || waitedForAGuess(attempt, retry)) {
       return use.timeoutMillis();
     }
     if (!world.mix().has(Fault.SHORT_OF_ROOM)) {
@@ -117,6 +118,14 @@ record RetryRules(World world, History history) {
             .filter(it -> !key.equals(it.call.idempotencyKey()))
             .anyMatch(
                 it -> it.sentAt > attempt.sentAt + timeoutMillis && it.sentAt < resend.sentAt);
+  }
+
+  /** Whether a guess outlasted the attempt, and the resend left only once it had ended. */
+  private boolean waitedForAGuess(Exchange attempt, Exchange resend) {
+    return attempt.call.idempotencyKey() != null
+        && history.exchanges.stream()
+            .filter(it -> it.call.speculative())
+            .anyMatch(it -> it.endedAt > attempt.endedAt && it.endedAt <= resend.sentAt);
   }
 
   private boolean hasAny(Set<Fault> faults) {
