@@ -55,11 +55,26 @@ A new leader used to fail a step on a long `Retry-After` that an early read had 
 
 ## What it costs
 
-A failing step takes one message to each shard, and a round of each shard's log. Failures within 20 ms share those. While a shard has no leader, failures wait for it, for one `timeout` at most.
+A failing step takes one message to each shard, and a round of each shard's log. Failures within 20 ms share those. While a shard has no leader, failures wait for it.
 
 ## What it cannot know
 
-- A copy from another namespace. Comparing those would let one tenant watch or hold up another.
+- A copy through another pool, or at another address. Nothing says that two addresses are one server.
 - A copy that outlives its tool's `timeout` or its connection.
 - A copy that was lost with both its worker and its leader, if its workflow had ended or was only prepared, or if every node that knew of that worker has restarted (seed 797389).
-- Other shards' copies, until every node has format 6. A leader of 0.3 keeps no record of them.
+- Other shards' later copies, until every node has format 6.
+
+## What cannot be asked
+
+Three kinds of copy were at first left as limits. Each let a failure stand that an extra call had caused.
+
+| Copy | Before | Now | What it costs |
+| --- | --- | --- | --- |
+| Another namespace's | Not compared, so that no tenant could watch or hold up another | Compared like any other. A pool's tool keeps its namespace in the hash, since its address is private. | A tenant that knows another's whole request can bar its guesses, and delay its failure by keeping the same call open, for its own tool's `timeout`. It can delay no success. Tenants that share a server already share its window. |
+| A silent shard's | One `timeout` of waiting and one more try, then the failure stood | It never stands. The read is sent once in each `timeout`, so a success gets through. | While a shard has lost its majority, reads that are truly rejected wait in all shards. A dead shard cannot be told from one that is cut off and still guessing, and a fault may cost time but no answer. |
+| Another shard's, in an upgrade | The failure stood at once. | A copy is supposed, as after a lost worker, for one `timeout` from the first failure. | A true rejection takes that long, and about ten calls. |
+
+The last is not whole. A leader of 0.3 keeps no record and heeds no bar, so it can start one guess after another with the same request.
+The asker then sees only refusals, exactly as from a tool that truly rejects the read, where failing is right.
+To hold every failure until the upgrade ends would be safe, but an operator may leave one node upgraded for days, and no rejected read would end in that time.
+`CopiesAcrossShardsTest` marks it as `copies-in-an-upgrade`. The simulator's oracle no longer excuses a silent shard.

@@ -7,8 +7,11 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -336,7 +339,7 @@ class CopiesAcrossShardsTest {
   }
 
   @Test
-  void aSilentShardIsAwaitedForOneTimeOut() {
+  void whileAShardIsSilentItIsSentAgainOnceInEachTimeOut() {
     carriesMail = false;
     lookAndGet(NOT_FOUND);
 
@@ -344,9 +347,52 @@ class CopiesAcrossShardsTest {
     assertThat(asker.readsOf("look")).hasSize(1);
     pass(500);
     asker.end(asker.reads.getLast(), NOT_FOUND);
+    pass(TIMEOUT_MILLIS - 1_000);
+    assertThat(asker.status("a")).isEqualTo(Status.RUNNING);
+    carriesMail = true;
+    pass(300);
 
     assertThat(asker.status("a")).isEqualTo(Status.FAILED);
     assertThat(asker.readsOf("look")).hasSize(2);
+  }
+
+  @Test
+  void forThatShardMayGoOnGuessing() {
+    carriesMail = false;
+    look();
+
+    refuseWhileGuessesFollowEachOther();
+
+    assertThat(asker.status("a")).isEqualTo(Status.RUNNING);
+    asker.reply("look", "1");
+    assertThat(asker.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  /** For three time-outs. It ends once the read has been sent again. */
+  private void refuseWhileGuessesFollowEachOther() {
+    for (int round = 0; round < 9; round++) {
+      ToWorker.Read guess = guess("b" + round);
+      failFor(TIMEOUT_MILLIS / 3, BUSY);
+      other.end(guess, Story.success("1"));
+    }
+    awaitRetry(TIMEOUT_MILLIS + 15_000);
+  }
+
+  @Test
+  void aGuessOfAnotherNamespaceIsACopyToo() {
+    var stranger = new WorkflowKey("other", "b");
+    other.ask(
+        new Request.Submit(
+            stranger, "story", Story.json("{}"), Mode.SPECULATIVE, false, "test", null));
+    other.stage.guess(stranger, "look", Story.json("{}"));
+    pass(10);
+
+    lookAndGet(BUSY);
+    pass(1_000);
+    other.end(other.readsOf("look").getLast(), Story.success("1"));
+    pass(300);
+
+    assertItIsSentAgainAndCompletes(2);
   }
 
   @Test
@@ -362,14 +408,25 @@ class CopiesAcrossShardsTest {
   }
 
   @Test
-  void noShardIsAskedUntilEveryNodeKnowsTheQuestion() {
+  void untilEveryNodeKnowsTheQuestionNoneIsAskedAndACopyIsSupposedForOneTimeOut() {
     asker.stage.format = Formats.FIFTH;
-
     lookAndGet(NOT_FOUND);
     asker.pass(100);
-
     assertThat(asker.copyMail).isEmpty();
-    assertThat(asker.status("a")).isEqualTo(Status.FAILED);
+
+    assertThat(failFor(60_000, NOT_FOUND)).isBetween(TIMEOUT_MILLIS - 100, TIMEOUT_MILLIS + 100);
+    assertThat(asker.readsOf("look")).hasSizeBetween(5, 15);
+  }
+
+  @Test
+  @KnownBug("copies-in-an-upgrade")
+  void guessesThatFollowEachOtherInAnUpgradeFailNoStep() {
+    asker.stage.format = Formats.FIFTH;
+    look();
+
+    refuseWhileGuessesFollowEachOther();
+
+    assertThat(asker.status("a")).isEqualTo(Status.RUNNING);
   }
 
   private Story askWith(String steps) {
@@ -617,8 +674,12 @@ class CopiesAcrossShardsTest {
   }
 
   private int awaitRetry() {
+    return awaitRetry(10_000);
+  }
+
+  private int awaitRetry(long millis) {
     int tries = asker.readsOf("look").size();
-    for (int tick = 0; tick < 1_000 && asker.readsOf("look").size() == tries; tick++) {
+    for (int tick = 0; tick < millis / 10 && asker.readsOf("look").size() == tries; tick++) {
       pass(10);
     }
     return tries + 1;

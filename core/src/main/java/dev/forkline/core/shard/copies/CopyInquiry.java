@@ -45,7 +45,7 @@ public final class CopyInquiry {
 
     long heardAt;
 
-    /** Whether it has been silent for a whole time-out. It is not awaited twice. */
+    /** Whether it has been silent for a whole time-out since the latest failure. */
     boolean givenUp;
 
     boolean isAwaited() {
@@ -67,7 +67,6 @@ public final class CopyInquiry {
   private long number = -1;
   private boolean excused;
   private long excusedAt;
-  private boolean hasGivenOneUp;
   private boolean hasSeenOneOpen;
 
   /** When its mail is next due. */
@@ -135,9 +134,9 @@ public final class CopyInquiry {
       witness.after = null;
       witness.answer = null;
       witness.heardAt = now;
+      witness.givenUp = false;
     }
     own.before = copy == null ? null : ledger.markBefore(copy);
-    hasGivenOneUp = false;
     hasSeenOneOpen = false;
     failure =
         new Failure(
@@ -179,7 +178,9 @@ public final class CopyInquiry {
       return new Verdict.Wait();
     }
     long lostUntil = lostUntil();
-    boolean met = hasGivenOneUp || answers().stream().anyMatch(it -> it.finding() == Finding.MET);
+    // A shard that cannot be heard may go on guessing.
+    boolean met =
+        all.stream().anyMatch(it -> it.answer == null || it.answer.finding() == Finding.MET);
     if (!met && lostUntil <= failed.sentAt()) {
       return new Verdict.Stands();
     }
@@ -216,7 +217,6 @@ public final class CopyInquiry {
     for (Witness witness : all) {
       if (witness.isAwaited() && witness.heardAt < silentSince) {
         witness.givenUp = true;
-        hasGivenOneUp = true;
       }
       settled &= !witness.isAwaited();
     }
@@ -245,8 +245,14 @@ public final class CopyInquiry {
                 Math.max(
                     it.lostUntil(),
                     anyLost || !whole.contains(it.workers()) ? it.inheritedUntil() : 0))
-        .max()
-        .orElse(0);
+        .reduce(unaskedUntil(), Math::max);
+  }
+
+  /** Shards that cannot be asked yet may each have had a copy open at the first failure. */
+  private long unaskedUntil() {
+    return all.size() < context.seat.shards()
+        ? beganAt + requireNonNull(failure).timeoutMillis()
+        : 0;
   }
 
   /** Other shards' extra calls stop at the first failure, so no later change of leader adds one. */

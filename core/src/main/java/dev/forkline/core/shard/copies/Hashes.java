@@ -14,7 +14,7 @@ final class Hashes {
 
   private Hashes() {}
 
-  /** To its tool a request is the same under any workflow, step, round or name. */
+  /** To its tool a request is the same under any namespace, workflow, step, round or name. */
   static long ofRequest(Tool tool, Version version) {
     return ofAnyRequest(version.workflow().namespace(), tool)
         | Integer.toUnsignedLong(inAnyOrder(version.args().bytes()));
@@ -43,9 +43,13 @@ final class Hashes {
     return (piece ^ piece >>> 32) * MIXER;
   }
 
-  /** For a request whose arguments are not known, which so matches all of its tool's. */
+  /**
+   * For a request whose arguments are not known, which so matches all of its tool's. An address
+   * means something else in each pool, and each namespace names its own pools.
+   */
   static long ofAnyRequest(String namespace, Tool tool) {
-    return (long) (31 * namespace.hashCode() + RequestDigest.underAnyName(tool).hashCode()) << 32;
+    int network = tool.pool() == null ? 0 : namespace.hashCode();
+    return (long) (31 * network + RequestDigest.underAnyName(tool).hashCode()) << 32;
   }
 
   static long withAnyArgs(long request) {

@@ -40,7 +40,7 @@ record CopyRules(World world, History history) {
     Exchange copy = failed.turnedAwayFor;
     if (copy != null && isExtraOrLost(copy, failed)) {
       require(
-          hasNoTimeToWait(course, use) || isBeyondKnowing(copy, failed, course),
+          hasNoTimeToWait(course, use) || isBeyondKnowing(copy, failed),
           "no read fails for an extra or lost copy",
           failed + " met " + copy);
     }
@@ -168,7 +168,7 @@ record CopyRules(World world, History history) {
   }
 
   /** The promises' limits. */
-  private boolean isBeyondKnowing(Exchange copy, Exchange failed, Course course) {
+  private boolean isBeyondKnowing(Exchange copy, Exchange failed) {
     long orderedAt = history.orderedAt.getOrDefault(copy.call.id(), 0L);
     // Of a lost copy's own time-out, a leader may know nothing.
     long timeout =
@@ -181,15 +181,7 @@ record CopyRules(World world, History history) {
         copy.call.workflow().equals(failed.call.workflow())
             && copy.step == failed.step
             && copy.call.overdueMillis() != null;
-    boolean shardWasSilent =
-        !isQuiet()
-            && course.dossier.reads.stream()
-                .anyMatch(
-                    it ->
-                        it.step == failed.step
-                            && it.isCopyOf(failed)
-                            && it.endedAt <= failed.sentAt - failed.tool.timeoutMillis());
-    return givenUp || ownOverdue || shardWasSilent || isLostWithoutATrace(copy);
+    return givenUp || ownOverdue || isLostWithoutATrace(copy);
   }
 
   /** Its worker and its leader are both gone, and the log does not show that it may have left. */

@@ -99,7 +99,8 @@ public final class Exchange {
   /** Whether both are reads that are the same to their tool. */
   public boolean isCopyOf(Exchange other) {
     return call.idempotencyKey() == null
-        && call.workflow().namespace().equals(other.call.workflow().namespace())
+        && (tool.pool() == null
+            || call.workflow().namespace().equals(other.call.workflow().namespace()))
         && call.args().equals(other.call.args())
         && isRequestOf(other.tool);
   }
