@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Restore;
+import dev.forkline.core.state.ShownDoubt;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -282,6 +288,48 @@ class BulkTest {
         .expect(200);
 
     assertThat(String.join(", ", asked)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"wake, false, true", "wake, true, false", "undo:wake, false, false"})
+  void aBulkWordDoesNotAnswerWhetherTheOldClusterUndidAnything(
+      String step, boolean asks, boolean sent) {
+    team.run("w", "lone");
+    String namespace = team.post("/bulk/resolve", "{}").expect(200).findValue("namespace").asText();
+    RIG.restore = new Restore("restore", RIG.coordinator().now());
+    var key = new WorkflowKey(namespace, "w");
+    var real = (Reply.Found) RIG.coordinator().ask(Request.Get.now(key)).join();
+    var doubt =
+        new Doubt(new WriteId(key, "n", step, 0), 1, true, "restored", Json.NULL, true, null);
+    Phase asking =
+        Phase.Doubting.of(
+            List.of(
+                new ShownDoubt(
+                    step, null, asks ? doubt.adding(Doubt.undoQuestion("drain")) : doubt, 0)));
+    var restored =
+        new Reply.Found(
+            real.submission(), real.progress().withPhase(asking), List.of(), false, real.remarks());
+    var words = new CopyOnWriteArrayList<Request>();
+    RIG.leader =
+        request -> {
+          if (!(request instanceof Request.Get)) {
+            words.add(request);
+          }
+          return restored;
+        };
+
+    JsonNode answer =
+        team.post(
+                "/bulk/resolve",
+                """
+                {'outcome': 'not_applied', 'send_rest': true,
+                 'workflows': [{'id': 'w', 'step': '%s', 'attempt': 1}]}
+                """
+                    .formatted(step))
+            .expect(200);
+
+    assertThat(words).hasSize(sent ? 1 : 0);
+    assertThat(answer.at("/workflows/0").has("error")).isEqualTo(!sent);
   }
 
   @Test

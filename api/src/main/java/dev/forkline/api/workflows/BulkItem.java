@@ -84,6 +84,12 @@ record BulkItem(
         unavailable);
   }
 
+  /** A preview's row that says why it is left out, if it is. */
+  BulkItem leftOut(@Nullable String reason) {
+    return new BulkItem(
+        id, namespace, runbook, status, step, attempt, sharedFrom, restored, reason, null);
+  }
+
   /** After a try with no answer, a refusal may be that try's own work. */
   BulkItem unsure() {
     return error == null || unavailable != null

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Finds the workflows that fit a bulk request's filter, and on which the request can act. */
@@ -38,6 +39,7 @@ final class BulkPreview {
         body,
         EnumSet.of(Status.RUNNING, Status.WAITING, Status.IN_DOUBT),
         _ -> true,
+        _ -> Optional.empty(),
         page -> {
           BulkRoutes.each(
                   page,
@@ -69,16 +71,25 @@ final class BulkPreview {
 
   /** A word on a sharer is one on its sender's write, so it is listed only with its sender. */
   static BulkRoutes.Result ofResolve(ApiRequest apiRequest, RequestFields body) {
+    var undos = UndoQuestion.read(body);
     var found = new ArrayList<BulkItem>();
     var senders = new HashSet<WorkflowKey>();
     var ofDropped = new HashSet<WorkflowKey>();
+    var leftOut = new ArrayList<BulkItem>();
     scan(
         apiRequest,
         body,
         EnumSet.of(Status.IN_DOUBT),
         row -> BulkResolution.covers(row.phase()),
+        row -> undos.refusal(row.phase()),
         page -> {
           for (BulkItem item : withOneDoubt(apiRequest, page)) {
+            if (item.error() != null) {
+              if (leftOut.size() < MOST) {
+                leftOut.add(item);
+              }
+              continue;
+            }
             boolean kept =
                 item.sharedFrom() == null
                     ? senders.size() <= MOST && senders.add(item.key())
@@ -92,7 +103,6 @@ final class BulkPreview {
           return senders.size() <= MOST;
         });
     var listed = new ArrayList<BulkItem>();
-    var leftOut = new ArrayList<BulkItem>();
     int roomForSharers = MOST - senders.size();
     for (BulkItem item : found) {
       if (!senders.contains(item.sender())) {
@@ -130,6 +140,7 @@ final class BulkPreview {
       RequestFields body,
       Set<Status> allowed,
       Predicate<Summary> fits,
+      Function<Summary, Optional<String>> refusal,
       Predicate<List<BulkItem>> taker) {
     String step = body.has("step") ? body.text("step", Names.FULL_STEP_ID) : null;
     boolean onlyRestored = body.flag("restored", false);
@@ -148,7 +159,7 @@ final class BulkPreview {
                   row ->
                       row.status() != Status.IN_DOUBT && statuses.contains(row.status())
                           ? BulkItem.whole(row)
-                          : BulkItem.of(row))
+                          : BulkItem.of(row).leftOut(refusal.apply(row).orElse(null)))
               .filter(item -> step == null || step.equals(item.step()))
               .filter(item -> !onlyRestored || item.restored() != null)
               .toList();

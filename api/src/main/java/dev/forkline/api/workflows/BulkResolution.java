@@ -46,8 +46,10 @@ final class BulkResolution {
 
   private final ApiRequest apiRequest;
   private final @Nullable OutputTrial trial;
+  private final UndoQuestion undos;
 
-  BulkResolution(ApiRequest apiRequest, Settlement settlement) {
+  BulkResolution(ApiRequest apiRequest, Settlement settlement, UndoQuestion undos) {
+    this.undos = undos;
     this.apiRequest = apiRequest;
     trial = OutputTrial.of(settlement, apiRequest);
   }
@@ -134,6 +136,10 @@ final class BulkResolution {
         return new Entry(place, request, carried, 0, tryOutput(request, reply));
       }
       Doubt doubt = shown.doubt();
+      String unanswered = undos.refusal(doubt);
+      if (unanswered != null) {
+        throw new ProblemException(409, unanswered);
+      }
       // The sender's trial covers all who wait for its write.
       boolean covered = !doubt.write().workflow().equals(request.key());
       ProblemException misfit = covered ? null : tryOutput(request, reply);

@@ -29,7 +29,8 @@ public final class BulkRoutes {
   private BulkRoutes() {}
 
   /**
-   * @param leftOut the sharers that fit the filter, of writes whose senders do not
+   * @param leftOut the sharers that fit the filter, of writes whose senders do not, and those that
+   *     an {@link UndoQuestion} keeps back
    */
   record Result(
       boolean preview, List<BulkItem> workflows, boolean more, @Nullable List<BulkItem> leftOut) {}
@@ -44,7 +45,7 @@ public final class BulkRoutes {
         read(
             apiRequest,
             body.only("workflows"),
-            (key, _) -> new Request.Cancel(key, apiRequest.token().name()));
+            (key, _) -> new Request.Cancel(key, apiRequest.caller().name()));
     List<BulkItem> items = each(requests, request -> cancel(apiRequest, request));
     return report(
         apiRequest,
@@ -79,15 +80,17 @@ public final class BulkRoutes {
           "output",
           "force",
           "send_rest",
+          "not_undone",
           "new_key");
       return ApiAnswer.ok(BulkPreview.ofResolve(apiRequest, body));
     }
     var settlement =
         Settlement.read(
-            body.only("workflows", "outcome", "output", "force", "send_rest", "new_key"));
+            body.only(
+                "workflows", "outcome", "output", "force", "send_rest", "not_undone", "new_key"));
     List<Request.Resolve> requests =
         read(apiRequest, body, (key, item) -> settlement.of(key, item, apiRequest));
-    var resolution = new BulkResolution(apiRequest, settlement);
+    var resolution = new BulkResolution(apiRequest, settlement, UndoQuestion.read(body));
     return report(apiRequest, resolution.settle(requests), "resolved", _ -> true);
   }
 

@@ -127,8 +127,10 @@ final class BulkOptions {
     }
     for (JsonNode row : result.path("left_out")) {
       terminal.note(
-          "%s is left out: its write is that of %s, which does not fit the filters."
-              .formatted(row.path("id").asText(), row.path("shared_from").asText()));
+          row.has("error")
+              ? "%s is left out. %s".formatted(row.path("id").asText(), row.path("error").asText())
+              : "%s is left out: its write is that of %s, which does not fit the filters."
+                  .formatted(row.path("id").asText(), row.path("shared_from").asText()));
     }
     if (result.path("more").asBoolean()) {
       terminal.note("More fit the filters than one request takes. Run it again for the rest.");

@@ -60,6 +60,12 @@ public final class ResolveCommand extends WorkflowCommand {
           "After a restore: the old cluster made none of its later writes. Send them without asking.")
   boolean sendRest;
 
+  @Option(
+      names = "--not-undone",
+      description =
+          "With --all, after a restore: the old cluster undid none of their writes. Without it, those that it may have undone are left out.")
+  boolean notUndone;
+
   @Option(names = "--step", paramLabel = "STEP", description = "Only if this step is in doubt.")
   @Nullable String step;
 
@@ -101,6 +107,9 @@ public final class ResolveCommand extends WorkflowCommand {
 
   private int resolve(Cluster cluster, String workflow, ObjectNode verdict)
       throws InterruptedException {
+    if (notUndone) {
+      throw terminal.misuse("--not-undone is for --all.");
+    }
     Workflows workflows = cluster.workflows(namespace);
     // A step that has carried on can be resolved even when its workflow's history has gone.
     boolean named = step != null && attempt != null;
@@ -234,6 +243,10 @@ public final class ResolveCommand extends WorkflowCommand {
           "Run it without --yes first, and give the --preview code that it prints.");
     }
     ObjectNode selection = step == null ? object() : object().put("step", step);
+    if (notUndone) {
+      selection.put("not_undone", true);
+      verdict.put("not_undone", true);
+    }
     var result =
         (ObjectNode)
             bulk.send(

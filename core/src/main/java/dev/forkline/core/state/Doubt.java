@@ -26,6 +26,8 @@ public record Doubt(
   public static final String MAY_REPEAT =
       "an upgrade, a lost majority or a time that was set back has left it unknown whether this write repeats one whose shared key still holds";
 
+  private static final String MAY_BE_UNDONE = "the old cluster may have undone ";
+
   private static final int NUMBERS_PER_ITEM = 1000;
 
   /** Whether it may never have been sent, so that no step carries on past it unasked. */
@@ -58,6 +60,16 @@ public record Doubt(
   /** The same doubt, about a write that the cluster of a backup may have made. */
   public Doubt ofRestore() {
     return new Doubt(write, attempt, senderStopped, reason, args, true, mayRepeat);
+  }
+
+  /** What a person is asked of these steps after a restore. */
+  public static String undoQuestion(String steps) {
+    return MAY_BE_UNDONE + steps + " since. Look for that in its tool";
+  }
+
+  /** Whether a word on it also answers an {@link #undoQuestion}. */
+  public boolean asksAboutUndos() {
+    return reason.contains(MAY_BE_UNDONE);
   }
 
   /** The same doubt, with more for a person to check. */

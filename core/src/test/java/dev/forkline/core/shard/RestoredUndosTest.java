@@ -78,6 +78,25 @@ class RestoredUndosTest {
   }
 
   @Test
+  void itStillAsksWhileACancelWaitsToUndo() {
+    Story story = restoredAtItsRead(", {id: restart, tool: page}");
+
+    story.ask(new Request.Cancel(Story.key("a"), "test", true));
+
+    assertThat(story.doubt("a").write().step()).isEqualTo("restart");
+    assertThat(story.doubt("a").asksAboutUndos()).isTrue();
+  }
+
+  @Test
+  void soDoesOneThatIsSetAside() {
+    Story story = restoredAtItsRead(", {id: restart, tool: page}");
+
+    story.park("a");
+
+    assertThat(story.doubt("a").reason()).contains("may have undone its writes");
+  }
+
+  @Test
   void aWriteThatFollowedTheBackupMayHaveBeenUndoneToo() {
     var story =
         new Story(

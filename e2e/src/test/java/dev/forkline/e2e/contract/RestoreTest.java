@@ -108,6 +108,35 @@ class RestoreTest {
   }
 
   @Test
+  void aBulkWordLeavesOutWhatTheOldClusterMayHaveUndone() throws IOException {
+    String undoing =
+        """
+        ---
+        kind: runbook
+        name: drains
+        steps: [{id: drain, tool: act, undo: {tool: act}}]
+        """;
+    LocalCluster old = start();
+    old.forkline("apply", Files.writeString(directory.resolve("all.yaml"), definitions() + undoing))
+        .exits(0);
+    old.forkline("hold", "cluster", "--reason", "so that nothing is sent").exits(0);
+    old.api().put("/workflows/node", json("{runbook: 'drains'}")).isCreated();
+    Path backup = directory.resolve("backup.zip");
+    old.forkline("backup", backup).exits(0);
+    old.down();
+    LocalCluster restored = start("--restore", backup);
+    restored.forkline("release", "cluster").exits(0);
+    Patience.await("the preview leaves it out")
+        .until(
+            () -> restored.forkline("resolve", "--all", "-A", "--not-applied").exits(0),
+            preview -> preview.contains("node is left out. The old cluster may have undone"));
+
+    sendAll(restored, "--not-undone");
+    new Workflow(restored.api(), "node").ends("completed");
+    assertThat(act.calls()).hasSize(1);
+  }
+
+  @Test
   void whatEndedWorkflowsHaveLeftIsDecidedOnlyAsMeant() throws IOException {
     String keyed =
         """
@@ -250,10 +279,11 @@ class RestoreTest {
         .formatted(culprit.url(), act.url());
   }
 
-  private static void sendAll(LocalCluster cluster) {
+  private static void sendAll(LocalCluster cluster, String... more) {
     var words =
         new ArrayList<Object>(
             List.of("--all", "-A", "--restored", "--not-applied", "--send-rest", "--json"));
+    words.addAll(List.of(more));
     String code =
         Terse.strict(cluster.forkline("resolve", words.toArray()).exits(0)).path("code").asText();
     words.addAll(List.of("--yes", "--preview", code));

@@ -4,6 +4,7 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.progress.Prefix;
 import dev.forkline.core.shard.term.Alarms;
 import dev.forkline.core.shard.term.Context;
+import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Restore;
@@ -58,7 +59,7 @@ final class RestoreQuestion implements Turn {
     if (restore == null
         || host.isCleared()
         || progress.undoing() != null
-        || progress.wasCancelled()) {
+        || progress.wasCancelledPlainly()) {
       return null;
     }
     var steps = new LinkedHashSet<String>();
@@ -70,8 +71,8 @@ final class RestoreQuestion implements Turn {
     }
     return steps.isEmpty()
         ? null
-        : "the old cluster may have undone %s since. Look for that in its tool, and if so cancel the workflow with undo"
-            .formatted(String.join(", ", steps));
+        : Doubt.undoQuestion(String.join(", ", steps))
+            + (progress.asksUndo() ? "" : ", and if so cancel the workflow with undo");
   }
 
   private static List<String> undoable(Prefix prefix, List<StepRecord> items) {

@@ -154,8 +154,16 @@ public final class ParkedRun implements Lifecycle.Stepper {
       progressLog.enter(
           id.isUndo()
               ? progressLog.doubtingUndo(indexOfUndo(id), doubt, write::args)
-              : progressLog.doubting(id.step(), doubt, write::args));
+              : progressLog.doubting(id.step(), withUndoQuestion(doubt), write::args));
     }
+  }
+
+  /** It cannot tell which steps stand, and without its runbook any may have an undo. */
+  private Doubt withUndoQuestion(Doubt doubt) {
+    boolean undoes = runbook == null || runbook.steps().stream().anyMatch(it -> it.undo() != null);
+    return undoes && doubt.restored() != null && !progressLog.isCleared()
+        ? doubt.adding(Doubt.undoQuestion("its writes"))
+        : doubt;
   }
 
   /** Without its runbook, a list's first item cannot be told from a single write. */
@@ -177,7 +185,7 @@ public final class ParkedRun implements Lifecycle.Stepper {
       Doubt doubt = (write != null && doubted.contains(write)) ? write.doubt() : null;
       if (doubt != null && isTold(member.step(), doubt)) {
         numbered.add(member.doubting(doubt));
-        shown.add(numbered.getLast().show(doubt));
+        shown.add(numbered.getLast().show(withUndoQuestion(doubt)));
       } else {
         numbered.add(member);
       }
