@@ -37,6 +37,11 @@ public final class CacheEvidence {
     }
   }
 
+  /** An early call relies on the evidence, which thereby wears out. */
+  public synchronized void reliedOn(String namespace, Tool tool, long now) {
+    of(namespace, tool.digest()).reliedOn(now);
+  }
+
   /** A call in its turn has just had this reply. Returns the probe to make of it, if one is due. */
   public @Nullable Comparison probe(
       String namespace, Tool tool, long buster, Json args, Json reply, long tookMillis, long now) {
@@ -58,16 +63,17 @@ public final class CacheEvidence {
 
   /** A probe is over, with no finding if a call of it could not leave. */
   public synchronized void ended(Comparison probe, @Nullable Finding finding) {
-    of(probe.namespace, probe.tool).ended(probe.startedAt);
+    ToolFindings known = of(probe.namespace, probe.tool);
+    known.ended(probe.startedAt);
     if (finding != null) {
-      tell(finding);
+      tell(known.timedByItsReply(finding));
     }
   }
 
   /** An early call has met a cache, which is new or keeps only some replies. */
   public synchronized void metACache(String namespace, String tool, long now) {
     if (of(namespace, tool).objection() != NotEarly.CACHED) {
-      tell(new Finding(namespace, tool, 0, now, Finding.Kind.CACHED, 0, false));
+      tell(new Finding(namespace, tool, 0, now, Finding.Kind.CACHED, 0, false, 0, 0));
     }
   }
 

@@ -50,6 +50,9 @@ public final class Comparison {
 
   /** Takes the outcome of a call with the buster. Returns null if it needs one more. */
   public @Nullable Finding after(Outcome outcome, long tookMillis, long now) {
+    if (first == null) {
+      firstMillis = tookMillis;
+    }
     if (!(outcome instanceof Outcome.Succeeded(Json reply, _, _))) {
       Kind kind =
           outcome.equals(Outcome.metACache())
@@ -64,21 +67,20 @@ public final class Comparison {
     }
     if (!leaves.differences(plain).isEmpty()) {
       first = leaves;
-      firstMillis = tookMillis;
       return null;
     }
-    return finding(agreement(tookMillis), plain, now);
+    return finding(agreement(), plain, now);
   }
 
   /** Noise does not show that a reply was made afresh: a gateway can add it to a cache's copy. */
-  private Kind agreement(long tookMillis) {
-    return tookMillis < Math.max(QUICK_MILLIS, plainMillis / QUICKER_BY) ? Kind.QUICK : Kind.SAME;
+  private Kind agreement() {
+    return firstMillis < Math.max(QUICK_MILLIS, plainMillis / QUICKER_BY) ? Kind.QUICK : Kind.SAME;
   }
 
   private Kind judge(ReplyLeaves plain, ReplyLeaves busted) {
     Set<Long> differences = plain.differences(busted);
     if (differences.isEmpty()) {
-      return agreement(firstMillis);
+      return agreement();
     }
     return differences.stream().allMatch(at -> plain.measuresAt(at) && busted.measuresAt(at))
         ? Kind.UNCLEAR
@@ -86,6 +88,15 @@ public final class Comparison {
   }
 
   private Finding finding(Kind kind, ReplyLeaves steady, long now) {
-    return new Finding(namespace, tool, buster, now, kind, steady.hash(), plain.isBlank());
+    return new Finding(
+        namespace,
+        tool,
+        buster,
+        now,
+        kind,
+        steady.hash(),
+        plain.isBlank(),
+        plainMillis,
+        firstMillis);
   }
 }

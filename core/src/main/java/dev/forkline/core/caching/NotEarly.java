@@ -7,6 +7,7 @@ public enum NotEarly {
   DECLARED("it declares uncached: false"),
   JOB("it is a job, which starts early only with uncached: true"),
   UNTRIED("too few of its replies have been compared yet, which takes a few runs"),
+  EXPIRED("its replies are due to be compared again, which takes a run"),
   ALIKE("its replies have all been alike, so none shows that it ignores an added parameter"),
   QUICK("it answers a repeated call as quickly as a cache would"),
   DIFFERENT("it answers differently when a parameter is added"),

@@ -1,5 +1,7 @@
 package dev.forkline.core.caching;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.forkline.core.caching.Finding.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,8 +14,20 @@ final class ToolFindings {
   private static final int KEPT = 8;
   private static final int LEAST_AGREEMENTS = 2;
 
-  /** The world can change between two calls, so agreements outweigh a rare difference. */
+  /** The world can change between two calls, so later agreements outweigh a rare difference. */
   private static final int AGREEMENTS_PER_OBJECTION = 3;
+
+  /** A distant cache saves only the tool's own time, which may be a small part of a call's. */
+  private static final double FULL_TIME = 0.9;
+
+  /** A tool can change. A call in its turn renews evidence of this age, at no cost in waiting. */
+  private static final long RENEWAL_MILLIS = 1_800_000;
+
+  /**
+   * A tool whose reads all start early has no such call. So its evidence expires at twice that age,
+   * once this many calls have relied on it, which spares a runbook that seldom runs.
+   */
+  private static final int USES = 200;
 
   private static final int PROBES_AT_ONCE = 2;
 
@@ -29,6 +43,11 @@ final class ToolFindings {
 
   private @Nullable NotEarly objection = NotEarly.UNTRIED;
 
+  /** This node's early calls since the last agreement. */
+  private int uses;
+
+  private boolean expired;
+
   /** Returns whether it is news. */
   boolean add(Finding finding) {
     if (findings.contains(finding)) {
@@ -39,8 +58,29 @@ final class ToolFindings {
     if (findings.size() > KEPT) {
       findings.removeFirst();
     }
+    if (finding.agrees()) {
+      uses = 0;
+      expired = false;
+    }
     objection = weigh();
     return true;
+  }
+
+  /** A plain call that gets a known reply may itself have been answered by a cache. */
+  Finding timedByItsReply(Finding finding) {
+    return agreements()
+        .filter(it -> it.reply() == finding.reply())
+        .findFirst()
+        .map(it -> finding.withPlainMillis(it.plainMillis()))
+        .orElse(finding);
+  }
+
+  void reliedOn(long now) {
+    uses = Math.min(USES, uses + 1);
+    if (uses == USES && agreements().allMatch(it -> now - it.at() >= 2 * RENEWAL_MILLIS)) {
+      expired = true;
+      objection = weigh();
+    }
   }
 
   List<Finding> all() {
@@ -52,10 +92,12 @@ final class ToolFindings {
   }
 
   private @Nullable NotEarly weigh() {
-    long objections = count(Kind.DIFFERENT) + count(Kind.REFUSED);
+    long objections = findings.stream().filter(Finding::objects).count();
+    long agreementsSince =
+        findings.reversed().stream().takeWhile(it -> !it.objects()).filter(Finding::agrees).count();
     if (count(Kind.CACHED) > 0) {
       return NotEarly.CACHED;
-    } else if (objections > 0 && agreements().count() <= AGREEMENTS_PER_OBJECTION * objections) {
+    } else if (objections > 0 && agreementsSince <= AGREEMENTS_PER_OBJECTION * objections) {
       return count(Kind.REFUSED) > 0 ? NotEarly.REFUSED : NotEarly.DIFFERENT;
     } else if (count(Kind.QUICK) > 0 && count(Kind.QUICK) >= count(Kind.SAME)) {
       return NotEarly.QUICK;
@@ -63,8 +105,28 @@ final class ToolFindings {
       return NotEarly.ALIKE;
     } else if (count(Kind.SAME) < LEAST_AGREEMENTS) {
       return NotEarly.UNTRIED;
+    } else if (agreements().map(Finding::reply).distinct().count() < 2) {
+      return NotEarly.ALIKE;
+    } else if (!aProbeTookTheFullTime()) {
+      return NotEarly.QUICK;
     }
-    return agreements().map(Finding::reply).distinct().count() < 2 ? NotEarly.ALIKE : null;
+    return expired ? NotEarly.EXPIRED : null;
+  }
+
+  /**
+   * Behind a cache, every probe is quicker than the calls that reached the tool. With none, a probe
+   * is as likely to be slower. The median passes over a first call that was slow for other reasons.
+   */
+  private boolean aProbeTookTheFullTime() {
+    List<Long> times =
+        agreements()
+            .collect(toMap(Finding::reply, Finding::plainMillis, Math::max))
+            .values()
+            .stream()
+            .sorted()
+            .toList();
+    long median = times.get((times.size() - 1) / 2);
+    return agreements().anyMatch(it -> it.probeMillis() >= FULL_TIME * median);
   }
 
   private long count(Kind kind) {
@@ -77,13 +139,18 @@ final class ToolFindings {
 
   boolean isDueAProbe(long now) {
     probing.removeIf(began -> now - began >= PAUSE_MILLIS);
-    long pause =
-        objection == NotEarly.CACHED || count(Kind.REFUSED) > 1
-            ? LONG_PAUSE_MILLIS
-            : findings.size() == KEPT ? PAUSE_MILLIS : 0;
-    return objection != null
-        && probing.size() < (pause == 0 ? PROBES_AT_ONCE : 1)
+    long pause = pauseBetweenProbes();
+    return probing.size() < (pause == 0 ? PROBES_AT_ONCE : 1)
         && (pause == 0 || now - findings.getLast().at() >= pause);
+  }
+
+  private long pauseBetweenProbes() {
+    if (objection == null) {
+      return RENEWAL_MILLIS;
+    } else if (objection == NotEarly.CACHED || count(Kind.REFUSED) > 1) {
+      return LONG_PAUSE_MILLIS;
+    }
+    return findings.size() == KEPT ? PAUSE_MILLIS : 0;
   }
 
   /** Whether a probe of this reply could show anything new. */

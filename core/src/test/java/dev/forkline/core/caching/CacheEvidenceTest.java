@@ -21,6 +21,7 @@ class CacheEvidenceTest {
   private final CacheEvidence evidence = new CacheEvidence();
   private long now = 1_000;
   private int calls;
+  private long plainMillis = USUAL_MILLIS;
   private Json args = json("{}");
 
   private static Tool tool(String fields) {
@@ -47,7 +48,7 @@ class CacheEvidenceTest {
    * A call in its turn gets {@code plain}, and any probe's calls these, of which the last repeats.
    */
   private void run(String plain, long millis, Outcome... busted) {
-    Comparison probe = evidence.probe("ns", GET, ++now, args, json(plain), USUAL_MILLIS, now);
+    Comparison probe = evidence.probe("ns", GET, ++now, args, json(plain), plainMillis, now);
     Finding finding = null;
     for (int call = 0; probe != null && finding == null; call++) {
       calls++;
@@ -185,8 +186,8 @@ class CacheEvidenceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, QUICK", "99, QUICK", "100,"})
-  void equalRepliesThatComeMuchSoonerMayBeCopies(long millis, @Nullable NotEarly expected) {
+  @CsvSource({"2, QUICK", "99, QUICK", "150, QUICK", "269, QUICK", "270,"})
+  void equalRepliesThatAlwaysComeSoonerMayBeCopies(long millis, @Nullable NotEarly expected) {
     for (int run = 0; run < 5; run++) {
       run("'s" + run + "'", millis, reply("'s" + run + "'"));
     }
@@ -194,13 +195,65 @@ class CacheEvidenceTest {
     assertThat(objection()).isEqualTo(expected);
   }
 
-  /** The line to the cache takes half of the plain call's time, and the repeats are its copies. */
   @Test
-  @KnownBug("LB3")
-  void soMayThoseOfASilentCacheThatIsFarAway() {
-    for (int run = 0; run < 5; run++) {
-      run("'s" + run + "'", USUAL_MILLIS / 2, reply("'s" + run + "'"));
+  void aDistantCacheGainsNoTrustByAnsweringThePlainCallsToo() {
+    for (int run = 0; run < 30; run++, now += 60_000) {
+      plainMillis = run < 2 ? USUAL_MILLIS : USUAL_MILLIS / 2;
+      run("'s" + run % 2 + "'", USUAL_MILLIS / 2, reply("'s" + run % 2 + "'"));
+
+      assertThat(objection()).isNotNull();
     }
+  }
+
+  @Test
+  void oneSlowFirstCallIsNoSignOfACache() {
+    plainMillis = 2 * USUAL_MILLIS;
+    agree("'a'");
+    plainMillis = USUAL_MILLIS;
+    agree("'b'");
+
+    assertThat(objection()).isNull();
+  }
+
+  @Test
+  void aToolThatComesToHeedTheBusterLosesItsEvidence() {
+    agree("'a'", "'b'");
+    for (int renewal = 0; renewal < 6; renewal++) {
+      now += 1_800_000;
+      agree("'s" + renewal + "'", "'no probe is due'");
+    }
+    assertThat(calls).isEqualTo(8);
+    assertThat(objection()).isNull();
+
+    now += 1_800_000;
+    run("['x']", USUAL_MILLIS, reply("[]"));
+
+    assertThat(objection()).isEqualTo(NotEarly.DIFFERENT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 3600000, EXPIRED", "199, 864000000,", "5000, 3599000,"})
+  void evidenceExpiresWhenItIsOldAndMuchUsed(int uses, long age, @Nullable NotEarly expected) {
+    agree("'a'", "'b'");
+    now += age;
+    for (int use = 0; use < uses; use++) {
+      evidence.reliedOn("ns", GET, now);
+    }
+    assertThat(objection()).isEqualTo(expected);
+
+    agree("'c'");
+    evidence.reliedOn("ns", GET, now);
+
+    assertThat(objection()).isNull();
+  }
+
+  /** Until the evidence is next renewed, this history is that of a tool that has not changed. */
+  @Test
+  @KnownBug("heeded-buster")
+  void noEarlyCallRestsOnEvidenceFromBeforeTheToolChanged() {
+    agree("'a'", "'b'");
+
+    run("['x']", USUAL_MILLIS, reply("[]"));
 
     assertThat(objection()).isNotNull();
   }

@@ -426,6 +426,9 @@ public final class ReadCall implements Outlook.Call {
       permit.end(new Outcome.NotSent(), 0, context.now());
       return null;
     }
+    if (needsBuster(guessed)) {
+      reads.relyOnEvidence(tool);
+    }
     tried = true;
     CallId id = new Seals(context).nextRead(worker, version, limits.tool().source());
     var attempt = new ReadAttempt(id, worker, this, kind, guessed, context.now(), permit);

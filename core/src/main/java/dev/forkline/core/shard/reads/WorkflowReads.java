@@ -251,12 +251,16 @@ public final class WorkflowReads {
         || context.node.planner().cacheEvidence().objection(namespace, tool) == null;
   }
 
-  /** Whether evidence about a step's tool could let this runbook start some read early. */
+  void relyOnEvidence(Tool tool) {
+    String namespace = prefix.submission().key().namespace();
+    context.node.planner().cacheEvidence().reliedOn(namespace, tool, context.now());
+  }
+
+  /** Whether evidence about a step's tool can let this runbook start some read early. */
   boolean gainsByAProbe(Step step, Tool tool) {
     return tool.needsCacheBuster()
         && prefix.submission().mode() != Mode.SERIAL
         && Ordering.mayStartEarly(prefix::tool, step)
-        && !isProved(tool)
         && prefix.runbook().steps().stream()
             .skip(prefix.runbook().mayBePrepared() ? 0 : 1)
             .anyMatch(it -> tool.name().equals(it.tool()));
