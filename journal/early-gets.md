@@ -70,5 +70,5 @@ An earlier pair on overloaded cores gave 9.82/18.4 and 10.17/22.7.
 - Behind a caching nginx every GET waits, even where the buster would be safe: a 412 does not say what the key holds.
 - A reply that invites caching, as with `max-age` or any `Age`, still keeps its read from passing a write on a guess.
 - A tool that always gives one reply, or one of only empty lists or zeros, never gets evidence. Nor does one that only hints call, or one that answers the same bytes within 25 ms.
-- A cache that drops the buster, ignores `If-Match`, reports no hit and takes a third as long as its tool cannot be told from none. Nor can a tool that heeds the buster only for arguments that no probe had.
+- A cache that drops the buster, ignores `If-Match`, reports no hit and [saves under a tenth of a call's time](bugs/LB3.md) cannot be told from none. Nor can a tool that [heeds the buster](bugs/heeded-buster.md) only for arguments that no probe had.
 - The timeline's `not_early` is of the runbook as it is now, and not as it was during that run.

@@ -6,8 +6,7 @@ The README's known issues and [the testers' leads](testing-0.4.md) are not repea
 
 | What | Next |
 | --- | --- |
-| [LB3](bugs/LB3.md), new with early GETs: a silent cache that is far away, drops the buster and ignores `If-Match` is trusted, and a later read is stale. The intended limit covers only a cache that is added later. | **This comes before any speed work.** Ask that at least one probe took nearly as long as its plain call, which a cache's copy seldom does. Measure how many runs the evidence then takes. |
-| A tool that heeds the buster only for arguments that no probe had, or that comes to heed it later, answers another question. So can one whose "no hits" is [only in words](bugs/LB1.md). | Evidence is never renewed. Go on probing now and then. None has a marked test. |
+| A tool that [heeds the buster only sometimes](bugs/heeded-buster.md) answers another question. A silent cache that [saves almost no time](bugs/LB3.md) is trusted. | Both are narrowed. We know no further fix. |
 | During an upgrade from 0.3, other shards' guesses that follow each other [are not seen](asking-about-copies.md#what-cannot-be-asked). | It cannot be told from a true rejection. It has a marked test. |
 | A read that waits at its worker can pass `max_rate`, and an order on a pool's line can leave within a `Retry-After`. A new leader can call within one, where a copy may have caused it. | The first two are stated limits, for [these reasons](bugs/three-rare-seeds.md#why-the-first-two-stay-as-limits). |
 | An empty 204 under `text/html` puts a write in doubt, as the rule for empty pages asks. | Flask and PHP send it by default. Exempting a 204 needs a change of that rule. |
