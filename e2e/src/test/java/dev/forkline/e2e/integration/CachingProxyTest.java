@@ -78,11 +78,10 @@ class CachingProxyTest {
       cluster.api().put("/tools/fix", json("{effect: 'write', url: '%s'}", fix.url())).isCreated();
 
       Api api = cluster.api();
-      assertThat(scoutsOfFourRuns(api, tools.tool("silent-dropping"), "GET", port)).isZero();
-      // Once it is probed it is scouted, with a buster, and must still see the fix.
-      var _ = scoutsOfFourRuns(api, tools.tool("silent"), "GET", port);
-      assertThat(scoutsOfFourRuns(api, tools.tool("silent-post"), "POST", port)).isPositive();
-      assertThat(scoutsOfFourRuns(api, tools.tool("greedy"), "POST", port)).isZero();
+      assertThat(scoutsOfEightRuns(api, tools.tool("silent-dropping"), "GET", port)).isZero();
+      assertThat(scoutsOfEightRuns(api, tools.tool("silent"), "GET", port)).isPositive();
+      assertThat(scoutsOfEightRuns(api, tools.tool("silent-post"), "POST", port)).isPositive();
+      assertThat(scoutsOfEightRuns(api, tools.tool("greedy"), "POST", port)).isZero();
     }
   }
 
@@ -92,7 +91,7 @@ class CachingProxyTest {
     }
   }
 
-  private int scoutsOfFourRuns(Api api, Tool read, String method, int proxyPort) {
+  private int scoutsOfEightRuns(Api api, Tool read, String method, int proxyPort) {
     read.answers(
         call -> {
           boolean sawTheFix = fixed.contains(call.workflow());
@@ -108,7 +107,7 @@ class CachingProxyTest {
         .isCreated();
     api.put("/runbooks/" + read, json(RUNBOOK, read, read)).isCreated();
     int scouts = 0;
-    for (int run = 0; run < 4; run++) {
+    for (int run = 0; run < 8; run++) {
       var workflow = new Workflow(api, UUID.randomUUID().toString());
       api.put(workflow.path(), json("{runbook: '%s'}", read)).isCreated();
       assertThat(workflow.ends("completed").path("output").asBoolean())

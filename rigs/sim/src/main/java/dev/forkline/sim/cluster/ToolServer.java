@@ -51,8 +51,10 @@ final class ToolServer {
   private final Map<String, Receipt> receipts = new HashMap<>();
   private final Map<String, Long> overloadedSince = new HashMap<>();
 
-  /** The replies that the cache has. Calls in their turns pass it, or no run would be fresh. */
-  private final Map<List<Object>, Outcome> cached = new HashMap<>();
+  /** A reply that the cache has, and whether a call out of its turn put it there. */
+  private record Copy(Outcome reply, boolean early) {}
+
+  private final Map<List<Object>, Copy> cached = new HashMap<>();
 
   private final List<Exchange> runningReads = new ArrayList<>();
 
@@ -87,10 +89,13 @@ final class ToolServer {
     boolean invented = exchange.call().args().toString().contains(Exchange.INVENTED);
     String about = exchange.name() + " " + exchange.call().args();
     Exchange running = runningCopyOf(exchange);
-    Outcome kept = exchange.call().buster() == null ? null : cached.get(cacheKey(exchange));
+    Outcome kept = cachedReplyTo(exchange);
     if (kept != null) {
       exchange.misled();
-      reply.accept(dice.chance(0.5) && front != Front.CACHE ? Outcome.metACache() : kept);
+      reply.accept(
+          dice.chance(0.5) && front != Front.CACHE && exchange.call().buster() != null
+              ? Outcome.metACache()
+              : kept);
     } else if (running != null) {
       exchange.turnedAway(running, world.now());
       reply.accept(refusalOfACopy(about + " got HTTP " + statusOfACopy + " for a copy"));
@@ -109,6 +114,12 @@ final class ToolServer {
     } else {
       work(exchange, world.strikes(Fault.TOOL_HANG) || (invented && dice.chance(0.3)), reply);
     }
+  }
+
+  /** A plain call passes the copy of another in its turn, or no serial run would be fresh. */
+  private @Nullable Outcome cachedReplyTo(Exchange read) {
+    Copy copy = cached.get(cacheKey(read));
+    return copy != null && (copy.early() || read.call().buster() != null) ? copy.reply() : null;
   }
 
   private List<Object> cacheKey(Exchange read) {
@@ -155,7 +166,9 @@ final class ToolServer {
       var outcome = Outcome.Succeeded.with(perform(exchange), false);
       if (exchange.tool().needsCacheBuster()
           && (front == Front.CACHE ? !exchange.isProbe() : front != Front.FILTER)) {
-        cached.put(cacheKey(exchange), outcome);
+        cached.put(
+            cacheKey(exchange),
+            new Copy(outcome, exchange.call().isEarly() && !exchange.isProbe()));
       }
       world.after(millis, () -> reply.accept(outcome));
       return;
