@@ -152,7 +152,7 @@ A further script hung a read tool past its `timeout` of 2 s, under 400 workflows
     old reply, which is committed beside them. The documents had not said so. That was settled in the documents: [tools](../docs/reference/tools.md) now does.
 12. A held workflow took its shared key, so another runbook's write waited for the release, shown only as `running`. Since `9f87a2e` it does not ask for the key.
 13. An alert that was still firing started a second workflow once its route named another runbook. The documents had promised that a repeat starts nothing.
-    The behaviour stays, and [the API's page](../docs/reference/api.md#alertmanager) now names the exception.
+    The behaviour stays, and [the API's page](../docs/guides/alerts.md) now names the exception.
 
 ## Mistakes of the rig
 

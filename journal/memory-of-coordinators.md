@@ -15,7 +15,7 @@ The runs of plain writes, shared reads and approvals, and the first row, came be
 | Evaluations together | An eighth of the heap, and one beyond it ([OT5](bugs/OT5.md)) | The same, four at a time | The first nine ended alike. The last two were not accepted. |
 | The check for arguments that a tool never sends | `Json.view()` | Eight writes with 3.7 MB of tiny objects, to a tool with a `body` | **The node died.** With the fix, all completed. |
 | A rate's bucket; a shared key's digest; a dry run's report | `Json.view()` | The same, in a run for each | All ended. |
-| Replies and arguments on their way | [Their rooms](../docs/reference/large-work.md) | The same to a plain write, to a shared read, and through a `for_each` | All completed. |
+| Replies and arguments on their way | [Their rooms](../docs/reference/overload.md#large-replies-and-wide-steps) | The same to a plain write, to a shared read, and through a `for_each` | All completed. |
 | Bodies, and an input's check and digest | The API's shares; `Json.view()` | 30 inputs with 2 MB of tiny objects, six at a time | 27 got 503, and three completed. |
 | A resolved output's check | The same, and the evaluations' room | 1.8 MB of tiny objects, three in a row; up to 3.7 MB, four at once | The node lived. Each took 5 to 7 s, and one got 503. Of four at once, all got 503 for 20 s. |
 | Doubts that outlast their steps | [`LeftWrites`](bugs/doubts-on-the-heap.md) | 1,500 workflows that leave ten each | 429 after 705, also after a restart |

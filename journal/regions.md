@@ -70,7 +70,7 @@ Shrinking to three members in the regions that are left would need no spare mach
 
 ## Measured
 
-[The guide](../docs/guides/regions.md#what-it-costs) has the method, and the three runs whose cores were 40 to 52% busy. They are one run each, of 361 measured workflows with one seed, and not three alternating ones. A cold predictor's luck is
+[The guide](../docs/benchmarks.md#regions) has the method, and the three runs whose cores were 40 to 52% busy. They are one run each, of 361 measured workflows with one seed, and not three alternating ones. A cold predictor's luck is
 as large as the difference between one region and three. Nothing was run at the peak, or on separate machines.
 
 | Goal | Found |

@@ -48,7 +48,7 @@ The floor of four is the first window. Without it, a new runbook's write would w
 
 ## What is left
 
-[The promises](../../docs/promises.md#what-forkline-cannot-tell-apart) list these.
+[The promises](../../docs/known-issues.md#what-forkline-cannot-tell-apart) list these.
 
 - A server with fewer than four places, and up to three slow early reads.
 - The two late writes: a burst of quick reads had taught a size of 100 at one thread, and the write came 0.3 s after a slow burst, before any read was overdue.

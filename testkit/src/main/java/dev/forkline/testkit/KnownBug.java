@@ -16,7 +16,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-  /** The bug's id in docs/known-issues.md, or in docs/promises.md. */
+  /** The bug's id in docs/known-issues.md. */
   String value();
 
   /** Whether the bug is a race, which a run may miss. */

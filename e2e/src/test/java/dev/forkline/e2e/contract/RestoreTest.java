@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The restore of docs/guides/operations.md, after the old cluster has gone on past its backup. */
+/** The restore of docs/guides/backups.md, after the old cluster has gone on past its backup. */
 @Tag("long")
 class RestoreTest {
   private static final String TEAM = "/v1/namespaces/team";

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Builds examples/predictor as docs/reference/speculation.md says, and starts a cluster with it.
+ * Builds examples/predictor as docs/internals/predictor.md says, and starts a cluster with it.
  */
 class OwnPredictorTest {
   private static final Path JDK = Path.of(System.getProperty("java.home"), "bin");
