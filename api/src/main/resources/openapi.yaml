@@ -561,9 +561,10 @@ paths:
       - {$ref: "#/components/parameters/namespace"}
     post:
       operationId: apply
-      summary: Define tools and runbooks together, all or none
+      summary: Define and prune definitions together, all or none
       tags: [definitions]
       x-role: deploy
+      description: A dry run needs only the role `read`.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Apply"}}}
       responses:
@@ -571,7 +572,7 @@ paths:
           description: All are defined. Every node uses them from now on.
           content: {application/json: {schema: {$ref: "#/components/schemas/Applied"}}}
         "409":
-          description: The change would make another runbook invalid, or the catalog is full.
+          description: A definition is another owner's, one that would be pruned is in use or held, the change would make another invalid, or the catalog is full.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces/{namespace}/tools:
@@ -700,6 +701,59 @@ paths:
         "200":
           description: The same as `forkline explain --json` prints.
           content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/routes:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    get:
+      operationId: listRoutes
+      summary: List the routes
+      tags: [definitions]
+      x-role: read
+      responses:
+        "200":
+          description: By name, which is the order in which they are tried, after the list of `alert-routes`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Routes"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/routes/{name}:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/name"}
+    put:
+      operationId: putRoute
+      summary: Define a route, as JSON or YAML
+      tags: [definitions]
+      x-role: deploy
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
+      responses:
+        "200":
+          description: Replaced, or unchanged. Every node uses it from now on.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Definition"}}}
+        "201":
+          description: Made. Every node uses it from now on.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Definition"}}}
+        "409":
+          description: The catalog is full.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    get:
+      operationId: getRoute
+      summary: Read a route
+      tags: [definitions]
+      x-role: read
+      responses:
+        "200":
+          description: The definition.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Definition"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: deleteRoute
+      summary: Delete a route
+      tags: [definitions]
+      x-role: deploy
+      responses:
+        "204": {description: Deleted.}
         default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces/{namespace}/alert-routes:
     parameters:
@@ -1521,7 +1575,7 @@ components:
         workflow_status: {$ref: "#/components/schemas/Status"}
         runbooks: {type: array, items: {$ref: "#/components/schemas/Name"}, description: Those that a change of a tool does not fit.}
         errors:
-          description: Every mistake in a tool or a runbook.
+          description: Every mistake in a definition.
           type: array
           items:
             type: object
@@ -1938,7 +1992,7 @@ components:
       properties:
         namespaces: {type: array, items: {$ref: "#/components/schemas/Namespace"}}
         next: {type: string, description: The cursor of the next page.}
-    Document: {type: object, description: One tool or runbook. Its `kind` and `name` may be left out.}
+    Document: {type: object, description: "One tool, runbook or route. Its `kind` and `name` may be left out."}
     Definition:
       type: object
       required: [name, version, digest, changed_by, changed_at]
@@ -1948,6 +2002,8 @@ components:
         digest: {type: string}
         changed_by: {type: string}
         changed_at: {$ref: "#/components/schemas/Time"}
+        owner: {type: string, description: Left out if it has none.}
+        runbook: {$ref: "#/components/schemas/Name", description: The one that a route starts.}
         effect: {enum: [read, live-read, write], description: Of a tool.}
         tools: {type: array, items: {$ref: "#/components/schemas/Name"}, description: Those that a runbook calls.}
         document: {type: object, description: Left out of lists.}
@@ -1959,7 +2015,11 @@ components:
       required: [documents]
       additionalProperties: false
       properties:
-        documents: {type: array, items: {type: object}, description: "Tools and runbooks in any order, each with its `kind` and `name`."}
+        documents: {type: array, items: {type: object}, description: "Definitions in any order, each with its `kind` and `name`."}
+        owner: {type: string, minLength: 1, maxLength: 200, description: "Whom they will belong to. Left out, each keeps its owner."}
+        take_from: {type: string, minLength: 1, maxLength: 200, description: "Another owner, whose they may be now. It needs `owner`."}
+        prune: {type: boolean, default: false, description: "Deletes the owner's definitions that `documents` lacks. It needs `owner` and a document."}
+        dry_run: {type: boolean, default: false, description: Answers the same and changes nothing.}
     LateReads:
       description: The reads of a runbook that wait for their turns only because of caches.
       type: object
@@ -1978,8 +2038,30 @@ components:
         at_stake: {type: integer, description: "How much sooner a run could end, if they started early and every guess were right."}
     Applied:
       type: object
-      required: [tools, runbooks, older]
+      required: [tools, runbooks, routes, changes, adopted, warnings, older]
       properties:
+        changes:
+          description: Each definition that differs.
+          type: array
+          items:
+            type: object
+            required: [kind, name, change]
+            properties:
+              kind: {enum: [tool, runbook, route]}
+              name: {$ref: "#/components/schemas/Name"}
+              change: {enum: [created, changed, deleted]}
+        adopted:
+          description: Each that exists, and passes to this owner.
+          type: array
+          items:
+            type: object
+            required: [kind, name]
+            properties:
+              kind: {enum: [tool, runbook, route]}
+              name: {$ref: "#/components/schemas/Name"}
+              from: {type: string, description: Left out if it had no owner.}
+        warnings: {type: array, items: {type: string}, description: Names each routed runbook that has no on_failure.}
+        routes: {type: array, items: {$ref: "#/components/schemas/Definition"}}
         tools: {type: array, items: {$ref: "#/components/schemas/Definition"}}
         runbooks: {type: array, items: {$ref: "#/components/schemas/Definition"}}
         not_early:
@@ -2001,6 +2083,11 @@ components:
       required: [tools]
       properties:
         tools: {type: array, items: {$ref: "#/components/schemas/Definition"}}
+    Routes:
+      type: object
+      required: [routes]
+      properties:
+        routes: {type: array, items: {$ref: "#/components/schemas/Definition"}}
     Runbooks:
       type: object
       required: [runbooks]

@@ -22,14 +22,13 @@ import dev.forkline.api.admin.Apply;
 import dev.forkline.api.admin.AuditRoutes;
 import dev.forkline.api.admin.ClusterRoutes;
 import dev.forkline.api.admin.ControlRoutes;
+import dev.forkline.api.admin.DefinitionRoutes;
 import dev.forkline.api.admin.NamespaceRoutes;
 import dev.forkline.api.admin.PlacementRoutes;
 import dev.forkline.api.admin.PoolRoutes;
 import dev.forkline.api.admin.QuotaRoutes;
-import dev.forkline.api.admin.RunbookRoutes;
 import dev.forkline.api.admin.ServerLimits;
 import dev.forkline.api.admin.TokenRoutes;
-import dev.forkline.api.admin.ToolRoutes;
 import dev.forkline.api.alerts.AlertRoutes;
 import dev.forkline.api.alerts.Webhook;
 import dev.forkline.api.http.Route;
@@ -43,6 +42,7 @@ import dev.forkline.api.workflows.SignalRoutes;
 import dev.forkline.api.workflows.WorkflowEvents;
 import dev.forkline.api.workflows.WorkflowRoutes;
 import dev.forkline.coordinator.catalog.Level;
+import dev.forkline.runbook.file.Document;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -63,6 +63,7 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
     return Stream.of(
             ofWorkflows(),
             ofDefinitions(),
+            Stream.of(Document.Kind.values()).flatMap(Routes::definitionsOf).toList(),
             controls(CLUSTER, Level.Kind.CLUSTER, CLUSTER_ADMIN),
             controls(NAMESPACE, Level.Kind.NAMESPACE, ADMIN),
             controls(RUNBOOK, Level.Kind.RUNBOOK, ADMIN),
@@ -117,17 +118,10 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
         Route.of(PUT, NAMESPACE + "/quota", CLUSTER_ADMIN, blocking(QuotaRoutes::put)),
         Route.of(DELETE, NAMESPACE + "/quota", CLUSTER_ADMIN, blocking(QuotaRoutes::delete)),
         Route.of(POST, NAMESPACE + "/apply", DEPLOY, blocking(Apply::post))
+            .withPreviews()
             .takingTurns()
             .withLargeBody(),
-        Route.of(GET, NAMESPACE + "/tools", READ, blocking(ToolRoutes::list)).takingTurns(),
-        Route.of(GET, TOOL, READ, blocking(ToolRoutes::get)),
-        Route.of(PUT, TOOL, DEPLOY, blocking(ToolRoutes::put)).takingTurns().withLargeBody(),
-        Route.of(DELETE, TOOL, DEPLOY, blocking(ToolRoutes::delete)),
-        Route.of(GET, NAMESPACE + "/runbooks", READ, blocking(RunbookRoutes::list)).takingTurns(),
-        Route.of(GET, RUNBOOK, READ, blocking(RunbookRoutes::get)).withQuery("version", "text"),
         Route.of(GET, RUNBOOK + "/explanation", READ, blocking(statistics::explain)).takingTurns(),
-        Route.of(PUT, RUNBOOK, DEPLOY, blocking(RunbookRoutes::put)).takingTurns().withLargeBody(),
-        Route.of(DELETE, RUNBOOK, DEPLOY, blocking(RunbookRoutes::delete)),
         Route.of(GET, NAMESPACE + "/pools", READ, blocking(PoolRoutes::list))
             .takingTurns()
             .withQuery(PAGE),
@@ -138,6 +132,18 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
         Route.of(PUT, NAMESPACE + "/alert-routes", ADMIN, blocking(AlertRoutes::put)),
         Route.of(GET, NAMESPACE + "/controls", READ, blocking(ControlRoutes::list)).takingTurns(),
         Route.of(GET, NAMESPACE + "/statistics", READ, blocking(statistics::show)).takingTurns());
+  }
+
+  private static Stream<Route> definitionsOf(Document.Kind kind) {
+    var definitions = new DefinitionRoutes(kind);
+    String all = NAMESPACE + "/" + kind.plural();
+    String one = all + "/{name}";
+    Route get = Route.of(GET, one, READ, blocking(definitions::get));
+    return Stream.of(
+        Route.of(GET, all, READ, blocking(definitions::list)).takingTurns(),
+        kind == Document.Kind.RUNBOOK ? get.withQuery("version", "text") : get,
+        Route.of(PUT, one, DEPLOY, blocking(definitions::put)).takingTurns().withLargeBody(),
+        Route.of(DELETE, one, DEPLOY, blocking(definitions::delete)));
   }
 
   private static List<Route> controls(String path, Level.Kind kind, RouteAccess access) {

@@ -19,6 +19,8 @@ import dev.forkline.cli.control.LimitCommand;
 import dev.forkline.cli.control.ReleaseCommand;
 import dev.forkline.cli.control.StatisticsCommand;
 import dev.forkline.cli.definition.ApplyCommand;
+import dev.forkline.cli.definition.DiffCommand;
+import dev.forkline.cli.definition.ExportCommand;
 import dev.forkline.cli.definition.McpToolsCommand;
 import dev.forkline.cli.definition.ValidateCommand;
 import dev.forkline.cli.explain.ExplainCommand;
@@ -99,7 +101,9 @@ public final class Forkline {
               ValidateCommand.class,
               TestCommand.class,
               ExplainCommand.class,
+              DiffCommand.class,
               ApplyCommand.class,
+              ExportCommand.class,
               McpToolsCommand.class),
           HelpSection.of(
               "Run workflows",
@@ -243,7 +247,9 @@ public final class Forkline {
               String.valueOf(failure.getMessage());
           default -> throw thrown; // A bug, whose stack is wanted.
         });
-    return failure instanceof ForklineException.Unavailable ? Exit.UNAVAILABLE : Exit.REFUSED;
+    return failure instanceof ForklineException.Unavailable
+        ? Exit.UNAVAILABLE
+        : command.getCommandSpec().exitCodeOnExecutionException();
   }
 
   static final class Version implements IVersionProvider {

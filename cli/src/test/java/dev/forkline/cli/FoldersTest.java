@@ -58,6 +58,20 @@ class FoldersTest {
   }
 
   @Test
+  void withRABrokenFileInAnyFolderFailsButHiddenOnesAreNotRead() throws IOException {
+    write("books/.github/workflows/ci.yaml", "on: push");
+    Path deep = write("books/teams/cart/eu/refund.yaml", RUNBOOK.formatted("refund"));
+    Files.createSymbolicLink(deep.resolve("back"), books);
+
+    assertThat(forkline("validate", "-R", books, deep).exits(Exit.OK).out())
+        .isEqualToIgnoringNewLines("runbook good is validrunbook refund is valid");
+
+    write("books/teams/cart/eu/broken.yml", "kind: runbook");
+    assertThat(forkline("validate", "-R", books).exits(Exit.REFUSED).err())
+        .contains("broken.yml:1");
+  }
+
+  @Test
   void aTestIsFoundThroughALinkAndRunsOnce() throws IOException {
     write("books/good.TEST.yaml", test(1));
     Path elsewhere = write("elsewhere/refund.test.yaml", test(2));

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * So its source alone says what it means, wherever it is kept or sent.
  */
 public final class Includes {
-  /** Holds them by name. No author may write it. */
+  /** Holds them by name. An export writes it, for copies that are out of date. */
   public static final String FIELD = "included";
 
   private Includes() {}

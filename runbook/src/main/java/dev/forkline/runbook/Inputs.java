@@ -101,7 +101,7 @@ final class Inputs {
         : null;
   }
 
-  private static boolean holdsPlaceholder(JsonNode value) {
+  static boolean holdsPlaceholder(JsonNode value) {
     return value.isTextual()
         ? Placeholders.readVariableIn(value.textValue())
         : value.valueStream().anyMatch(Inputs::holdsPlaceholder);
@@ -119,6 +119,11 @@ final class Inputs {
           declared.put(name, new DeclaredInput(input.type(), required));
         });
     return declared;
+  }
+
+  /** What a value of this input should have been, or null if it fits. */
+  @Nullable String unmetBy(String name, JsonNode value) {
+    return requireNonNull(inputs.get(name)).unmet(value, Dialect.REVISED);
   }
 
   boolean hasChoices(String name) {

@@ -21,6 +21,7 @@ public final class KeyOrder {
               "runbook/" + Includes.FIELD,
               "runbook/(steps/\\d+(/steps/\\d+)?(/together/\\d+)?(/undo|/hint)?|on_failure|on_doubt|on_end)/args",
               "runbook/((steps/\\d+/)+for_each|inputs/.*/default)",
+              "route/input/[^/]*/value",
               "tool(/job/(poll|fetch|cancel))?/(body|query/.*|form/.*)",
               "tool/(output|pages/next/.*|settle/(args|output))"),
           Pattern.DOTALL);

@@ -11,5 +11,5 @@ import java.util.Set;
  */
 public record KnownTools(Map<String, ToolEffect> effects, Set<String> names, boolean complete) {
   /** Takes every tool on trust. */
-  static final KnownTools OPEN = new KnownTools(Map.of(), Set.of(), false);
+  public static final KnownTools OPEN = new KnownTools(Map.of(), Set.of(), false);
 }

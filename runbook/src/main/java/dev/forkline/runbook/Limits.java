@@ -31,6 +31,12 @@ public final class Limits {
   public static final int MAX_DOCUMENTS_PER_APPLY = 20_000;
   public static final int MAX_JSON_DEPTH = 200;
 
+  public static final int MAX_ROUTE_MATCHERS = 100;
+  public static final int MAX_MATCHER_CHARS = 4 * KIB;
+
+  /** The instructions of all of a route's regular expressions, which an alert may run through. */
+  public static final int MAX_ROUTE_REGEX_SIZE = 5_000;
+
   /** With its blocks written out. */
   public static final int MAX_STEPS = 2_000;
 

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One version of a tool or a runbook. Two are equal when their sources are. */
-public abstract sealed class ParsedDefinition permits Runbook, Tool {
+/** One version of a definition. Two are equal when their sources are. */
+public abstract sealed class ParsedDefinition permits Runbook, Tool, Trigger {
   private final String kind;
   private final Json source;
   private final String name;

@@ -104,7 +104,12 @@ public final class Settle {
 
   /** Whether a stored tool's check calls this one. It compiles nothing. */
   public static boolean calls(Json writeTool, String readTool) {
-    return readTool.equals(writeTool.tree().path("settle").path("tool").textValue());
+    return readTool.equals(calledBy(writeTool));
+  }
+
+  /** The tool that a stored tool's check calls, if it has one. It compiles nothing. */
+  public static @Nullable String calledBy(Json writeTool) {
+    return writeTool.tree().path("settle").path("tool").textValue();
   }
 
   /** The name of the read tool. */

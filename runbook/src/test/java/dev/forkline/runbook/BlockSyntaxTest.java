@@ -85,13 +85,28 @@ class BlockSyntaxTest {
   }
 
   @Test
-  void nobodyWritesTheCopiesByHand() {
+  void aCopyThatIsBroughtAlongIsCheckedLikeARunbook() {
     assertThat(
             problems(
                 "{kind: runbook, name: r, steps: [{id: b, include: p}], included: {p: {steps: [{id: a, wait: 1s}]}}}"))
         .singleElement()
         .asString()
-        .contains("is filled in");
+        .contains("is no copy of runbook \"p\"");
+    String with = "{kind: runbook, name: r, steps: [{id: b, include: p}], included: {%s}}";
+    String p = "p: {kind: runbook, name: p, steps: [{id: a, %s}]}";
+    assertThat(problems(with.formatted(p.formatted("wait: 1s")))).isEmpty();
+    assertThat(problems(with.formatted(p.formatted("wait: soon"))))
+        .singleElement()
+        .asString()
+        .contains("has mistakes");
+    assertThat(problems(with.formatted(p.formatted("include: p"))))
+        .singleElement()
+        .asString()
+        .contains("has mistakes");
+    assertThat(problems(with.formatted(p.formatted("wait: 1s") + ", q: {}")))
+        .singleElement()
+        .asString()
+        .contains("no step includes");
   }
 
   @Test

@@ -105,12 +105,17 @@ class SchemaTest {
   @Test
   void everyFieldIsInTheSchemaAndThePages() {
     JsonNode definitions = Json.parse(SCHEMA_TEXT).tree().path("$defs");
-    String pages = read("docs/reference/runbooks.md") + read("docs/reference/tools.md");
+    String pages =
+        read("docs/reference/runbooks.md")
+            + read("docs/reference/tools.md")
+            + read("docs/reference/routes.md");
     Map.of(
             "tool",
             Tool.FIELDS,
             "runbook",
-            Runbook.FIELDS,
+            Stream.concat(Runbook.FIELDS.stream(), Stream.of(Includes.FIELD)).toList(),
+            "route",
+            Route.FIELDS,
             "step",
             StepReader.FIELDS,
             "include",
@@ -130,6 +135,13 @@ class SchemaTest {
   @ValueSource(
       strings = {
         "{kind: job, name: t}",
+        "{kind: schedule, name: s, cron: '* * * * *', runbook: r}",
+        "{kind: hook, name: h, id: a, runbook: r}",
+        "{kind: route, name: r}",
+        "{kind: route, name: r, runbook: r, matchers: 'a=b'}",
+        "{kind: route, name: r, runbook: r, input: {team: shop}}",
+        "{kind: route, name: r, runbook: r, input: {team: {constant: shop}}}",
+        "{kind: route, name: r, runbook: r, continue: true}",
         "{kind: tool, name: t, url: 'http://h'}",
         "{kind: tool, name: 9t, effect: read, url: 'http://h'}",
         "{kind: tool, name: t, effect: read, url: 'ftp://h'}",

@@ -1,32 +1,60 @@
 package dev.forkline.api.admin;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import dev.forkline.api.alerts.AlertRoutes;
 import dev.forkline.api.http.ApiAnswer;
 import dev.forkline.api.http.ApiRequest;
+import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.observe.NotEarlyReads;
+import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.coordinator.catalog.Role;
 import dev.forkline.core.explain.LateReads;
 import dev.forkline.runbook.RequestShape;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.file.ApplyBody;
+import dev.forkline.runbook.file.DefinitionId;
 import dev.forkline.runbook.file.Document;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Defines tools and runbooks together: all of them, or none. */
+/** Defines and prunes definitions together: all of them, or none. */
 public final class Apply {
   private Apply() {}
 
+  /**
+   * The answer.
+   *
+   * @param adopted those that exist, and pass to the apply's owner
+   */
   private record View(
-      List<DefinitionView> tools,
-      List<DefinitionView> runbooks,
+      @JsonAnyGetter Map<String, List<DefinitionView>> byKind,
+      List<Difference> changes,
+      List<Adoption> adopted,
+      List<String> warnings,
       List<OlderRequests> older,
       Map<String, LateReads> notEarly) {}
+
+  private enum Fate {
+    CREATED,
+    CHANGED,
+    DELETED
+  }
+
+  private record Difference(Document.Kind kind, String name, Fate change) {}
+
+  private record Adoption(Document.Kind kind, String name, @Nullable String from) {}
 
   /**
    * The workflows of a runbook that go on making the old requests of these tools, if any are open.
@@ -36,21 +64,63 @@ public final class Apply {
   private record OlderRequests(String runbook, @Nullable Instant before, Set<String> tools) {}
 
   public static ApiAnswer post(ApiRequest apiRequest) {
-    Namespace before = apiRequest.definitions();
-    List<Document> documents = DefinitionBodies.readAll(apiRequest, before);
-    Change.Define change = ProposedDefinitions.judge(apiRequest.namespace(), before, documents);
-    apiRequest.change(PoolRoutes.requirePools(change, apiRequest));
-
-    Namespace after = apiRequest.definitions();
+    ApplyBody body = DefinitionBodies.parseApply(apiRequest);
+    if (!body.isDryRun() && !apiRequest.caller().may(Role.DEPLOY)) {
+      throw new ProblemException(
+          403,
+          "This needs the role deploy, which %s lacks. A dry run needs only read."
+              .formatted(apiRequest.caller().name()));
+    }
+    CatalogState catalog = apiRequest.catalog();
+    String namespace = apiRequest.namespace();
+    Namespace before = catalog.namespaces().get(namespace);
+    if (before == null) {
+      throw ProblemException.missing("namespace " + namespace);
+    }
+    List<Document> documents = DefinitionBodies.readAll(apiRequest, body, before);
+    Change.Define change =
+        PoolRoutes.requirePools(
+            ProposedDefinitions.judge(namespace, before, documents, body.terms()), apiRequest);
+    Namespace after;
+    if (body.isDryRun()) {
+      after =
+          requireNonNull(
+              apiRequest.changes().rehearse(change, catalog).namespaces().get(namespace));
+    } else {
+      apiRequest.change(change);
+      after = apiRequest.definitions();
+    }
+    var byKind = new LinkedHashMap<String, List<DefinitionView>>();
+    for (Document.Kind kind : Document.Kind.values()) {
+      byKind.put(kind.plural(), views(documents, kind, after));
+    }
     return ApiAnswer.ok(
         new View(
-            views(documents, Document.Kind.TOOL, after),
-            views(documents, Document.Kind.RUNBOOK, after),
+            byKind,
+            changes(change, before),
+            adopted(change, before),
+            AlertRoutes.warnings(
+                change.newTriggers().stream().map(Change.PutTrigger::runbook), after),
             olderRequests(reshaped(documents, before), after),
-            notEarly(
-                documents,
-                after,
-                new NotEarlyReads(apiRequest.coordinator(), apiRequest.namespace()))));
+            notEarly(documents, after, new NotEarlyReads(apiRequest.coordinator(), namespace))));
+  }
+
+  private static List<Difference> changes(Change.Define change, Namespace before) {
+    var fates = new TreeMap<DefinitionId, Fate>();
+    change
+        .differing(before)
+        .forEach(id -> fates.put(id, before.current(id) == null ? Fate.CREATED : Fate.CHANGED));
+    change.deleted().forEach(id -> fates.put(id, Fate.DELETED));
+    return fates.entrySet().stream()
+        .map(it -> new Difference(it.getKey().kind(), it.getKey().name(), it.getValue()))
+        .toList();
+  }
+
+  private static List<Adoption> adopted(Change.Define change, Namespace before) {
+    return Stream.ofNullable(change.claim())
+        .flatMap(claim -> claim.adopted(before, change.sources().keySet()).stream())
+        .map(id -> new Adoption(id.kind(), id.name(), before.ownerOf(id)))
+        .toList();
   }
 
   /** For each runbook that is applied, or calls a tool that is. */
@@ -78,7 +148,7 @@ public final class Apply {
       List<Document> documents, Document.Kind kind, Namespace in) {
     return documents.stream()
         .filter(document -> document.kind() == kind)
-        .map(document -> DefinitionView.current(kind, document.name(), in))
+        .map(document -> DefinitionView.current(document.id(), in))
         .flatMap(view -> view.map(DefinitionView::withoutDocument).stream())
         .toList();
   }

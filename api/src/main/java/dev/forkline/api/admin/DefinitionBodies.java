@@ -7,6 +7,7 @@ import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.TreeCost;
+import dev.forkline.runbook.file.ApplyBody;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
@@ -32,13 +33,18 @@ final class DefinitionBodies {
     List<Document> one =
         read(apiRequest, room -> Documents.readBody(kind, name, body, around(in), room));
     return PoolRoutes.requirePools(
-        ProposedDefinitions.judge(apiRequest.namespace(), in, one), apiRequest);
+        ProposedDefinitions.judge(apiRequest.namespace(), in, one, ApplyBody.Terms.NONE),
+        apiRequest);
+  }
+
+  static ApplyBody parseApply(ApiRequest apiRequest) {
+    byte[] body = apiRequest.bodyBytes();
+    apiRequest.holdForTree(TreeCost.ofDefinitions(body));
+    return ParsingTurns.take(body, () -> new ApplyBody(body));
   }
 
   /** Reads the documents of an apply. */
-  static List<Document> readAll(ApiRequest apiRequest, Namespace in) {
-    byte[] body = apiRequest.bodyBytes();
-    apiRequest.holdForTree(TreeCost.ofDefinitions(body));
+  static List<Document> readAll(ApiRequest apiRequest, ApplyBody body, Namespace in) {
     return read(apiRequest, room -> Documents.readList(body, around(in), room));
   }
 

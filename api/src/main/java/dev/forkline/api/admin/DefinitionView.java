@@ -2,11 +2,13 @@ package dev.forkline.api.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.api.http.ApiJson;
+import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.Definition;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Trigger;
+import dev.forkline.runbook.file.DefinitionId;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.YamlText;
 import java.time.Instant;
@@ -15,13 +17,15 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A version of a tool or a runbook, as clients see it. */
+/** A version of a definition, as clients see it. */
 record DefinitionView(
     String name,
     int version,
     String digest,
     String changedBy,
     Instant changedAt,
+    @Nullable String owner,
+    @Nullable String runbook,
     @Nullable String effect,
     @Nullable List<String> tools,
     @Nullable Json document,
@@ -30,25 +34,20 @@ record DefinitionView(
     @Nullable Integer oldestVersion) {
 
   /** Empty if it has been deleted. */
-  static Optional<DefinitionView> current(Document.Kind kind, String name, Namespace in) {
-    return switch (kind) {
-      case TOOL -> Optional.ofNullable(in.tools().get(name)).map(tool -> ofTool(name, tool));
-      case RUNBOOK ->
-          Optional.ofNullable(in.runbooks().get(name))
-              .map(runbook -> ofRunbook(name, runbook, runbook.current()));
-    };
+  static Optional<DefinitionView> current(DefinitionId id, Namespace in) {
+    return Optional.ofNullable(in.current(id)).map(version -> of(id, version, in));
   }
 
-  static DefinitionView ofTool(String name, Namespace.ToolEntry tool) {
-    return of(name, tool.current(), ApiJson.word(tool.effect()).replace('_', '-'), null);
+  /** The current version, or a 404. */
+  static DefinitionView require(DefinitionId id, Namespace in) {
+    return current(id, in).orElseThrow(() -> ProblemException.missing(id.toString()));
   }
 
-  static DefinitionView ofRunbook(String name, Namespace.RunbookEntry runbook, Definition version) {
-    return of(name, version, null, version.equals(runbook.current()) ? runbook.tools() : null);
-  }
-
-  private static DefinitionView of(
-      String name, Definition version, @Nullable String effect, @Nullable List<String> tools) {
+  static DefinitionView of(DefinitionId id, Definition version, Namespace in) {
+    String name = id.name();
+    Namespace.ToolEntry tool = id.kind() == Document.Kind.TOOL ? in.tools().get(name) : null;
+    Namespace.RunbookEntry runbook =
+        id.kind() == Document.Kind.RUNBOOK ? in.runbooks().get(name) : null;
     Map<String, Json> included = Includes.of(version.source());
     return new DefinitionView(
         name,
@@ -56,8 +55,10 @@ record DefinitionView(
         version.source().digest(),
         version.by(),
         Instant.ofEpochMilli(version.at()),
-        effect,
-        tools,
+        in.ownerOf(id),
+        id.kind().isTrigger() ? Trigger.of(version.source()).runbook() : null,
+        tool == null ? null : tool.effect().word(),
+        runbook != null && version.equals(runbook.current()) ? runbook.tools() : null,
         Includes.written(version.source()),
         included.isEmpty() ? null : included,
         null,
@@ -66,22 +67,25 @@ record DefinitionView(
 
   DefinitionView withoutDocument() {
     return new DefinitionView(
-        name, version, digest, changedBy, changedAt, effect, tools, null, null, null, null);
+        name, version, digest, changedBy, changedAt, owner, runbook, effect, tools, null, null,
+        null, null);
   }
 
-  /** With what a person who reads a runbook wants too. */
-  DefinitionView withText(Namespace.RunbookEntry runbook) {
+  /** With what a person who reads it wants too. */
+  DefinitionView withText(int oldest) {
     return new DefinitionView(
         name,
         version,
         digest,
         changedBy,
         changedAt,
+        owner,
+        runbook,
         effect,
         tools,
         document,
         included,
         YamlText.of(requireNonNull(document)),
-        runbook.versions().getFirst().version());
+        oldest);
   }
 }

@@ -2,9 +2,9 @@ package dev.forkline.api.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.api.alerts.AlertRoutes;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Claim;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.Json;
@@ -18,6 +18,8 @@ import dev.forkline.runbook.Settle;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.UnusedArgs;
+import dev.forkline.runbook.file.ApplyBody;
+import dev.forkline.runbook.file.DefinitionId;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
@@ -46,14 +48,23 @@ final class ProposedDefinitions {
   /** The runbooks that call one of those, and stay as they are. */
   private final Map<String, Namespace.RunbookEntry> callers = new TreeMap<>();
 
-  private ProposedDefinitions(String namespace, Namespace in, List<Document> documents) {
+  /** Those that are pruned. */
+  private final Set<DefinitionId> deleted = new TreeSet<>();
+
+  private ProposedDefinitions(
+      String namespace, Namespace in, List<Document> documents, ApplyBody.Terms terms) {
     this.namespace = namespace;
     this.in = in;
     effects = in.effects();
+    if (terms.prune()) {
+      in.ownedBy(requireNonNull(terms.owner())).forEach(deleted::add);
+    }
     for (Document document : documents) {
+      deleted.remove(document.id());
       switch (document.kind()) {
         case TOOL -> add(Tool.of(document.source()));
         case RUNBOOK -> runbooks.put(document.name(), document.source());
+        default -> {} // ProposedTriggers has the rest.
       }
     }
     in.runbooks()
@@ -61,6 +72,7 @@ final class ProposedDefinitions {
             (name, runbook) -> {
               Json stored = runbook.current().source();
               if (runbook.tools().stream().anyMatch(replaced::contains)
+                  && !isDeleted(Document.Kind.RUNBOOK, name)
                   && runbooks.getOrDefault(name, stored).equals(stored)) {
                 callers.put(name, runbook);
               }
@@ -77,16 +89,42 @@ final class ProposedDefinitions {
   }
 
   /** The change that defines them all, or a {@link ProblemException}. */
-  static Change.Define judge(String namespace, Namespace in, List<Document> documents) {
-    var proposal = new ProposedDefinitions(namespace, in, documents);
+  static Change.Define judge(
+      String namespace, Namespace in, List<Document> documents, ApplyBody.Terms terms) {
+    var proposal = new ProposedDefinitions(namespace, in, documents, terms);
     proposal.checkHosts();
+    documents.forEach(proposal::checkIncluded);
     proposal.callers.forEach(proposal::checkCopies);
     proposal.checkCallersArgs();
     proposal.checkSettledWrites();
     proposal.checkSizes();
-    proposal.runbooks.forEach((name, source) -> AlertRoutes.requireFit(name, source, in));
+    var triggers = new ProposedTriggers(in, proposal.runbooks, documents, proposal.deleted);
     proposal.callers.forEach(proposal::checkEffects);
-    return proposal.change();
+    String owner = terms.owner();
+    List<DefinitionId> ids = documents.stream().map(Document::id).toList();
+    return proposal.change(
+        triggers,
+        owner == null ? null : new Claim(owner, terms.takeFrom(), in.holdingsOf(owner, ids)));
+  }
+
+  private boolean isDeleted(Document.Kind kind, String name) {
+    return deleted.contains(new DefinitionId(kind, name));
+  }
+
+  /** It would go on with a copy that is in no file, and the same apply would fail the next time. */
+  private void checkIncluded(Document document) {
+    if (deleted.isEmpty() || document.kind() != Document.Kind.RUNBOOK) {
+      return;
+    }
+    for (String name : Includes.of(document.source()).keySet()) {
+      if (isDeleted(Document.Kind.RUNBOOK, name)
+          && !Includes.of(document.written()).containsKey(name)) {
+        throw new ProblemException(
+            409,
+            "Runbook %s includes runbook %s, which would be pruned. Change it, or keep both."
+                .formatted(document.name(), name));
+      }
+    }
   }
 
   private @Nullable Tool tool(String name) {
@@ -162,7 +200,8 @@ final class ProposedDefinitions {
             (name, stored) -> {
               if (replaced.isEmpty()
                   || stored.effect() != ToolEffect.WRITE
-                  || tools.containsKey(name)) {
+                  || tools.containsKey(name)
+                  || isDeleted(Document.Kind.TOOL, name)) {
                 return;
               }
               Json source = stored.current().source();
@@ -226,7 +265,7 @@ final class ProposedDefinitions {
     return stored != null && stored.effect() != effects.get(tool);
   }
 
-  private Change.Define change() {
+  private Change.Define change(ProposedTriggers triggers, @Nullable Claim claim) {
     var putTools = new ArrayList<Change.PutTool>();
     tools.forEach(
         (name, tool) ->
@@ -237,9 +276,17 @@ final class ProposedDefinitions {
         (name, source) -> {
           var called = new TreeMap<String, ToolEffect>();
           Runbook.of(source).tools().forEach(tool -> called.put(tool, effects.get(tool)));
-          putRunbooks.add(new Change.PutRunbook(namespace, name, source, called));
+          putRunbooks.add(
+              new Change.PutRunbook(namespace, name, source, called, triggers.checkedWith(name)));
         });
-    return new Change.Define(namespace, putTools, putRunbooks, in.basisOf(putTools, putRunbooks));
+    return new Change.Define(
+        namespace,
+        putTools,
+        putRunbooks,
+        in.basisOf(putTools, putRunbooks),
+        triggers.puts(),
+        deleted.isEmpty() ? null : deleted.stream().map(DefinitionId::toString).toList(),
+        claim);
   }
 
   /** The digests of the runbooks that stay valid under this tool's new effect. */

@@ -1,6 +1,7 @@
 package dev.forkline.api.alerts;
 
 import dev.forkline.api.http.RequestFields;
+import dev.forkline.runbook.AlertParts;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -22,7 +23,8 @@ record Alert(
     Map<String, String> annotations,
     String generatorUrl,
     @Nullable Long seenAt,
-    @Nullable Long activeAt) {
+    @Nullable Long activeAt)
+    implements AlertParts {
 
   private static final Pattern FINGERPRINT = Pattern.compile("[A-Za-z0-9]{1,64}");
 

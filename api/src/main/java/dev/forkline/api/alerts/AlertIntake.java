@@ -10,7 +10,7 @@ import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.coordinator.Coordinator;
-import dev.forkline.coordinator.catalog.AlertRoute;
+import dev.forkline.core.protocol.Particulars;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
@@ -20,9 +20,11 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.InvalidInputException;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Route;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.expression.Dialect;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -33,7 +35,7 @@ record AlertIntake(
     CatalogAlerts catalogAlerts,
     Tracing tracing,
     String namespace,
-    Supplier<List<AlertRoute>> routes,
+    Supplier<List<Route>> routes,
     String by,
     @Nullable String traceParent) {
   /** A larger alert is not stored, so its workflow is never put off. */
@@ -45,7 +47,7 @@ record AlertIntake(
     if (!alert.firing()) {
       return new Taken(alert.fingerprint(), Result.RESOLVED, resolve(memory, alert, text));
     }
-    AlertRoute route = route(alert);
+    Route route = route(alert);
     if (route == null) {
       return new Taken(alert.fingerprint(), Result.NO_ROUTE, null);
     }
@@ -64,7 +66,7 @@ record AlertIntake(
   private @Nullable String resolve(AlertMemory memory, Alert alert, JsonNode text) {
     // Even with no route now, or its relapse could pass for a repeat.
     Firing latest = memory.resolved();
-    AlertRoute route = route(alert);
+    Route route = route(alert);
     if (route == null || route.onResolved() == null) {
       return null;
     }
@@ -85,7 +87,7 @@ record AlertIntake(
       Coordinator coordinator,
       CatalogAlerts catalogAlerts,
       Tracing tracing,
-      Supplier<List<AlertRoute>> routes,
+      Supplier<List<Route>> routes,
       Firing firing) {
     Firing.Deferral wait = requireNonNull(firing.deferral());
     Firing.Delivery delivery = requireNonNull(wait.delivery());
@@ -97,7 +99,7 @@ record AlertIntake(
 
   private void takeDeferred(Firing firing, Firing.Deferral wait, Alert alert) {
     var memory = new AlertMemory(coordinator, catalogAlerts, namespace, alert);
-    AlertRoute route = route(alert);
+    Route route = route(alert);
     try {
       if (route == null) {
         throw new IllegalArgumentException("no route matches it");
@@ -114,7 +116,7 @@ record AlertIntake(
     }
   }
 
-  private Outcome respond(AlertMemory memory, Firing firing, AlertRoute route, Alert alert) {
+  private Outcome respond(AlertMemory memory, Firing firing, Route route, Alert alert) {
     AlertMemory.Known known = memory.recall(firing);
     Firing.Response response = known.response();
     if (response != null && settles(response, route)) {
@@ -149,26 +151,26 @@ record AlertIntake(
   }
 
   /** Only another runbook follows a workflow, and only one that has failed. */
-  private static boolean settles(Firing.Response response, AlertRoute route) {
+  private static boolean settles(Firing.Response response, Route route) {
     return response.runbook().equals(route.runbook()) || response.status() != Status.FAILED;
   }
 
   /** By a catalog that is behind, "no route" would be taken for delivered, and lose the page. */
-  private @Nullable AlertRoute route(Alert alert) {
+  private @Nullable Route route(Alert alert) {
     return routes.get().stream()
         .filter(each -> each.matches(alert.labels()))
         .findFirst()
         .orElse(null);
   }
 
-  private Json input(AlertRoute route, Alert alert) {
+  private Json input(Route route, Alert alert) {
     var catalog = coordinator.catalog();
     Program program = catalog.program(namespace, route.runbook());
     if (program == null) {
       throw new ProblemException(503, "The alert routes have just changed. Ask again.");
     }
     Runbook runbook = Runbook.of(program.runbook());
-    Json input = new RouteInput(route, runbook).of(alert);
+    Json input = route.input().of(alert, runbook);
     try {
       runbook.admit(input, Dialect.REVISED);
     } catch (InvalidInputException unfit) {
@@ -177,24 +179,24 @@ record AlertIntake(
     return input;
   }
 
-  private static IllegalArgumentException unfit(AlertRoute route, String reason) {
+  private static IllegalArgumentException unfit(Route route, String reason) {
     return new IllegalArgumentException("runbook " + route.runbook() + ": " + reason);
   }
 
   /** Returns whether the workflow is new. */
   private boolean start(
-      WorkflowKey key, AlertRoute route, Alert alert, Json input, boolean possibleRepeat) {
+      WorkflowKey key, Route route, Alert alert, Json input, boolean possibleRepeat) {
     var submit =
         new Request.Submit(
                 key,
                 route.runbook(),
                 input,
-                route.mode(),
+                AlertRoutes.modeOf(route),
                 false,
                 by,
                 tracing.begin(key, traceParent))
-            .withPriority(Priority.of(route.priority()))
-            .with(RouteLabels.of(route, alert));
+            .withPriority(Priority.valueOf(route.priority().toUpperCase(Locale.ROOT)))
+            .with(new Particulars(route.labelsFor(alert), true, null, false));
     if (possibleRepeat) {
       submit = submit.asPossibleRepeat();
     }

@@ -1,13 +1,12 @@
 package dev.forkline.api.alerts;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.forkline.coordinator.Coordinator;
-import dev.forkline.coordinator.catalog.AlertRoute;
 import dev.forkline.core.protocol.Handover;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Route;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -22,19 +21,23 @@ final class AlertPreparations {
   private static final long CLAIM_MILLIS = 250;
 
   private static final int DIGEST_CHARS = 16;
-  private static final ObjectMapper JSON = new ObjectMapper();
 
   private AlertPreparations() {}
 
   static Request.Prepare request(
-      String namespace, AlertRoute route, Map<String, String> labels, Json input, long dueIn) {
+      String namespace, Route route, Map<String, String> labels, Json input, long dueIn) {
     return new Request.Prepare(
-        key(namespace, route, input), route.runbook(), input, route.mode(), labels, dueIn);
+        key(namespace, route, input),
+        route.runbook(),
+        input,
+        AlertRoutes.modeOf(route),
+        labels,
+        dueIn);
   }
 
   /** What has been read for a firing alert's workflow, or null. It blocks. */
   static @Nullable Handover claim(
-      Coordinator coordinator, AlertRoute route, Alert alert, Request.Submit submit) {
+      Coordinator coordinator, Route route, Alert alert, Request.Submit submit) {
     if (route.prepare() == null) {
       return null;
     }
@@ -48,8 +51,8 @@ final class AlertPreparations {
     return reply instanceof Reply.Prepared prepared ? prepared.handover() : null;
   }
 
-  private static WorkflowKey key(String namespace, AlertRoute route, Json input) {
-    String digest = Json.array(List.of(Json.of(JSON.valueToTree(route)), input)).digest();
+  private static WorkflowKey key(String namespace, Route route, Json input) {
+    String digest = Json.array(List.of(route.source(), input)).digest();
     return new WorkflowKey(
         namespace, route.runbook() + ".pending." + digest.substring(0, DIGEST_CHARS));
   }

@@ -3,14 +3,13 @@ package dev.forkline.api.alerts;
 import dev.forkline.api.http.CatalogAccess;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.coordinator.Coordinator;
-import dev.forkline.coordinator.catalog.AlertRoute;
-import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Route;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,9 +58,8 @@ public final class DeferredAlerts implements Observer, AutoCloseable {
     }
   }
 
-  private static List<AlertRoute> routes(Coordinator node, String namespace) {
-    Namespace definitions = CatalogAccess.current(node).namespaces().get(namespace);
-    return definitions == null ? List.of() : definitions.alertRoutes();
+  private static List<Route> routes(Coordinator node, String namespace) {
+    return CatalogAccess.current(node).volumes().routesOf(namespace);
   }
 
   @Override

@@ -5,13 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.api.alerts.RuleGroups.Pending;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.Coordinator;
-import dev.forkline.coordinator.catalog.AlertRoute;
-import dev.forkline.coordinator.catalog.PendingSource;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.runbook.Durations;
+import dev.forkline.runbook.Route;
 import dev.forkline.runbook.Runbook;
 import java.util.HashSet;
 import java.util.List;
@@ -59,7 +57,7 @@ final class PendingWatch {
   }
 
   /** Called often, by one thread. It never blocks. */
-  void tick(List<AlertRoute> routes) {
+  void tick(List<Route> routes) {
     long now = coordinator.now();
     if (look != null && look.isDone()) {
       lookAt = now + takeIn(look);
@@ -110,17 +108,17 @@ final class PendingWatch {
   }
 
   /** Returns whether nothing more is to be done for it. */
-  private boolean prepareIfDue(Pending alert, List<AlertRoute> routes, long dueInMillis) {
-    if (dueInMillis > AlertRoutes.MAX_AHEAD_MILLIS) {
+  private boolean prepareIfDue(Pending alert, List<Route> routes, long dueInMillis) {
+    if (dueInMillis > Route.MAX_AHEAD_MILLIS) {
       return false;
     }
-    for (AlertRoute route : routes) {
+    for (Route route : routes) {
       Map<String, String> labels = labels(alert, route);
       if (route.matches(labels)) {
         if (!isOurs(route)) {
           return true;
         }
-        boolean due = dueInMillis <= Durations.parseMillis(requireNonNull(route.prepare()).ahead());
+        boolean due = dueInMillis <= requireNonNull(route.prepare()).aheadMillis();
         if (due) {
           prepare(route, Alert.pending(labels, alert.annotations()), dueInMillis);
         }
@@ -130,28 +128,28 @@ final class PendingWatch {
     return true;
   }
 
-  private boolean isOurs(AlertRoute route) {
-    return route.prepare() != null && route.prepare().tool().equals(tool);
+  private boolean isOurs(Route route) {
+    return tool.equals(route.tool());
   }
 
   /** As in Prometheus, an alert's own label outranks an external one. */
-  private Map<String, String> labels(Pending alert, AlertRoute route) {
-    PendingSource source = route.prepare();
+  private Map<String, String> labels(Pending alert, Route route) {
+    Route.Prepare source = route.prepare();
     var labels = new TreeMap<>(source != null && isOurs(route) ? source.labels() : Map.of());
     labels.putAll(alert.labels());
     return labels;
   }
 
   /** Nobody waits for the answer: an alert that is not prepared runs as usual when it fires. */
-  private void prepare(AlertRoute route, Alert alert, long dueInMillis) {
+  private void prepare(Route route, Alert alert, long dueInMillis) {
     Program program = coordinator.catalog().program(namespace, route.runbook());
     if (program == null) {
       return;
     }
-    var filling = new RouteInput(route, Runbook.of(program.runbook()));
+    Runbook runbook = Runbook.of(program.runbook());
     try {
-      if (filling.isKnownWhilePending()) {
-        var input = filling.of(alert);
+      if (route.input().isKnownWhilePending(runbook)) {
+        var input = route.input().of(alert, runbook);
         coordinator.ask(
             AlertPreparations.request(namespace, route, alert.labels(), input, dueInMillis));
       }

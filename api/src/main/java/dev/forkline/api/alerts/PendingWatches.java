@@ -1,7 +1,5 @@
 package dev.forkline.api.alerts;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.forkline.api.alerts.PendingSources.Source;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.CatalogState;
@@ -40,7 +38,7 @@ public final class PendingWatches implements AutoCloseable {
           watch = new PendingWatch(coordinator, source.namespace(), source.tool());
         }
         running.put(source, watch);
-        watch.tick(requireNonNull(catalog.namespaces().get(source.namespace())).alertRoutes());
+        watch.tick(catalog.volumes().routesOf(source.namespace()));
       }
       watches = running;
     } catch (RuntimeException e) { // It would end the schedule, unseen.

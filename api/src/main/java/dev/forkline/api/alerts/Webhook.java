@@ -7,6 +7,9 @@ import dev.forkline.api.http.ApiRequest;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.api.observe.Tracing;
+import dev.forkline.coordinator.catalog.Volumes;
+import dev.forkline.runbook.Route;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
@@ -40,7 +43,7 @@ public final class Webhook {
     long truncated =
         AlertStream.read(
             apiRequest.upload(),
-            apiRequest.definitions().alertRoutes().stream().anyMatch(it -> it.onResolved() != null),
+            routesOf(apiRequest).stream().anyMatch(it -> it.onResolved() != null),
             batch -> {
               apiRequest.readmit(); // One delivery can go on for ever.
               long needed = batch.size() * THREAD_BYTES + results.bytes();
@@ -84,13 +87,21 @@ public final class Webhook {
     }
   }
 
+  private static List<Route> routesOf(ApiRequest apiRequest) {
+    Volumes namespaces = apiRequest.catalog().volumes();
+    if (!namespaces.containsKey(apiRequest.namespace())) {
+      throw ProblemException.missing("namespace " + apiRequest.namespace());
+    }
+    return namespaces.routesOf(apiRequest.namespace());
+  }
+
   private AlertIntake intake(ApiRequest apiRequest) {
     return new AlertIntake(
         apiRequest.coordinator(),
         catalogAlerts,
         tracing,
         apiRequest.namespace(),
-        () -> apiRequest.definitions().alertRoutes(),
+        () -> routesOf(apiRequest),
         apiRequest.caller().name(),
         apiRequest.header("traceparent"));
   }

@@ -1,9 +1,13 @@
 package dev.forkline.api.http;
 
 import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.catalog.AdminAuthority;
+import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.catalog.Role;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.core.codec.Formats;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -44,6 +48,21 @@ public final class CatalogChanges {
     return created;
   }
 
+  /** The catalog as the change would leave it, or its refusal. Nothing is logged. */
+  public CatalogState rehearse(Change change, CatalogState before) {
+    if (coordinator.format() < Formats.SIXTH) {
+      throw new ProblemException(503, Formats.needsUpgrade("A dry run"));
+    }
+    Command command = command(UUID.randomUUID().toString(), change);
+    String objection = new AdminAuthority(before).controlInTheWay(command);
+    if (objection != null) {
+      throw new ProblemException(403, objection);
+    }
+    CatalogState.Applied applied = before.apply(command);
+    CatalogAccess.accepted(applied.verdict());
+    return applied.state();
+  }
+
   /** The {@link Command#id} that all tries of this request share. */
   public String id() {
     return id;
@@ -75,7 +94,7 @@ public final class CatalogChanges {
     ProblemException problem = ProblemException.behind(failure);
     // A token that is unknown now stays so for every try.
     boolean refusal = problem != null && problem.status() / 100 == 4 && problem.status() != 401;
-    if (!refusal || mark == null || !mark.again()) {
+    if (!refusal || mark == null || !mark.again() || !apiRequest.caller().may(Role.DEPLOY)) {
       return CompletableFuture.failedFuture(failure);
     }
     var note =

@@ -77,7 +77,7 @@ final class Dispatcher {
               : Gatekeeper.presented(request.getHeader(HttpHeaders.AUTHORIZATION));
       Caller caller = secret == null ? null : callerOf(route, secret, namespace);
       Runnable admission =
-          secret == null ? () -> {} : () -> gatekeeper.admit(secret, route.access(), namespace);
+          secret == null ? () -> {} : () -> gatekeeper.admit(secret, route.gate(), namespace);
       OpenRequests.Seat seat =
           caller == null ? null : open.seat(holder(caller, namespace), request);
       if (seat != null) {
@@ -132,8 +132,8 @@ final class Dispatcher {
   private Caller callerOf(Route route, Gatekeeper.Presented secret, @Nullable String namespace) {
     // A change is refused for its namespace only once it is read, so that this can be remembered.
     return route.isAdminsChange()
-        ? gatekeeper.permit(secret, route.access(), namespace)
-        : gatekeeper.admit(secret, route.access(), namespace);
+        ? gatekeeper.permit(secret, route.gate(), namespace)
+        : gatekeeper.admit(secret, route.gate(), namespace);
   }
 
   private CompletableFuture<ApiAnswer> inAnOutage(

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path as OpenAPI writes it, with parameters in braces
  * @param inTurns whether a request can take so much memory that only a few may be worked on at once
+ * @param previews whether a reader reaches its handler, which allows it no more than a dry run
  * @param query the parameters that it takes
  * @param outageAnswer for a token that this node cannot judge just now, so it must name no tenant
  */
@@ -24,6 +25,7 @@ public record Route(
     int maxBodyBytes,
     boolean upload,
     boolean inTurns,
+    boolean previews,
     List<String> query,
     @Nullable Supplier<ApiAnswer> outageAnswer) {
   public static Route of(HttpMethod method, String path, RouteAccess access, Handler handler) {
@@ -33,6 +35,7 @@ public record Route(
         access,
         handler,
         ApiLimits.MAX_SMALL_BODY_BYTES,
+        false,
         false,
         false,
         List.of(),
@@ -48,6 +51,7 @@ public record Route(
         ApiLimits.MAX_LARGE_BODY_BYTES,
         false,
         inTurns,
+        previews,
         query,
         outageAnswer);
   }
@@ -62,6 +66,7 @@ public record Route(
         3 * ApiLimits.MAX_LARGE_BODY_BYTES,
         true,
         inTurns,
+        previews,
         query,
         outageAnswer);
   }
@@ -75,17 +80,29 @@ public record Route(
         maxBodyBytes,
         upload,
         inTurns,
+        previews,
         List.of(parameters),
         outageAnswer);
   }
 
   public Route takingTurns() {
     return new Route(
-        method, path, access, handler, maxBodyBytes, upload, true, query, outageAnswer);
+        method, path, access, handler, maxBodyBytes, upload, true, previews, query, outageAnswer);
+  }
+
+  public Route withPreviews() {
+    return new Route(
+        method, path, access, handler, maxBodyBytes, upload, inTurns, true, query, outageAnswer);
+  }
+
+  /** Who reaches its handler. */
+  RouteAccess gate() {
+    return previews ? RouteAccess.READ : access;
   }
 
   public Route inAnOutage(Supplier<ApiAnswer> answer) {
-    return new Route(method, path, access, handler, maxBodyBytes, upload, inTurns, query, answer);
+    return new Route(
+        method, path, access, handler, maxBodyBytes, upload, inTurns, previews, query, answer);
   }
 
   /**

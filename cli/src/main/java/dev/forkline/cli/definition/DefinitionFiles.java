@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,12 +26,23 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-/** Finds the files that a command line names. */
+/** The files that a command line names, as a mixin. */
+@Command
 public final class DefinitionFiles {
-  static final String HELP = "YAML or JSON files, directories of them, or - for standard input.";
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "YAML or JSON files, directories of them, or - for standard input.")
+  List<Path> paths = List.of();
 
-  private DefinitionFiles() {}
+  @Option(
+      names = {"-R", "--recursive"},
+      description = "Read the folders within folders too, except hidden ones.")
+  boolean recursive;
 
   /**
    * A runbook that these files define, with its tools and their checks.
@@ -38,7 +50,9 @@ public final class DefinitionFiles {
    * @throws IllegalArgumentException if they have a mistake, or no such runbook
    */
   public static Program program(List<Path> paths, String runbook) throws IOException {
-    Reading reading = Documents.read(read(paths, _ -> {}), Map.of());
+    var files = new DefinitionFiles();
+    files.paths = paths;
+    Reading reading = Documents.read(files.read(false, _ -> {}), Map.of());
     if (!reading.ok()) {
       throw new InvalidFileException(reading.problems());
     }
@@ -69,26 +83,52 @@ public final class DefinitionFiles {
     return sources;
   }
 
-  /** A directory stands for the YAML and JSON files directly in it, except runbooks' tests. */
-  static List<SourceFile> read(List<Path> paths, Consumer<String> notes) throws IOException {
+  /**
+   * A directory stands for the YAML and JSON files in it, except runbooks' tests.
+   *
+   * @param pruning whether what they lack will be deleted, so that none may be missed
+   */
+  List<SourceFile> read(boolean pruning, Consumer<String> notes) throws IOException {
     Set<Path> named = paths.stream().map(DefinitionFiles::plain).collect(Collectors.toSet());
-    BiConsumer<Path, String> leftOut =
+    BiConsumer<Path, Folders.Omission> leftOut =
         (entry, why) -> {
-          if (!named.contains(plain(entry))) {
-            notes.accept(Folders.note(entry, why));
+          if (named.contains(plain(entry))) {
+            return;
           }
+          // Another ending is how a file is put aside on purpose.
+          if (pruning && why != Folders.Omission.ENDING) {
+            throw new IllegalArgumentException(
+                why.of(entry) + " --prune would delete what it defines.");
+          }
+          notes.accept(why.of(entry));
         };
-    var files = new ArrayList<SourceFile>();
+    var found = new LinkedHashMap<Path, Path>();
     for (Path path : paths) {
-      for (Path file :
-          Files.isDirectory(path) ? Folders.definitionsIn(path, leftOut) : List.of(path)) {
-        files.add(CommandInputs.read(file));
+      if (!Files.isDirectory(path)) {
+        found.putIfAbsent(plain(path), path);
+        continue;
       }
+      if (pruning && !recursive && !Folders.foldersIn(path).isEmpty()) {
+        throw new IllegalArgumentException(
+            "%s is a folder, and --prune would delete what it defines. Add -R."
+                .formatted(Folders.foldersIn(path).getFirst()));
+      }
+      Folders.definitionsIn(path, recursive, leftOut)
+          .forEach(it -> found.putIfAbsent(plain(it), it));
+    }
+    var files = new ArrayList<SourceFile>();
+    for (Path file : found.values()) {
+      files.add(CommandInputs.read(file));
     }
     return files;
   }
 
+  /** The same for every way to one file, so that it is read once. */
   private static Path plain(Path path) {
-    return path.toAbsolutePath().normalize();
+    try {
+      return path.toRealPath();
+    } catch (IOException unreadable) {
+      return path.toAbsolutePath().normalize(); // Reading it will say why.
+    }
   }
 }

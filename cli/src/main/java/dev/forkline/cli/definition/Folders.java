@@ -24,19 +24,38 @@ public final class Folders {
 
   private Folders() {}
 
-  /** Those directly in it. A folder inside may hold drafts, so it is never applied unasked. */
-  static List<Path> definitionsIn(Path directory, BiConsumer<Path, String> leftOut)
-      throws IOException {
+  /** Why something in a folder is not read. */
+  enum Omission {
+    FOLDER("it is a folder. Add -R, or name it too, to read its files."),
+    TEST_NAME("its name is that of a test. Rename it."),
+    ENDING("its name does not end in .yaml, .yml or .json."),
+    DEAD_LINK("it is a link that leads nowhere.");
+
+    private final String why;
+
+    Omission(String why) {
+      this.why = why;
+    }
+
+    String of(Path entry) {
+      return entry + " is left out: " + why;
+    }
+  }
+
+  /** A folder inside may hold drafts, so it is read only if {@code recursive}. */
+  static List<Path> definitionsIn(
+      Path directory, boolean recursive, BiConsumer<Path, Omission> leftOut) throws IOException {
     var files = new ArrayList<Path>();
-    for (Path entry : entriesOf(directory)) {
+    for (Path entry :
+        recursive ? filesUnder(directory, false, new HashSet<>()) : entriesOf(directory)) {
       if (Files.isDirectory(entry)) {
         if (holdsDefinitions(entry)) {
-          leftOut.accept(entry, "it is a folder. Name it too, to read its files.");
+          leftOut.accept(entry, Omission.FOLDER);
         }
       } else if (isDefinition(entry)) {
         files.add(entry);
       } else if (is(TEST, entry) && definesSomething(entry)) {
-        leftOut.accept(entry, "its name is that of a test. Rename it.");
+        leftOut.accept(entry, Omission.TEST_NAME);
       } else {
         noteIfOdd(entry, leftOut);
       }
@@ -47,14 +66,21 @@ public final class Folders {
     return files;
   }
 
+  /** Those directly in it that are not hidden. */
+  static List<Path> foldersIn(Path directory) throws IOException {
+    return entriesOf(directory).stream()
+        .filter(it -> Files.isDirectory(it) && !isHidden(it))
+        .toList();
+  }
+
   /** At any depth, also through links. */
   public static List<Path> testsUnder(Path directory, Consumer<String> notes) throws IOException {
     var tests = new ArrayList<Path>();
-    for (Path file : filesUnder(directory, new HashSet<>())) {
+    for (Path file : filesUnder(directory, true, new HashSet<>())) {
       if (is(TEST, file)) {
         tests.add(file);
       } else {
-        noteIfOdd(file, (odd, why) -> notes.accept(note(odd, why)));
+        noteIfOdd(file, (odd, why) -> notes.accept(why.of(odd)));
       }
     }
     if (tests.isEmpty()) {
@@ -63,18 +89,18 @@ public final class Folders {
     return tests;
   }
 
-  private static void noteIfOdd(Path file, BiConsumer<Path, String> leftOut) {
+  private static void noteIfOdd(Path file, BiConsumer<Path, Omission> leftOut) {
     if (is(OTHER_ENDING, file) && !is(DOCUMENT, file)) {
-      leftOut.accept(file, "its name does not end in .yaml, .yml or .json.");
+      leftOut.accept(file, Omission.ENDING);
     } else if (!isHidden(file) && !Files.exists(file)) {
-      leftOut.accept(file, "it is a link that leads nowhere.");
+      leftOut.accept(file, Omission.DEAD_LINK);
     }
   }
 
   private static boolean holdsDefinitions(Path folder) {
     try {
       return !isHidden(folder)
-          && filesUnder(folder, new HashSet<>()).stream().anyMatch(Folders::isDefinition);
+          && filesUnder(folder, false, new HashSet<>()).stream().anyMatch(Folders::isDefinition);
     } catch (IOException e) {
       return true; // It may, and must not keep the files beside it from being read.
     }
@@ -89,11 +115,16 @@ public final class Folders {
   }
 
   /** {@code seen} keeps a link from leading to the same folder again. */
-  private static List<Path> filesUnder(Path directory, Set<Path> seen) throws IOException {
+  private static List<Path> filesUnder(Path directory, boolean inHidden, Set<Path> seen)
+      throws IOException {
     var files = new ArrayList<Path>();
     if (seen.add(directory.toRealPath())) {
       for (Path entry : entriesOf(directory)) {
-        files.addAll(Files.isDirectory(entry) ? filesUnder(entry, seen) : List.of(entry));
+        if (!Files.isDirectory(entry)) {
+          files.add(entry);
+        } else if (inHidden || !isHidden(entry)) {
+          files.addAll(filesUnder(entry, inHidden, seen));
+        }
       }
     }
     return files;
@@ -115,9 +146,5 @@ public final class Folders {
 
   private static boolean is(Pattern name, Path file) {
     return name.matcher(file.getFileName().toString()).matches();
-  }
-
-  static String note(Path entry, String why) {
-    return entry + " is left out: " + why;
   }
 }

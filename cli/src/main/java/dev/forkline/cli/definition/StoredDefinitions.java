@@ -42,10 +42,6 @@ public final class StoredDefinitions {
     }
   }
 
-  static String label(Document.Kind kind, String name) {
-    return kind.word() + " " + name;
-  }
-
   Map<String, ToolEffect> effects() {
     return effects;
   }

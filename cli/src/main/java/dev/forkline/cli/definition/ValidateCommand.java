@@ -12,22 +12,21 @@ import dev.forkline.runbook.file.Problem;
 import dev.forkline.runbook.file.Reading;
 import dev.forkline.runbook.file.SourceFile;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "validate",
     description = {
-      "Check tools and runbooks, without a cluster.",
+      "Check tools, runbooks and routes, without a cluster.",
       "It warns of comparisons that fail if a number comes as text, or a quotient is cut.",
       "It lists the writes that have neither settle nor deduplicates.",
-      "A tool that the files do not define is a mistake, unless they define no tool at all."
+      "A tool that the files do not define is a mistake, unless they define no tool at all.",
+      "The same goes for a route's runbook."
     })
 public final class ValidateCommand implements Callable<Integer> {
   private record Report(
@@ -35,8 +34,7 @@ public final class ValidateCommand implements Callable<Integer> {
       List<Problem> warnings,
       @JsonProperty("unchecked_writes") List<String> uncheckedWrites) {}
 
-  @Parameters(arity = "1..*", paramLabel = "FILE", description = DefinitionFiles.HELP)
-  List<Path> paths;
+  @Mixin DefinitionFiles named;
 
   @Option(names = "--json", description = "Print the mistakes as JSON.")
   boolean json;
@@ -45,7 +43,7 @@ public final class ValidateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<SourceFile> files = DefinitionFiles.read(paths, terminal::note);
+    List<SourceFile> files = named.read(false, terminal::note);
     Reading reading = Documents.read(files, Map.of());
     if (!reading.ok()) {
       Reading trusting = Documents.read(files, null);
@@ -60,9 +58,7 @@ public final class ValidateCommand implements Callable<Integer> {
       terminal.json(
           new ObjectMapper().valueToTree(new Report(reading.problems(), suspects, unchecked)));
     } else if (reading.ok()) {
-      reading
-          .documents()
-          .forEach(each -> terminal.line(each.kind().word() + " " + each.name() + " is valid"));
+      reading.documents().forEach(each -> terminal.line(each.id() + " is valid"));
       if (!unchecked.isEmpty()) {
         terminal.line(
             "These writes have neither settle nor deduplicates, so a lost reply waits for a person: "

@@ -36,6 +36,11 @@ public record AdminAuthority(CatalogState catalog) {
               : "The grant of %s has been changed or taken back.")
           .formatted(command.by());
     }
+    return controlInTheWay(command);
+  }
+
+  /** The same, for a sender that is known to hold its token. */
+  public @Nullable String controlInTheWay(Command command) {
     boolean deploys =
         token(command.credential()).filter(it -> it.role() == Role.DEPLOY).isPresent();
     return touchedBy(command.change())
@@ -69,8 +74,12 @@ public record AdminAuthority(CatalogState catalog) {
       case Change.PutRunbook put when callsAnotherRead(put) ->
           holdsAt(Level.runbook(put.namespace(), put.name()));
       case Change.Define all ->
-          Stream.<Change>concat(all.tools().stream(), all.runbooks().stream())
-              .flatMap(this::touchedBy);
+          Stream.<Control>concat(
+              Stream.<Change>concat(all.tools().stream(), all.runbooks().stream())
+                  .flatMap(this::touchedBy),
+              all.deleted().stream()
+                  .flatMap(id -> Stream.ofNullable(Level.of(all.namespace(), id)))
+                  .flatMap(this::allAt));
       default -> Stream.of();
     };
   }

@@ -11,6 +11,9 @@ public final class CatalogLimits {
   /** Tools in a namespace, and runbooks too. */
   public static final int MAX_DEFINITIONS = 10_000;
 
+  /** Of each kind in a namespace. An alert may be tried against every route. */
+  public static final int MAX_TRIGGERS = 1_000;
+
   /** The sources of one namespace, with the older versions that are kept. It is opened whole. */
   public static final long MAX_NAMESPACE_BYTES = 128L << 20;
 

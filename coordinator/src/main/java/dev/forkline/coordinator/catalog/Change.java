@@ -6,9 +6,15 @@ import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.file.DefinitionId;
+import dev.forkline.runbook.file.Document.Kind;
 import dev.forkline.transport.LinkKeys;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What a command asks for. */
@@ -42,18 +48,102 @@ public sealed interface Change {
    * Defines a runbook.
    *
    * @param tools those that it calls, with the effects under which the sender found it valid
+   * @param checked the digests of the triggers that the sender found to fit it; null if none
    */
-  record PutRunbook(String namespace, String name, Json source, Map<String, ToolEffect> tools)
-      implements Change {}
+  record PutRunbook(
+      String namespace,
+      String name,
+      Json source,
+      Map<String, ToolEffect> tools,
+      @Since(Formats.SIXTH) @Nullable List<String> checked)
+      implements Change {
+    public PutRunbook(String namespace, String name, Json source, Map<String, ToolEffect> tools) {
+      this(namespace, name, source, tools, null);
+    }
+  }
 
   /**
-   * Defines all of these, or none.
+   * The part of a {@link Define} that defines a trigger.
+   *
+   * @param id a {@link DefinitionId}
+   * @param checked the digest of the runbook's source that the sender found it to fit
+   * @param tool the read tool that it calls itself, if any
+   */
+  @Since(Formats.SIXTH)
+  record PutTrigger(
+      String id, Json source, String runbook, String checked, @Nullable String tool) {}
+
+  /**
+   * Defines and deletes all of these, or none.
    *
    * @param basis the {@link Namespace#basisOf} that the sender judged them with
+   * @param triggers null if there are none
+   * @param deletions each a {@link DefinitionId}; null if there are none
+   * @param claim null if their owners stay as they are
    */
   @Since(Formats.FOURTH)
-  record Define(String namespace, List<PutTool> tools, List<PutRunbook> runbooks, String basis)
-      implements Change {}
+  record Define(
+      String namespace,
+      List<PutTool> tools,
+      List<PutRunbook> runbooks,
+      String basis,
+      @Since(Formats.SIXTH) @Nullable List<PutTrigger> triggers,
+      @Since(Formats.SIXTH) @Nullable List<String> deletions,
+      @Since(Formats.SIXTH) @Nullable Claim claim)
+      implements Change {
+    public Define(String namespace, List<PutTool> tools, List<PutRunbook> runbooks, String basis) {
+      this(namespace, tools, runbooks, basis, null, null, null);
+    }
+
+    public List<PutTrigger> newTriggers() {
+      return triggers == null ? List.of() : triggers;
+    }
+
+    /** Of all that it defines. */
+    public SortedMap<DefinitionId, Json> sources() {
+      var all = new TreeMap<DefinitionId, Json>();
+      tools.forEach(put -> all.put(new DefinitionId(Kind.TOOL, put.name()), put.source()));
+      runbooks.forEach(put -> all.put(new DefinitionId(Kind.RUNBOOK, put.name()), put.source()));
+      newTriggers().forEach(put -> all.put(DefinitionId.parse(put.id()), put.source()));
+      return all;
+    }
+
+    /** Those that it defines anew or otherwise. */
+    public List<DefinitionId> differing(Namespace from) {
+      return sources().entrySet().stream()
+          .filter(
+              it ->
+                  !(from.current(it.getKey()) instanceof Definition old
+                      && old.source().equals(it.getValue())))
+          .map(Map.Entry::getKey)
+          .toList();
+    }
+
+    public SortedSet<DefinitionId> deleted() {
+      var all = new TreeSet<DefinitionId>();
+      if (deletions != null) {
+        deletions.forEach(id -> all.add(DefinitionId.parse(id)));
+      }
+      return all;
+    }
+  }
+
+  /** The change that deletes this one alone. */
+  static Change deletion(String namespace, DefinitionId id) {
+    return switch (id.kind()) {
+      case TOOL -> new DeleteTool(namespace, id.name());
+      case RUNBOOK -> new DeleteRunbook(namespace, id.name());
+      default ->
+          new Define(
+              namespace,
+              List.of(),
+              List.of(),
+              Namespace.EMPTY.basisOf(List.of(), List.of()),
+              null,
+              List.of(id.toString()),
+              null);
+    };
+  }
 
   record DeleteRunbook(String namespace, String name) implements Change {}
 

@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class Copies {
   private Copies() {}
 
+  /** One that the caller may change. Null stands for an empty map. */
+  static <V> Map<String, V> of(@Nullable Map<String, V> map) {
+    return map == null ? new LinkedHashMap<>() : new LinkedHashMap<>(map);
+  }
+
   /** The map with the key set or, for a null value, removed. */
   static <V> Map<String, V> with(Map<String, V> map, String key, @Nullable V value) {
     var copy = new LinkedHashMap<>(map);

@@ -3,7 +3,7 @@ package dev.forkline.coordinator.catalog;
 import dev.forkline.runbook.Json;
 
 /**
- * One version of a tool or a runbook.
+ * One version of a definition.
  *
  * @param version counts from 1, and grows only when the source changes
  */

@@ -1,15 +1,23 @@
 package dev.forkline.coordinator.catalog;
 
 import static java.util.Collections.unmodifiableMap;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
+import com.google.common.collect.TreeMultimap;
 import dev.forkline.coordinator.catalog.Namespace.RunbookEntry;
 import dev.forkline.coordinator.catalog.Namespace.ToolEntry;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Settle;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.file.DefinitionId;
+import dev.forkline.runbook.file.Document;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The changes to a namespace. After each, every runbook and alert route in it can still run. */
@@ -28,14 +36,15 @@ final class Definitions {
         }
       }
     }
-    return with(in, List.of(put), List.of(), command);
+    return Triggers.requireTools(requireRoom(with(in, List.of(put), List.of(), command)));
   }
 
   static Namespace putRunbook(Namespace in, Change.PutRunbook put, Command command) {
     if (!in.effects().entrySet().containsAll(put.tools().entrySet())) {
       throw new Refusal(Verdict.Cause.STALE, "A tool that this runbook calls has just changed.");
     }
-    return with(in, List.of(), List.of(put), command);
+    Triggers.requireChecked(in, List.of(put), Set.of());
+    return requireRoom(with(in, List.of(), List.of(put), command));
   }
 
   static Namespace define(Namespace in, Change.Define all, Command command) {
@@ -43,24 +52,33 @@ final class Definitions {
       throw new Refusal(
           Verdict.Cause.STALE, "A tool or a runbook that goes with these has just changed.");
     }
-    return with(in, all.tools(), all.runbooks(), command);
+    Set<DefinitionId> deleted = all.deleted();
+    Triggers.requireChecked(in, all.runbooks(), Sets.union(all.sources().keySet(), deleted));
+    Namespace claimed = all.claim() == null ? in : all.claim().applyTo(in, all.sources().keySet());
+    Namespace defined = with(claimed, all.tools(), all.runbooks(), command);
+    Namespace after = without(Triggers.put(defined, all.newTriggers(), command), deleted);
+    return Triggers.requireTools(requireRoom(after));
   }
 
-  /** What a change has defined anew, for the audit trail. */
+  /** What a change has done, for the audit trail. */
   static String describe(Change.Define all, Namespace before) {
-    List<String> changed =
-        Stream.concat(
-                all.tools().stream()
-                    .filter(put -> !put.source().equals(before.sourceOfTool(put.name())))
-                    .map(put -> "tool " + put.name()),
-                all.runbooks().stream()
-                    .filter(put -> !before.isCurrent(put.name(), put.source().digest()))
-                    .map(put -> "runbook " + put.name()))
-            .toList();
-    int named = Math.min(changed.size(), MAX_NAMED);
-    return "defined "
-        + String.join(", ", changed.subList(0, named))
-        + (named < changed.size() ? " and " + (changed.size() - named) + " more" : "");
+    var parts = new ArrayList<>(listed("defined ", all.differing(before)));
+    parts.addAll(listed("deleted ", List.copyOf(all.deleted())));
+    Claim claim = all.claim();
+    if (claim != null) {
+      parts.addAll(listed("took over ", claim.adopted(before, all.sources().keySet())));
+    }
+    return String.join("; ", parts) + (claim == null ? "" : ", for owner " + claim.owner());
+  }
+
+  private static List<String> listed(String verb, List<DefinitionId> ids) {
+    return ids.isEmpty() ? List.of() : List.of(verb + some(ids));
+  }
+
+  /** As many as a person will read. */
+  static String some(List<?> all) {
+    return all.stream().limit(MAX_NAMED).map(Object::toString).collect(Collectors.joining(", "))
+        + (all.size() > MAX_NAMED ? " and " + (all.size() - MAX_NAMED) + " more" : "");
   }
 
   private static Namespace with(
@@ -70,40 +88,70 @@ final class Definitions {
       Command command) {
     var tools = new LinkedHashMap<>(in.tools());
     newTools.forEach(put -> tools.compute(put.name(), (_, old) -> next(old, put, command)));
-    requireRoom(tools, "tools");
     var runbooks = new LinkedHashMap<>(in.runbooks());
     newRunbooks.forEach(put -> runbooks.put(put.name(), next(in, put, command)));
-    requireRoom(runbooks, "runbooks");
     return in.withDefinitions(unmodifiableMap(tools), unmodifiableMap(runbooks));
   }
 
-  static Namespace deleteTool(Namespace in, String name) {
-    if (!in.tools().containsKey(name)) {
-      throw Refusal.missing("tool " + name);
+  /** Deletes them together, so they may use each other. Nothing that stays may use them. */
+  static Namespace without(Namespace in, Set<DefinitionId> deleted) {
+    if (deleted.isEmpty()) {
+      return in;
     }
-    Set<String> callers = in.callersOf(name).keySet();
-    if (!callers.isEmpty()) {
-      throw Refusal.conflict(
-          "Runbooks %s call tool %s. Change or delete them first.".formatted(callers, name));
+    var tools = new LinkedHashMap<>(in.tools());
+    var runbooks = new LinkedHashMap<>(in.runbooks());
+    var triggers = Copies.of(in.triggers());
+    var owners = Copies.of(in.owners());
+    for (DefinitionId id : deleted) {
+      if (in.current(id) == null) {
+        throw Refusal.missing(id);
+      }
+      owners.remove(id.toString());
+      switch (id.kind()) {
+        case TOOL -> tools.remove(id.name());
+        case RUNBOOK -> runbooks.remove(id.name());
+        default -> triggers.remove(id.toString());
+      }
     }
-    List<String> writes = in.settledBy(name);
-    if (!writes.isEmpty()) {
-      throw Refusal.conflict(
-          "Tools %s settle their doubts through tool %s. Change or delete them first."
-              .formatted(writes, name));
-    }
-    return in.withDefinitions(Copies.with(in.tools(), name, null), in.runbooks());
+    Namespace after =
+        in.withDefinitions(unmodifiableMap(tools), unmodifiableMap(runbooks))
+            .with(triggers, owners);
+    requireUnused(deleted, after);
+    return after;
   }
 
-  static Namespace deleteRunbook(Namespace in, String name) {
-    if (!in.runbooks().containsKey(name)) {
-      throw Refusal.missing("runbook " + name);
+  private static void requireUnused(Set<DefinitionId> deleted, Namespace in) {
+    var callers = TreeMultimap.<String, String>create();
+    in.runbooks().forEach((name, it) -> it.tools().forEach(tool -> callers.put(tool, name)));
+    var settling = TreeMultimap.<String, String>create();
+    in.tools()
+        .forEach(
+            (name, tool) -> {
+              String read =
+                  tool.effect() == ToolEffect.WRITE
+                      ? Settle.calledBy(tool.current().source())
+                      : null;
+              if (read != null) {
+                settling.put(read, name);
+              }
+            });
+    Set<String> routed = in.alertRoutes().stream().map(AlertRoute::runbook).collect(toSet());
+    for (DefinitionId id : deleted) {
+      if (id.kind() == Document.Kind.TOOL && callers.containsKey(id.name())) {
+        throw Refusal.conflict(
+            "Runbooks %s call %s. Change or delete them first."
+                .formatted(callers.get(id.name()), id));
+      }
+      if (id.kind() == Document.Kind.TOOL && settling.containsKey(id.name())) {
+        throw Refusal.conflict(
+            "Tools %s settle their doubts through %s. Change or delete them first."
+                .formatted(settling.get(id.name()), id));
+      }
+      if (id.kind() == Document.Kind.RUNBOOK && routed.contains(id.name())) {
+        throw Refusal.conflict("An alert route starts %s. Remove the route first.".formatted(id));
+      }
     }
-    if (in.alertRoutes().stream().anyMatch(route -> route.runbook().equals(name))) {
-      throw Refusal.conflict(
-          "An alert route starts runbook %s. Remove the route first.".formatted(name));
-    }
-    return in.withDefinitions(in.tools(), Copies.with(in.runbooks(), name, null));
+    Triggers.requireUnused(deleted, in);
   }
 
   static Namespace putAlertRoutes(Namespace in, List<AlertRoute> routes) {
@@ -137,8 +185,15 @@ final class Definitions {
         put.tools().keySet().stream().sorted().toList());
   }
 
-  private static Definition next(@Nullable Definition old, Json source, Command command) {
+  static Definition next(@Nullable Definition old, Json source, Command command) {
     return new Definition(old == null ? 1 : old.version() + 1, source, command.by(), command.at());
+  }
+
+  private static Namespace requireRoom(Namespace in) {
+    requireRoom(in.tools(), "tools");
+    requireRoom(in.runbooks(), "runbooks");
+    Triggers.requireRoom(in);
+    return in;
   }
 
   private static void requireRoom(Map<String, ?> definitions, String what) {

@@ -1,15 +1,20 @@
 package dev.forkline.coordinator.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.PoolId;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.file.DefinitionId;
+import dev.forkline.runbook.file.Document.Kind;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one command to one state. */
@@ -89,15 +94,10 @@ final class Edit {
             Definitions.putRunbook(in, put, command),
             "defined runbook " + put.name());
       }
-      case Change.Define all -> {
-        Namespace in = namespace(all.namespace());
-        define(
-            all.namespace(), Definitions.define(in, all, command), Definitions.describe(all, in));
-      }
-      case Change.DeleteTool(var in, var name) ->
-          delete(Level.tool(in, name), Definitions.deleteTool(namespace(in), name));
+      case Change.Define all -> define(all);
+      case Change.DeleteTool(var in, var name) -> delete(in, new DefinitionId(Kind.TOOL, name));
       case Change.DeleteRunbook(var in, var name) ->
-          delete(Level.runbook(in, name), Definitions.deleteRunbook(namespace(in), name));
+          delete(in, new DefinitionId(Kind.RUNBOOK, name));
       case Change.PutAlertRoutes(var in, var routes) ->
           define(in, Definitions.putAlertRoutes(namespace(in), routes), "set the alert routes");
       case Change.LimitHosts(var in, var limit) ->
@@ -210,13 +210,32 @@ final class Edit {
     log(name, action);
   }
 
-  private void delete(Level level, Namespace after) {
+  private void define(Change.Define all) {
+    Namespace in = namespace(all.namespace());
+    Namespace after = Definitions.define(in, all, command);
+    all.deleted().forEach(id -> dropControls(all.namespace(), id));
+    created =
+        all.newTriggers().stream()
+            .anyMatch(put -> in.current(DefinitionId.parse(put.id())) == null);
+    define(all.namespace(), after, Definitions.describe(all, in));
+  }
+
+  private void delete(String in, DefinitionId id) {
+    Namespace after = Definitions.without(namespace(in), Set.of(id));
+    dropControls(in, id);
+    define(in, after, deletionOf(requireNonNull(Level.of(in, id))));
+  }
+
+  private void dropControls(String in, DefinitionId deleted) {
+    Level level = Level.of(in, deleted);
+    if (level == null) {
+      return;
+    }
     // Running workflows outlive their definitions, so dropping the hold would release their writes.
     if (isHeld(level)) {
       throw Refusal.conflict("The writes of %s are held. Release them first.".formatted(level));
     }
     guessing = Copies.replaced(guessing, rule -> rule.level().equals(level), null);
-    define(level.namespace(), after, deletionOf(level));
   }
 
   private void rememberAlerts(List<WorkflowKey> workflows) {
@@ -421,6 +440,9 @@ final class Edit {
             .anyMatch(
                 entry ->
                     level.namespace().equals(entry.namespace()) && entry.action().equals(deletion));
+    if (!deleted && command.follows(Formats.SIXTH)) { // A prune has one entry for all it deletes.
+      deleted = namespaces.get(level.namespace()) instanceof Namespace in && in.remembers(level);
+    }
     if ((!deleted || !namespaces.containsKey(level.namespace())) && !isHeld(level)) {
       requireExists(level);
     }

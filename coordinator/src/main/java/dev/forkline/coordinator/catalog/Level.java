@@ -1,5 +1,8 @@
 package dev.forkline.coordinator.catalog;
 
+import dev.forkline.runbook.file.DefinitionId;
+import org.jspecify.annotations.Nullable;
+
 /** What a hold or a guessing setting covers. Parts that a kind does not have are empty. */
 public record Level(Kind kind, String namespace, String name) {
   public static final Level CLUSTER = new Level(Kind.CLUSTER, "", "");
@@ -18,6 +21,15 @@ public record Level(Kind kind, String namespace, String name) {
 
   public static Level runbook(String namespace, String name) {
     return new Level(Kind.RUNBOOK, namespace, name);
+  }
+
+  /** Null for a kind of definition that has no controls. */
+  static @Nullable Level of(String namespace, DefinitionId id) {
+    return switch (id.kind()) {
+      case TOOL -> tool(namespace, id.name());
+      case RUNBOOK -> runbook(namespace, id.name());
+      default -> null;
+    };
   }
 
   public static Level tool(String namespace, String name) {

@@ -6,9 +6,10 @@ import static java.util.stream.Collectors.toSet;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Settle;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.file.DefinitionId;
+import dev.forkline.runbook.file.Document;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param quota null if it has none
  * @param retired null if none is kept
  * @param deleted the last version of each deleted runbook, the latest last; null if there is none
+ * @param triggers by their {@link DefinitionId}; null if there is none
+ * @param owners of the definitions that have one, by the same; null if none has
  */
 public record Namespace(
     Map<String, ToolEntry> tools,
@@ -37,10 +41,12 @@ public record Namespace(
     @Since(Formats.SECOND) @Nullable HostLimit hosts,
     @Since(Formats.SECOND) @Nullable NamespaceQuota quota,
     @Since(Formats.FOURTH) @Nullable RetiredRunbooks retired,
-    @Since(Formats.SIXTH) @Nullable Map<String, Integer> deleted) {
+    @Since(Formats.SIXTH) @Nullable Map<String, Integer> deleted,
+    @Since(Formats.SIXTH) @Nullable Map<String, TriggerEntry> triggers,
+    @Since(Formats.SIXTH) @Nullable Map<String, String> owners) {
   public static final String DEFAULT = "default";
   static final Namespace EMPTY =
-      new Namespace(Map.of(), Map.of(), List.of(), null, null, null, null);
+      new Namespace(Map.of(), Map.of(), List.of(), null, null, null, null, null, null);
 
   /**
    * What is known of a namespace without reading it.
@@ -65,6 +71,56 @@ public record Namespace(
     }
   }
 
+  /**
+   * A trigger's current definition.
+   *
+   * @param tool the read tool that it calls itself, if any
+   */
+  @Since(Formats.SIXTH)
+  public record TriggerEntry(Definition current, String runbook, @Nullable String tool) {}
+
+  /** In the order of their kinds and names. */
+  public SortedMap<DefinitionId, TriggerEntry> triggersById() {
+    var all = new TreeMap<DefinitionId, TriggerEntry>();
+    if (triggers != null) {
+      triggers.forEach((id, trigger) -> all.put(DefinitionId.parse(id), trigger));
+    }
+    return all;
+  }
+
+  /** Null if there is no such definition. */
+  public @Nullable Definition current(DefinitionId id) {
+    if (id.kind().isTrigger()) {
+      TriggerEntry trigger = triggers == null ? null : triggers.get(id.toString());
+      return trigger == null ? null : trigger.current();
+    }
+    if (id.kind() == Document.Kind.TOOL) {
+      ToolEntry tool = tools.get(id.name());
+      return tool == null ? null : tool.current();
+    }
+    RunbookEntry runbook = runbooks.get(id.name());
+    return runbook == null ? null : runbook.current();
+  }
+
+  /** Null if it has none. */
+  public @Nullable String ownerOf(DefinitionId id) {
+    return owners == null ? null : owners.get(id.toString());
+  }
+
+  public Stream<DefinitionId> ownedBy(String owner) {
+    return Stream.ofNullable(owners)
+        .flatMap(all -> all.entrySet().stream())
+        .filter(owned -> owned.getValue().equals(owner))
+        .map(owned -> DefinitionId.parse(owned.getKey()));
+  }
+
+  /** Whether workflows may still use a tool or a runbook of this name, though it was deleted. */
+  boolean remembers(Level level) {
+    return level.kind() == Level.Kind.RUNBOOK
+        ? lastVersionOf(level.name()) > 0
+        : level.kind() == Level.Kind.TOOL && !formerCallersOf(Set.of(level.name())).isEmpty();
+  }
+
   /** Null if there is no such tool. */
   public @Nullable Tool tool(String name) {
     Json source = sourceOfTool(name);
@@ -87,7 +143,8 @@ public record Namespace(
   }
 
   Namespace limitedTo(@Nullable HostLimit limit) {
-    return new Namespace(tools, runbooks, alertRoutes, limit, quota, retired, deleted);
+    return new Namespace(
+        tools, runbooks, alertRoutes, limit, quota, retired, deleted, triggers, owners);
   }
 
   Namespace withQuota(NamespaceQuota next) {
@@ -98,20 +155,37 @@ public record Namespace(
         hosts,
         next.equals(NamespaceQuota.NONE) ? null : next,
         retired,
-        deleted);
+        deleted,
+        triggers,
+        owners);
   }
 
   Namespace withDefinitions(
       Map<String, ToolEntry> newTools, Map<String, RunbookEntry> newRunbooks) {
-    return new Namespace(newTools, newRunbooks, alertRoutes, hosts, quota, retired, deleted);
+    return new Namespace(
+        newTools, newRunbooks, alertRoutes, hosts, quota, retired, deleted, triggers, owners);
+  }
+
+  Namespace with(Map<String, TriggerEntry> newTriggers, Map<String, String> newOwners) {
+    return new Namespace(
+        tools,
+        runbooks,
+        alertRoutes,
+        hosts,
+        quota,
+        retired,
+        deleted,
+        newTriggers.isEmpty() ? null : Collections.unmodifiableMap(newTriggers),
+        newOwners.isEmpty() ? null : Collections.unmodifiableMap(newOwners));
   }
 
   Namespace withAlertRoutes(List<AlertRoute> routes) {
-    return new Namespace(tools, runbooks, routes, hosts, quota, retired, deleted);
+    return new Namespace(tools, runbooks, routes, hosts, quota, retired, deleted, triggers, owners);
   }
 
   Namespace withRetired(@Nullable RetiredRunbooks kept) {
-    return new Namespace(tools, runbooks, alertRoutes, hosts, quota, kept, deleted);
+    return new Namespace(
+        tools, runbooks, alertRoutes, hosts, quota, kept, deleted, triggers, owners);
   }
 
   /** A submission may name a version, so a number must not come to mean another text. */
@@ -119,7 +193,7 @@ public record Namespace(
     var last = new LinkedHashMap<String, Integer>(deleted == null ? Map.of() : deleted);
     before.runbooks.forEach((name, runbook) -> last.put(name, runbook.current().version()));
     last.keySet().removeAll(runbooks.keySet());
-    if (last.size() > CatalogLimits.MAX_DEFINITIONS) {
+    while (last.size() > CatalogLimits.MAX_DEFINITIONS) {
       last.pollFirstEntry();
     }
     return new Namespace(
@@ -129,7 +203,9 @@ public record Namespace(
         hosts,
         quota,
         retired,
-        last.isEmpty() ? null : Collections.unmodifiableMap(last));
+        last.isEmpty() ? null : Collections.unmodifiableMap(last),
+        triggers,
+        owners);
   }
 
   /** 0 if no runbook is known to have had this name. */
@@ -206,29 +282,38 @@ public record Namespace(
         Stream.concat(callers, called).map(Json::digest).distinct().sorted().collect(joining(" ")));
   }
 
-  /** The write tools whose {@code settle} calls this one. */
-  public List<String> settledBy(String readTool) {
-    return tools.entrySet().stream()
-        .filter(tool -> tool.getValue().effect() == ToolEffect.WRITE)
-        .filter(tool -> Settle.calls(tool.getValue().current().source(), readTool))
-        .map(Map.Entry::getKey)
-        .toList();
+  /**
+   * A digest of these definitions and of all that the owner has, from which its sender worked out
+   * what an apply changes and deletes. Another owner's apply leaves it as it is.
+   */
+  public String holdingsOf(String owner, Collection<DefinitionId> applied) {
+    return Token.hash(
+        Stream.concat(applied.stream(), ownedBy(owner))
+            .distinct()
+            .sorted()
+            .flatMap(id -> Stream.ofNullable(current(id)))
+            .map(definition -> definition.source().digest())
+            .collect(joining(" ")));
   }
 
   Size size() {
     List<String> watched =
-        alertRoutes.stream()
-            .flatMap(route -> Stream.ofNullable(route.prepare()))
-            .map(PendingSource::tool)
+        Stream.concat(
+                alertRoutes.stream()
+                    .flatMap(route -> Stream.ofNullable(route.prepare()))
+                    .map(PendingSource::tool),
+                triggersById().values().stream().flatMap(it -> Stream.ofNullable(it.tool())))
             .distinct()
             .toList();
     return new Size(tools.size(), runbooks.size(), bytes(), watched);
   }
 
   private long bytes() {
-    return Stream.concat(
+    return Stream.of(
                 tools.values().stream().map(ToolEntry::current),
-                runbooks.values().stream().flatMap(runbook -> runbook.versions().stream()))
+                runbooks.values().stream().flatMap(runbook -> runbook.versions().stream()),
+                triggersById().values().stream().map(TriggerEntry::current))
+            .flatMap(definitions -> definitions)
             .mapToLong(definition -> definition.source().size())
             .sum()
         + retiredSoFar().formerTools().values().stream().mapToLong(Json::size).sum();

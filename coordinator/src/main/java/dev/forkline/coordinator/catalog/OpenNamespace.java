@@ -2,14 +2,19 @@ package dev.forkline.coordinator.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.forkline.core.port.RunbookVersion;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Route;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.file.Document;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +28,25 @@ final class OpenNamespace {
   /** By the digest of their sources. */
   private final Map<String, RetiredRunbooks.Retired> retired = new HashMap<>();
 
+  private final Supplier<List<Route>> routes = Suppliers.memoize(this::compileRoutes);
+
   OpenNamespace(Namespace namespace) {
     this.namespace = namespace;
     namespace.retiredSoFar().versions().forEach(version -> retired.put(version.source(), version));
+  }
+
+  List<Route> routes() {
+    return routes.get();
+  }
+
+  private List<Route> compileRoutes() {
+    return Stream.concat(
+            namespace.alertRoutes().stream().map(AlertRoute::document),
+            namespace.triggersById().entrySet().stream()
+                .filter(trigger -> trigger.getKey().kind() == Document.Kind.ROUTE)
+                .map(route -> route.getValue().current().source()))
+        .map(Route::of)
+        .toList();
   }
 
   @Nullable Program program(String name) {

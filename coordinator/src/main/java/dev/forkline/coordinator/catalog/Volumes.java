@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.replication.CorruptSnapshotException;
+import dev.forkline.runbook.Route;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -77,6 +78,12 @@ public final class Volumes extends AbstractMap<String, Namespace> {
 
   public Namespace.Size sizeOf(String name) {
     return requireNonNull(byName.get(name)).size;
+  }
+
+  /** In the order in which they are tried. A namespace that does not exist has none. */
+  public List<Route> routesOf(String name) {
+    OpenNamespace open = open(name);
+    return open == null ? List.of() : open.routes();
   }
 
   @Nullable OpenNamespace open(String name) {

@@ -143,6 +143,8 @@ class MixedReleasesTest {
             "/tools/checked",
             "{effect: write, url: 'http://127.0.0.1:1',"
                 + " settle: {tool: find, applied: found == idempotency_key}}",
+            "/routes/named",
+            "runbook: part",
             "/runbooks/listens",
             "steps: [{id: a, signal: {}}]",
             "/runbooks/repeats",
@@ -162,12 +164,22 @@ class MixedReleasesTest {
     Map.of(
             Api.DEFAULT + "/workflows/one/cancel",
             "{\"undo\": true}",
+            Api.DEFAULT + "/apply",
+            "{\"documents\": [], \"dry_run\": true}",
             Api.DEFAULT + "/workflows/one/signals/a",
             "{}",
             Api.DEFAULT + "/tokens",
             "{\"name\": \"ci\", \"role\": \"signal\"}")
         .forEach((path, body) -> api.once(path, it -> it.POST(ofString(body))).is(503));
     api.once(Api.DEFAULT + "/workflows/one/cancel", it -> it.POST(ofString("why: because")))
+        .is(200);
+    String part =
+        "{documents: [{kind: 'runbook', name: 'part', steps: [{id: 'a', wait: '2s'}]}]%s}";
+    api.once(
+            Api.DEFAULT + "/apply",
+            it -> it.POST(ofString(json(part.formatted(", owner: 'a'")).toString())))
+        .is(503);
+    api.once(Api.DEFAULT + "/apply", it -> it.POST(ofString(json(part.formatted("")).toString())))
         .is(200);
     api.once(Api.DEFAULT + "/locks?key=a", _ -> {}).is(503);
   }

@@ -14,9 +14,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Builds examples/predictor as docs/internals/predictor.md says, and starts a cluster with it.
- */
+/** Builds examples/predictor as docs/internals/predictor.md says, and starts a cluster with it. */
 class OwnPredictorTest {
   private static final Path JDK = Path.of(System.getProperty("java.home"), "bin");
   private static final String RUNBOOK =

@@ -1,11 +1,12 @@
 package dev.forkline.runbook.expression;
 
+import com.google.re2j.PatternSyntaxException;
 import dev.forkline.runbook.Limits;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Looks a regular expression over before RE2/J does, which sets its compiler no bounds. */
-final class Regexes {
+public final class Regexes {
   /** A counted repetition, and whether it may repeat a group. */
   private static final Pattern REPETITION = Pattern.compile("([)E])?\\{(?:\\d*+,)?(\\d{1,9}+),?}");
 
@@ -23,7 +24,27 @@ final class Regexes {
 
   private static final int LAST_ENDLESS = 0x1C88;
 
+  /** Far above any route's own limit, since {@link #instructions} may be far too high. */
+  private static final long MAX_ESTIMATE = 1_000_000;
+
   private Regexes() {}
+
+  /**
+   * Compiles one that must match from the start of a text to its end, in Alertmanager's way.
+   *
+   * @throws ExpressionException if it is malformed or too large
+   */
+  public static com.google.re2j.Pattern anchored(String regex) {
+    check(regex);
+    if (instructions(regex) > MAX_ESTIMATE) {
+      throw new ExpressionException("its regular expression has too many counted repetitions");
+    }
+    try {
+      return com.google.re2j.Pattern.compile("^(?:" + regex + ")$");
+    } catch (PatternSyntaxException e) {
+      throw new ExpressionException("its regular expression is wrong: " + e.getDescription());
+    }
+  }
 
   /**
    * Throws an {@link ExpressionException} if compiling it could overflow the stack or never end.

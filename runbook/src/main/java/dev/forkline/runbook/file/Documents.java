@@ -13,6 +13,7 @@ import dev.forkline.runbook.KnownTools;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Mistake;
 import dev.forkline.runbook.PoolSecrets;
+import dev.forkline.runbook.Route;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Settle;
 import dev.forkline.runbook.StaleTime;
@@ -20,6 +21,7 @@ import dev.forkline.runbook.StrayInputs;
 import dev.forkline.runbook.SuspectExpressions;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.Trigger;
 import dev.forkline.runbook.UnusedArgs;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,10 +37,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads tools, runbooks and inputs. */
+/** Reads definitions and inputs. */
 public final class Documents {
-  private static final String BODY = "body";
-  private static final String LIST = "documents";
+  static final String BODY = "body";
 
   private final KnownTools catalog;
   private final Consumer<Json> beforeCompiling;
@@ -52,7 +53,7 @@ public final class Documents {
   private final IdentityHashMap<JsonNode, Checked> checked = new IdentityHashMap<>();
 
   /** {@code source} is null if it is too large, or of no kind. */
-  private record Checked(@Nullable Json source, List<Problem> problems) {}
+  private record Checked(@Nullable Json source, @Nullable Json written, List<Problem> problems) {}
 
   private Documents(
       List<UncheckedDocument> drafts,
@@ -66,21 +67,24 @@ public final class Documents {
 
   /**
    * Reads files, whose runbooks may use any tool that the files define or {@code knownTools} names.
-   * With null for that, a tool that the files do not define is taken on trust.
+   * With null for that, a tool that the files do not define is taken on trust. So is a trigger's
+   * runbook, if they define no runbook at all.
    */
   public static Reading read(List<SourceFile> files, @Nullable Map<String, ToolEffect> knownTools) {
-    return read(files, knownTools, _ -> null);
+    return read(files, knownTools, null);
   }
 
-  /** The same, and they may include the stored runbooks that {@code runbooks} gives. */
+  /** The same, and they may include and start the stored runbooks that {@code runbooks} gives. */
   public static Reading read(
       List<SourceFile> files,
       @Nullable Map<String, ToolEffect> knownTools,
-      Function<String, @Nullable Json> runbooks) {
+      @Nullable Function<String, @Nullable Json> runbooks) {
     List<Parsed> parsed = files.stream().map(Parsed::from).toList();
     List<UncheckedDocument> all = parsed.stream().flatMap(file -> drafts(file).stream()).toList();
     boolean whole = parsed.stream().allMatch(file -> file.stop() == null);
-    var reader = new Documents(all, catalog(all, knownTools, whole), runbooks, _ -> {});
+    var reader =
+        new Documents(
+            all, catalog(all, knownTools, whole), runbooks != null ? runbooks : _ -> null, _ -> {});
     for (Parsed file : parsed) {
       List<UncheckedDocument> drafts = drafts(file);
       drafts.forEach(reader::check);
@@ -89,10 +93,19 @@ public final class Documents {
       } else if (drafts.isEmpty()) {
         reader.problems.add(
             new Problem(
-                file.file(), 1, "", null, "the file is empty.", "Define a tool or a runbook."));
+                file.file(),
+                1,
+                "",
+                null,
+                "the file is empty.",
+                "Define something in it, or delete it."));
       }
     }
     reader.checkArgs(reader.toolsOr(_ -> null));
+    reader.checkTriggers(
+        whole
+            && (runbooks != null
+                || all.stream().anyMatch(it -> it.kind() == Document.Kind.RUNBOOK)));
     return reader.reading();
   }
 
@@ -105,6 +118,9 @@ public final class Documents {
         .flatMap(
             draft -> {
               draft.dropExtensions();
+              if (draft.kind() == Document.Kind.ROUTE) {
+                return Route.suspects(draft.tree().root()).stream().map(draft::problem);
+              }
               var found = new ArrayList<>(SuspectExpressions.in(draft.tree().root()));
               Json source = runbooks.get(label(Document.Kind.RUNBOOK, draft.text("name")));
               if (draft.kind() == Document.Kind.RUNBOOK
@@ -122,40 +138,19 @@ public final class Documents {
    * Reads the body of an apply, whose runbooks may use its own tools and those that are stored.
    * {@code beforeCompiling} may refuse a document by throwing.
    */
-  public static Reading readList(byte[] body, Surroundings stored, Consumer<Json> beforeCompiling) {
-    var problems = new ArrayList<Problem>();
-    UncheckedDocument whole = only(Parsed.fromJson(new SourceFile(BODY, body)), problems);
-    List<UncheckedDocument> drafts = whole == null ? List.of() : listedIn(whole, problems);
-    if (!problems.isEmpty()) {
-      return new Reading(List.of(), problems.stream().limit(Limits.MAX_PROBLEMS).toList());
+  public static Reading readList(
+      ApplyBody body, Surroundings stored, Consumer<Json> beforeCompiling) {
+    if (!body.problems.isEmpty()) {
+      return new Reading(List.of(), body.problems.stream().limit(Limits.MAX_PROBLEMS).toList());
     }
+    List<UncheckedDocument> drafts = body.drafts;
     var reader =
         new Documents(
             drafts, catalog(drafts, stored.effects(), true), stored.runbooks(), beforeCompiling);
     drafts.forEach(reader::check);
     reader.checkArgs(reader.toolsOr(stored.tools()));
+    reader.checkTriggers(true);
     return reader.reading();
-  }
-
-  private static List<UncheckedDocument> listedIn(UncheckedDocument body, List<Problem> problems) {
-    var mistakes = new ArrayList<Mistake>();
-    Field root = Field.root(body.tree().root(), "the body", mistakes);
-    root.object(List.of(LIST));
-    Field list = root.required(LIST, "List the tools and runbooks.");
-    int count = list.items().size();
-    if (count > Limits.MAX_DOCUMENTS_PER_APPLY) {
-      list.reject(
-          "there are over " + Limits.MAX_DOCUMENTS_PER_APPLY + " documents.",
-          "Apply them in parts, each tool with the runbooks that it changes for.");
-    }
-    mistakes.forEach(mistake -> problems.add(body.problem(mistake)));
-    body.slips().stream()
-        .filter(slip -> !slip.pointer().startsWith("/" + LIST + "/"))
-        .forEach(problems::add);
-    Tree listed = body.tree().member(LIST);
-    return IntStream.range(0, problems.isEmpty() ? count : 0)
-        .mapToObj(index -> new UncheckedDocument(LIST + "[" + index + "]", listed.item(index)))
-        .toList();
   }
 
   /** The valid tools that have been read, and else those that none of the documents replaces. */
@@ -218,6 +213,7 @@ public final class Documents {
       reader.takeFromPath(draft, "name", name);
       reader.check(draft);
       reader.checkArgs(stored.tools());
+      reader.checkTriggers(true);
     }
     return reader.problems.isEmpty()
         ? reader.reading()
@@ -269,7 +265,7 @@ public final class Documents {
     throw new InvalidFileException(problems.stream().limit(Limits.MAX_PROBLEMS).toList());
   }
 
-  private static @Nullable UncheckedDocument only(Parsed file, List<Problem> problems) {
+  static @Nullable UncheckedDocument only(Parsed file, List<Problem> problems) {
     List<Tree> trees = file.trees();
     if (trees.size() > 1) {
       // A closing --- starts one more document, which is empty.
@@ -346,7 +342,12 @@ public final class Documents {
       if (found.isEmpty()) {
         documents.add(
             new Document(
-                kind, draft.text("name"), alone.source(), draft.file(), draft.tree().line()));
+                kind,
+                draft.text("name"),
+                alone.source(),
+                requireNonNull(alone.written()),
+                draft.file(),
+                draft.tree().line()));
       }
     }
     problems.addAll(
@@ -371,7 +372,8 @@ public final class Documents {
     var found = new ArrayList<>(draft.slips());
     Document.Kind kind = draft.kind();
     draft.dropExtensions();
-    Json source = draft.source(Limits.MAX_DOCUMENT_BYTES, found);
+    Json written = draft.source(Limits.MAX_DOCUMENT_BYTES, found);
+    Json source = written;
     if (kind == null) {
       found.add(
           draft.problem(
@@ -379,20 +381,24 @@ public final class Documents {
               draft.text("kind").isEmpty()
                   ? "\"kind\" is missing."
                   : "unknown kind " + TextNode.valueOf(draft.text("kind")) + ".",
-              "Start it with kind: tool or kind: runbook."));
-    } else if (source != null) {
+              "Start it with kind: tool, kind: runbook or kind: route."));
+    } else if (written != null) {
       JsonNode root = draft.tree().root();
       var mistakes = new ArrayList<Mistake>();
       if (kind == Document.Kind.RUNBOOK) {
-        Json written = source;
-        source = included.join(Field.root(root, "a runbook", mistakes), written);
+        source = included.join(draft, Field.root(root, "a runbook", mistakes), written);
         root = source.equals(written) ? root : source.tree();
       }
-      beforeCompiling.accept(source);
-      mistakes.addAll(kind == Document.Kind.TOOL ? Tool.check(root) : Runbook.check(root, catalog));
+      beforeCompiling.accept(requireNonNull(source));
+      mistakes.addAll(
+          switch (kind) {
+            case TOOL -> Tool.check(root);
+            case RUNBOOK -> Runbook.check(root, catalog);
+            case ROUTE -> Trigger.check(root);
+          });
       mistakes.forEach(mistake -> found.add(draft.problem(mistake)));
     }
-    return new Checked(kind == null ? null : source, found);
+    return new Checked(kind == null ? null : source, written, found);
   }
 
   private void checkArgs(Function<String, @Nullable Tool> tools) {
@@ -417,6 +423,36 @@ public final class Documents {
           problems.add(draft.problem(mistake));
           documents.remove(document);
         }
+      }
+    }
+  }
+
+  /** {@code complete} says that there are no runbooks but those that are read or stored. */
+  private void checkTriggers(boolean complete) {
+    Map<String, Json> sound =
+        documents.stream()
+            .filter(document -> document.kind() == Document.Kind.RUNBOOK)
+            .collect(Collectors.toMap(Document::name, Document::source));
+    for (Document document : documents.stream().filter(it -> it.kind().isTrigger()).toList()) {
+      Trigger trigger = Trigger.of(document.source());
+      String name = trigger.runbook();
+      boolean given = defined.containsKey(label(Document.Kind.RUNBOOK, name));
+      Json started = given ? sound.get(name) : included.stored(name);
+      UncheckedDocument draft =
+          requireNonNull(defined.get(label(document.kind(), document.name())));
+      int known = problems.size();
+      if (started == null && !given && complete) {
+        problems.add(
+            draft.problem(
+                "/runbook",
+                "unknown " + label(Document.Kind.RUNBOOK, name) + ".",
+                "Name another, or give it together with this " + document.kind().word() + "."));
+      }
+      trigger
+          .misfits(started == null ? null : Runbook.of(started), catalog)
+          .forEach(mistake -> problems.add(draft.problem(mistake)));
+      if (problems.size() > known) {
+        documents.remove(document);
       }
     }
   }

@@ -46,11 +46,9 @@ final class IncludedRunbooks {
   }
 
   /** The source to store. Each runbook that it lacks has a mistake that says why. */
-  Json join(Field runbook, Json written) {
-    if (runbook.node().has(Includes.FIELD)) {
-      runbook.forbid("is filled in when a runbook is applied", Includes.FIELD);
-      return Includes.written(written);
-    }
+  Json join(UncheckedDocument draft, Field runbook, Json withCopies) {
+    Map<String, Field> copies = runbook.get(Includes.FIELD).members();
+    Json written = Includes.written(withCopies);
     var sources = new TreeMap<String, Json>();
     var named = new HashSet<String>();
     long bytes = written.size();
@@ -58,7 +56,7 @@ final class IncludedRunbooks {
       String name = include.node().asText();
       Json source =
           Names.NAME.matcher(name).matches() && named.add(name)
-              ? find(include, runbook.node().path("name").asText())
+              ? find(include, draft, copies.remove(name))
               : null;
       bytes += source == null ? 0 : source.size();
       if (bytes > Limits.MAX_DOCUMENT_BYTES) {
@@ -73,13 +71,18 @@ final class IncludedRunbooks {
         sources.put(name, source);
       }
     }
+    copies.values().forEach(copy -> copy.reject("no step includes this copy.", "Remove it."));
     return Includes.joined(written, sources);
   }
 
-  private @Nullable Json find(Field include, String includer) {
+  /** {@code copy} is the one that the includer brings along, as an exported runbook may. */
+  private @Nullable Json find(Field include, UncheckedDocument within, @Nullable Field copy) {
     String name = include.node().asText();
+    String includer = within.text("name");
     String what = "runbook \"" + name + "\"";
-    if (leadsTo(name, includer)) {
+    if (copy == null
+        ? leadsTo(name, includer)
+        : name.equals(includer) || Includes.namesWithin(copy.node()).anyMatch(includer::equals)) {
       include.reject(
           name.equals(includer)
               ? "a runbook cannot include itself."
@@ -87,7 +90,17 @@ final class IncludedRunbooks {
           "Recursion has no bound. Use repeat.");
       return null;
     }
-    UncheckedDocument draft = drafts.get(name);
+    UncheckedDocument draft =
+        copy == null
+            ? drafts.get(name)
+            : new UncheckedDocument(
+                within.file(), within.tree().member(Includes.FIELD).member(name));
+    if (copy != null
+        && draft != null
+        && !(draft.kind() == Document.Kind.RUNBOOK && draft.text("name").equals(name))) {
+      copy.reject("this is no copy of " + what + ".", "Remove it, to include that as it is now.");
+      return null;
+    }
     boolean tooDeep = waiting >= Limits.MAX_INCLUDE_DEPTH;
     waiting++;
     Json source = tooDeep ? null : draft != null ? checker.apply(draft) : stored(name);
@@ -101,7 +114,10 @@ final class IncludedRunbooks {
           "Include the inner ones directly.");
       return null;
     }
-    if (source == null && draft != null) {
+    if (source == null && copy != null) {
+      copy.reject(
+          "this copy of " + what + " has mistakes.", "Remove it, to include that as it is now.");
+    } else if (source == null && draft != null) {
       include.reject(what + " has mistakes.", "Mend those first.");
     } else if (source == null) {
       include.reject(
@@ -110,7 +126,8 @@ final class IncludedRunbooks {
     return source;
   }
 
-  private @Nullable Json stored(String name) {
+  /** Null if none of this name is stored. */
+  @Nullable Json stored(String name) {
     return stored.computeIfAbsent(name, _ -> Optional.ofNullable(store.apply(name))).orElse(null);
   }
 

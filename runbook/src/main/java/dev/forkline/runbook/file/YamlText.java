@@ -1,6 +1,7 @@
 package dev.forkline.runbook.file;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.Includes;
 import dev.forkline.runbook.Json;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.snakeyaml.engine.v2.nodes.ScalarNode;
 import org.snakeyaml.engine.v2.nodes.SequenceNode;
 import org.snakeyaml.engine.v2.nodes.Tag;
 
-/** Writes a stored runbook as a person would. Its comments and its own order were not kept. */
+/** Writes a stored definition as a person would. Its comments and its own order were not kept. */
 public final class YamlText {
   /** Fields that are not named here follow these, but come before {@link #LAST}. */
   private static final List<String> FIRST =
@@ -28,6 +29,9 @@ public final class YamlText {
           "id",
           "type",
           "description",
+          "matchers",
+          "match",
+          "runbook",
           "inputs",
           "if",
           "include",
@@ -38,7 +42,7 @@ public final class YamlText {
           "args");
 
   private static final List<String> LAST =
-      List.of("steps", "output", "on_failure", "on_doubt", "on_end");
+      List.of("steps", "output", "on_failure", "on_doubt", "on_end", Includes.FIELD);
 
   /** The fields that hold more of the definition. In any other, the order may be the author's. */
   private static final Set<String> STRUCTURE =
@@ -57,9 +61,10 @@ public final class YamlText {
 
   private YamlText() {}
 
-  public static String of(Json runbook) {
+  public static String of(Json definition) {
     return new Present(SETTINGS)
-        .emitToString(new Serialize(SETTINGS).serializeOne(node(runbook.tree(), true)).iterator());
+        .emitToString(
+            new Serialize(SETTINGS).serializeOne(node(definition.tree(), true)).iterator());
   }
 
   private static Node node(JsonNode value, boolean reordered) {
