@@ -367,7 +367,9 @@ final class OpenCalls {
       if (cutting != null) {
         cutting.cancel(false);
       }
-      if (sending.isWatched() && !(outcome instanceof Outcome.Succeeded)) {
+      if (outcome instanceof Outcome.Succeeded) {
+        sending.succeeded();
+      } else if (sending.isWatched()) {
         sending.cut(); // Its leader takes this report for the end of its sender.
       }
       heldUntilEnd.forEach(ByteBudget.Reservation::close);

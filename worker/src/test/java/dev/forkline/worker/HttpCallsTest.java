@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
@@ -21,6 +22,7 @@ import java.net.SocketException;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -245,6 +247,29 @@ class HttpCallsTest extends Rig {
 
     assertThat(server.seen.stream().map(seen -> server.connections.indexOf(seen.socket())))
         .containsExactly(0, 1, 2, 0);
+  }
+
+  @Test
+  void onlyAFirstAttemptThatCouldBeSentAgainTakesAUsedConnection() throws Exception {
+    Json deduplicating = tool("write", "deduplicates: 1h");
+    while (!takesAUsedConnection(deduplicating, ToolCall::wantingTimes)) {
+      Thread.sleep(100); // Until the server has been seen to keep its connections.
+    }
+    Socket used = server.seen.getLast().socket();
+    leader.read(tool("read"), "{}");
+    assertThat(server.seen.getLast().socket()).isSameAs(used);
+
+    assertThat(takesAUsedConnection(deduplicating, it -> it.wantingTimes().asResend())).isFalse();
+    assertThat(takesAUsedConnection(tool("write"), ToolCall::wantingTimes)).isFalse();
+    Json neverRetried = tool("write", "deduplicates: 1h", "retry_for: 0s");
+    assertThat(takesAUsedConnection(neverRetried, ToolCall::wantingTimes)).isFalse();
+  }
+
+  private boolean takesAUsedConnection(Json tool, UnaryOperator<ToolCall> kind) throws Exception {
+    leader.read(tool("read"), "{}");
+    int before = server.connections.size();
+    assertThat(leader.outcomeOf(leader.release(tool, "{}", kind))).isEqualTo(success("{}"));
+    return server.connections.size() == before;
   }
 
   @Test

@@ -11,8 +11,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,17 +21,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The connections that no call holds. A server may close a used connection at any instant, and a
  * write that crossed that close would be in doubt for nothing. So reads reuse connections, and a
- * write takes one that is new. A tool that is out of files accepts no new one until an old one
- * closes, so none is kept while a write is stuck there. Nor is one used again once its name has
- * moved to another address.
+ * write takes one that is new, unless it could be sent again. A tool that is out of files accepts
+ * no new one until an old one closes, so none is kept while a write is stuck there. Nor is one used
+ * again once its name has moved to another address.
  */
 final class Connections {
   private static final int CONNECT_MILLIS = 10_000;
-  private static final long MAX_IDLE_MILLIS = 15_000;
-
-  /** Below the 2 s after which the least patient common servers close a silent connection. */
-  private static final long MAX_SPARE_MILLIS = 1_000;
-
   private static final long WARM_FOR_MILLIS = 5_000;
   private static final long SWEEP_MILLIS = 250;
 
@@ -44,8 +37,8 @@ final class Connections {
   private final Dials dials;
   private final EventLoop loop;
   private final LongSupplier clock;
-  private final Map<Origin, Deque<Parked>> idle = new HashMap<>();
-  private final Map<Origin, Parked> spares = new HashMap<>();
+  private final Map<Origin, IdleConnections> idle = new HashMap<>();
+  private final Map<Origin, Spare> spares = new HashMap<>();
   private final Map<Origin, Long> warmUntil = new HashMap<>();
   private boolean sweeping;
 
@@ -70,22 +63,22 @@ final class Connections {
   }
 
   boolean hasIdle(Origin origin) {
-    Deque<Parked> parked = idle.get(origin);
-    return parked != null && !parked.isEmpty();
+    IdleConnections parked = idle.get(origin);
+    return parked != null && parked.hasAny();
   }
 
   ToolConnection forRead(Origin origin, List<InetSocketAddress> addresses) {
-    Deque<Parked> parked = idle.get(origin);
-    while (parked != null && !parked.isEmpty()) {
-      ToolConnection connection = usable(parked.pollLast(), addresses);
-      if (connection != null) {
-        return connection;
-      }
-    }
-    return open(origin, addresses, false);
+    IdleConnections parked = idle.get(origin);
+    ToolConnection used = parked == null ? null : parked.take(addresses, clock.getAsLong());
+    return used != null ? used : open(origin, addresses, false);
   }
 
-  ToolConnection forWrite(Origin origin, List<InetSocketAddress> addresses) {
+  ToolConnection forWrite(Origin origin, List<InetSocketAddress> addresses, boolean mayBeUsed) {
+    IdleConnections parked = mayBeUsed ? idle.get(origin) : null;
+    ToolConnection used = parked == null ? null : parked.takeSafe(addresses, clock.getAsLong());
+    if (used != null) {
+      return used;
+    }
     ToolConnection spare = usable(spares.remove(origin), addresses);
     return spare != null ? spare : open(origin, addresses, true);
   }
@@ -96,9 +89,14 @@ final class Connections {
   }
 
   void giveBack(Origin origin, ToolConnection connection) {
-    idle.computeIfAbsent(origin, _ -> new ArrayDeque<>())
-        .addLast(new Parked(connection, clock.getAsLong() + MAX_IDLE_MILLIS));
-    makeWayIfStuck(origin);
+    long now = clock.getAsLong();
+    IdleConnections parked = idle.get(origin);
+    if (parked == null) {
+      parked = new IdleConnections(now);
+      idle.put(origin, parked);
+    }
+    parked.add(connection, now);
+    makeWayIfStuck(origin, parked);
     sweepSoon();
   }
 
@@ -111,15 +109,9 @@ final class Connections {
     }
   }
 
-  private void makeWayIfStuck(Origin origin) {
-    Deque<Parked> parked = idle.get(origin);
-    if (parked != null && backlogs.hasStuckWrite(origin, clock.getAsLong())) {
-      for (Parked each : parked) {
-        // With a reset. An ordinary close of every read's connection would use up our ports.
-        each.connection().dropUnsentOnClose(true);
-        each.connection().close();
-      }
-      parked.clear();
+  private void makeWayIfStuck(Origin origin, IdleConnections parked) {
+    if (backlogs.hasStuckWrite(origin, clock.getAsLong())) {
+      parked.resetAll();
     }
   }
 
@@ -148,7 +140,7 @@ final class Connections {
             }
           });
     }
-    return new ToolConnection(origin, addresses, tunnel, connecting);
+    return new ToolConnection(origin, addresses, tunnel, connecting, clock);
   }
 
   private ChannelFuture connectTunnel(Origin origin, InetSocketAddress address) {
@@ -167,24 +159,27 @@ final class Connections {
     if (!addresses.isEmpty()) {
       spares.computeIfAbsent(
           origin,
-          _ -> new Parked(open(origin, addresses, false), clock.getAsLong() + MAX_SPARE_MILLIS));
+          _ ->
+              new Spare(
+                  open(origin, addresses, false),
+                  clock.getAsLong() + IdleConnections.SAFE_IDLE_MILLIS));
     }
   }
 
   private @Nullable ToolConnection usable(
-      @Nullable Parked parked, List<InetSocketAddress> addresses) {
-    if (parked != null && !parked.connection().leadsTo(addresses)) {
-      parked.connection().close();
+      @Nullable Spare spare, List<InetSocketAddress> addresses) {
+    if (spare != null && !spare.connection().leadsTo(addresses)) {
+      spare.connection().close();
     }
-    return parked == null || expire(parked) || parked.connection().isClosed()
+    return spare == null || expire(spare) || spare.connection().isClosed()
         ? null
-        : parked.connection();
+        : spare.connection();
   }
 
-  private boolean expire(Parked parked) {
-    boolean expired = clock.getAsLong() > parked.until();
+  private boolean expire(Spare spare) {
+    boolean expired = clock.getAsLong() > spare.until();
     if (expired) {
-      parked.connection().close();
+      spare.connection().close();
     }
     return expired;
   }
@@ -198,15 +193,12 @@ final class Connections {
 
   private void sweep() {
     sweeping = false;
-    idle.keySet().forEach(this::makeWayIfStuck);
-    for (Deque<Parked> parked : idle.values()) {
-      while (!parked.isEmpty() && expire(parked.getFirst())) {
-        parked.removeFirst();
-      }
-    }
-    idle.values().removeIf(Deque::isEmpty);
+    long now = clock.getAsLong();
+    idle.forEach(this::makeWayIfStuck);
+    idle.values().forEach(parked -> parked.closeExpired(now));
+    idle.values().removeIf(parked -> parked.isDisused(now));
     spares.values().removeIf(this::expire);
-    warmUntil.values().removeIf(until -> clock.getAsLong() > until);
+    warmUntil.values().removeIf(until -> now > until);
     warmUntil.keySet().forEach(this::openSpare);
     if (!idle.isEmpty() || !spares.isEmpty() || !warmUntil.isEmpty()) {
       sweepSoon();
@@ -217,5 +209,5 @@ final class Connections {
   @ChannelHandler.Sharable
   private static final class Unattended extends ChannelHandlerAdapter {}
 
-  private record Parked(ToolConnection connection, long until) {}
+  private record Spare(ToolConnection connection, long until) {}
 }

@@ -159,7 +159,7 @@ public final class Http {
 
   private ToolConnection connection(Order order, List<InetSocketAddress> addresses) {
     return order.write()
-        ? connections.forWrite(order.origin(), addresses)
+        ? connections.forWrite(order.origin(), addresses, order.sharesConnections())
         : connections.forRead(order.origin(), addresses);
   }
 

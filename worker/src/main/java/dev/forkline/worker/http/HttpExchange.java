@@ -41,6 +41,7 @@ final class HttpExchange {
 
   private final Origin origin;
   private final boolean write;
+  private final boolean sharesConnections;
   private final boolean mayBeRepeated;
   private final long sendBy;
   private final long halfTime;
@@ -63,6 +64,9 @@ final class HttpExchange {
   private @Nullable HttpResponse head;
   private long declaredBytes;
 
+  /** Whether it still has a connection that another call could use. */
+  private boolean holdsSpare;
+
   HttpExchange(
       Order order,
       long halfTime,
@@ -76,6 +80,7 @@ final class HttpExchange {
       LongSupplier clock) {
     this.origin = order.origin();
     this.write = order.write();
+    this.sharesConnections = order.sharesConnections();
     this.mayBeRepeated = order.isWriteThatAProxyMayRepeat() && connection.endsAtProxy();
     this.sendBy = order.sendBy();
     this.halfTime = halfTime;
@@ -195,10 +200,18 @@ final class HttpExchange {
     leaveBacklog(true);
     connection.setReading(true);
     connection.release();
-    if (write) {
+    holdsSpare =
+        sharesConnections
+            && HttpUtil.isKeepAlive(reply)
+            && isWritten()
+            && connection.isFitForReuse();
+    if (holdsSpare) {
+      // Until a write is known to have succeeded, it must be able to cut its connection.
+      if (!write) {
+        giveConnectionBack();
+      }
+    } else if (write) {
       loop.schedule(connection::close, LET_TOOL_CLOSE_MILLIS, MILLISECONDS);
-    } else if (HttpUtil.isKeepAlive(reply) && isWritten() && connection.isFitForReuse()) {
-      connections.giveBack(origin, connection);
     } else {
       connection.close();
     }
@@ -207,6 +220,13 @@ final class HttpExchange {
             reply.status().code(), reply.headers(), body, false, end, mayBeRepeated));
     if (write && isWritten()) {
       connection.dropUnsentOnClose(false); // The tool would log a reset.
+    }
+  }
+
+  void giveConnectionBack() {
+    if (holdsSpare) {
+      holdsSpare = false;
+      connections.giveBack(origin, connection);
     }
   }
 
@@ -290,7 +310,7 @@ final class HttpExchange {
     if (request.body().length > 0 || !method.equals(HttpMethod.GET)) {
       headers.setInt("Content-Length", request.body().length);
     }
-    if (write) {
+    if (!sharesConnections) {
       headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     }
     return encoded;

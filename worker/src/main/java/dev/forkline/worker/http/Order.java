@@ -1,5 +1,6 @@
 package dev.forkline.worker.http;
 
+import dev.forkline.core.room.ByteBudget;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.tool.ToolRequest;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,14 @@ public record Order(
   /** When the time-out comes, as far as is known by now. */
   public long dueAt() {
     return timeoutAt + room.waitedMillis();
+  }
+
+  /** Whether it may take a used connection, and leave its own to other calls. */
+  boolean sharesConnections() {
+    return !write
+        || (sending.isCheapToRepeat()
+            && request.body().length <= ByteBudget.SMALL_BYTES
+            && !isPlainWriteByProxy());
   }
 
   /** Squid also sends a POST to its next server, unless it has passed on a byte of its body. */

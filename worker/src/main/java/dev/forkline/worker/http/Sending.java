@@ -28,6 +28,7 @@ public final class Sending {
   private volatile long timeoutMillis;
   private volatile long lingerMillis;
   private volatile boolean deduplicated;
+  private volatile boolean cheapToRepeat;
   private volatile boolean overdue;
   private volatile @Nullable CompletableFuture<Boolean> goAhead;
   private boolean hurried;
@@ -40,10 +41,16 @@ public final class Sending {
   }
 
   /** From any thread, before it is sent. */
-  public void takeLimitsOf(Tool tool) {
+  public void takeLimitsOf(Tool tool, boolean resend) {
     timeoutMillis = tool.timeoutMillis();
     lingerMillis = WorkerState.lingerMillis(tool);
     deduplicated = tool.deduplicatesMillis() > 0;
+    cheapToRepeat =
+        deduplicated
+            && !resend
+            && tool.retryForMillis() > 0
+            && tool.mcpTool() == null
+            && watcher != null;
   }
 
   /** Before it is sent. No request of it leaves unless this completes with true. */
@@ -78,6 +85,14 @@ public final class Sending {
     }
   }
 
+  /** Its tool has applied it, so it needs no cut, and its connection may go to another call. */
+  public void succeeded() {
+    if (exchange != null) {
+      exchange.giveConnectionBack();
+      exchange = null;
+    }
+  }
+
   /** Null if it needs none. Any thread may ask. */
   @Nullable CompletableFuture<Boolean> goAhead() {
     return goAhead;
@@ -85,6 +100,11 @@ public final class Sending {
 
   boolean isDeduplicated() {
     return deduplicated;
+  }
+
+  /** Whether it is one request, which its leader would send again if its connection broke. */
+  boolean isCheapToRepeat() {
+    return cheapToRepeat;
   }
 
   boolean isCut() {

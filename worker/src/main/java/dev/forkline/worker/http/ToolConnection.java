@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Origin origin;
   private final boolean tunnel;
   private final Future<Channel> connecting;
+  private final LongSupplier clock;
   private List<InetSocketAddress> addresses;
   private @Nullable Channel channel;
   private @Nullable SslHandler tls;
@@ -57,12 +59,16 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Future<?> patience;
   private @Nullable String failure;
   private @Nullable HttpExchange holder;
+  private @Nullable IdleConnections parkedIn;
+  private long parkedAt;
 
   ToolConnection(
       Origin origin,
       List<InetSocketAddress> addresses,
       boolean tunnel,
-      Future<Channel> connecting) {
+      Future<Channel> connecting,
+      LongSupplier clock) {
+    this.clock = clock;
     this.tunnel = tunnel;
     this.origin = origin;
     this.addresses = addresses;
@@ -145,6 +151,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The exchange hears that it is ready, or why it never will be. */
   void lendTo(HttpExchange exchange) {
     holder = exchange;
+    parkedIn = null;
     if (failure != null) {
       exchange.connectionLost(failure);
     } else if (ready) {
@@ -154,6 +161,15 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   void release() {
     holder = null;
+  }
+
+  void park(IdleConnections among, long now) {
+    parkedIn = among;
+    parkedAt = now;
+  }
+
+  long parkedAt() {
+    return parkedAt;
   }
 
   ChannelFuture write(HttpRequest request, boolean isWrite) {
@@ -225,7 +241,14 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void close() {
+    parkedIn = null;
     fail("the connection was closed");
+  }
+
+  /** After an ordinary close, its port would stay taken for a minute. */
+  void reset() {
+    dropUnsentOnClose(true);
+    close();
   }
 
   @Override
@@ -254,7 +277,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
     if (holder == null || !ready) {
       // Such as a 408 before closing. It must not pass for the next request's reply.
-      close();
+      fail("the tool spoke unasked");
     } else if (part.decoderResult().isFailure()) {
       fail(
           part.decoderResult().cause() instanceof TooLongFrameException excess
@@ -309,6 +332,9 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (failure == null) {
       failure = reason;
       endPatience();
+      if (parkedIn != null) {
+        parkedIn.wasDropped(parkedAt, clock.getAsLong());
+      }
       var first = channel == null ? null : channel.pipeline().firstContext();
       if (channel == null) {
         connecting.cancel(false);
