@@ -3,6 +3,7 @@ package dev.forkline.runbook.file;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.collect.Sets;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Placeholders;
@@ -11,6 +12,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Parse;
 import org.snakeyaml.engine.v2.events.AliasEvent;
@@ -37,6 +39,9 @@ final class YamlSyntax {
   private final YamlTraps traps;
   private final Map<String, TreeBuilder.Sized> anchors = new HashMap<>();
   private final Deque<NodeEvent> open = new ArrayDeque<>();
+
+  /** The open objects that have a merge key. In quotes, it is a key like any other. */
+  private final Set<NodeEvent> merging = Sets.newIdentityHashSet();
 
   private YamlSyntax(String text, TreeBuilder to, boolean allFreeText) {
     this.text = text;
@@ -89,7 +94,9 @@ final class YamlSyntax {
       }
       case CollectionEndEvent _ -> {
         TreeBuilder.Sized done = to.end();
-        merge(done.node(), line);
+        if (merging.remove(open.peek())) {
+          merge((ObjectNode) done.node(), line);
+        }
         remember(open.pop(), done);
       }
       case ScalarEvent key when to.expectsKey() -> {
@@ -99,6 +106,9 @@ final class YamlSyntax {
         }
         if (key.isPlain()) {
           YamlScalars.checkTyping(key.getValue(), line, to);
+          if (key.getValue().equals(MERGE_KEY)) {
+            merging.add(open.getFirst());
+          }
         }
       }
       case ScalarEvent scalar -> remember(scalar, to.scalar(value(scalar, line), line));
@@ -171,10 +181,7 @@ final class YamlSyntax {
   }
 
   /** Fills in an object from those under its {@code <<} key. Its own keys win. */
-  private static void merge(JsonNode node, int line) {
-    if (!(node instanceof ObjectNode object) || !object.has(MERGE_KEY)) {
-      return;
-    }
+  private static void merge(ObjectNode object, int line) {
     JsonNode merged = object.remove(MERGE_KEY);
     Iterable<JsonNode> sources = merged.isArray() ? merged : List.of(merged);
     for (JsonNode source : sources) {

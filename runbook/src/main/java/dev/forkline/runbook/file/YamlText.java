@@ -50,7 +50,9 @@ public final class YamlText {
 
   /** Texts that no dialect of YAML takes for anything else. */
   private static final Pattern PLAIN =
-      Pattern.compile("(?!(?i:true|false|null|yes|no|on|off|y|n)$)[A-Za-z$/_][ -~]*");
+      Pattern.compile("(?!(?i:true|false|null|yes|no|on|off|y|n)$|.*\\\\b)[A-Za-z$/_][ -~]*");
+
+  static final Pattern ESCAPE = Pattern.compile("\\\\.");
 
   private static final DumpSettings SETTINGS =
       DumpSettings.builder()
@@ -62,9 +64,12 @@ public final class YamlText {
   private YamlText() {}
 
   public static String of(Json definition) {
-    return new Present(SETTINGS)
-        .emitToString(
-            new Serialize(SETTINGS).serializeOne(node(definition.tree(), true)).iterator());
+    String yaml =
+        new Present(SETTINGS)
+            .emitToString(
+                new Serialize(SETTINGS).serializeOne(node(definition.tree(), true)).iterator());
+    // The reader takes \b for a slip in a regular expression. No plain text holds one.
+    return ESCAPE.matcher(yaml).replaceAll(it -> it.group().equals("\\b") ? "\\\\x08" : "$0");
   }
 
   private static Node node(JsonNode value, boolean reordered) {

@@ -138,7 +138,12 @@ final class YamlTraps {
 
   /** {@code "\bword\b"}. */
   void checkEscapes(ScalarEvent scalar, int line) {
-    if (scalar.isDQuoted() && scalar.getValue().contains("\b") && written(scalar).contains("\\b")) {
+    if (scalar.isDQuoted()
+        && scalar.getValue().contains("\b")
+        && YamlText.ESCAPE
+            .matcher(written(scalar))
+            .results()
+            .anyMatch(it -> it.group().equals("\\b"))) {
       to.slip(
           line,
           "in double quotes, YAML reads \\b as a backspace.",
