@@ -12,10 +12,15 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 
-/** Someone who has only the release archive can follow every link of the manual. */
+/** Someone who has only the release archive can follow every link and command of the manual. */
 class ManualTest {
   private static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
+
+  /** Where a command can begin: in a span or a line of code, after a path, or in a shell's list. */
+  private static final Pattern COMMAND =
+      Pattern.compile("(?m)(?:^ *|`|bin/|\\(|; |&& | -- )forkline ([a-z][^`#|;)>\n]*)");
 
   private record Link(Path page, Path target, String anchor) {}
 
@@ -42,6 +47,29 @@ class ManualTest {
     assertThat(pages().filter(page -> page.startsWith(index.getParent()) && !page.equals(index)))
         .isNotEmpty()
         .isSubsetOf(linksOf(index).map(Link::target).toList());
+  }
+
+  @Test
+  void everyCommandAndOptionExists() throws IOException {
+    CommandLine root = Forkline.commandLine();
+    var commands = new ArrayList<String>();
+    // The changelog also tells of commands as they were.
+    for (Path page : pages().filter(page -> !page.endsWith("CHANGELOG.md")).toList()) {
+      COMMAND.matcher(Files.readString(page)).results().forEach(it -> commands.add(it.group(1)));
+    }
+
+    assertThat(commands).hasSizeGreaterThan(100).filteredOn(it -> !exists(root, it)).isEmpty();
+  }
+
+  private static boolean exists(CommandLine root, String line) {
+    CommandLine command = root;
+    for (String word : line.split(" +", -1)) {
+      if (word.matches("--?[a-zA-Z][\\w-]*") && command.getCommandSpec().findOption(word) == null) {
+        return false;
+      }
+      command = command.getSubcommands().getOrDefault(word, command);
+    }
+    return command.getParent() != null;
   }
 
   private static List<Path> shipped() throws IOException {

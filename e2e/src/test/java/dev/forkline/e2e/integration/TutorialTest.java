@@ -1,7 +1,6 @@
 package dev.forkline.e2e.integration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -14,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,10 +29,9 @@ class TutorialTest {
 
   @Test
   void everyCommandWorksAndPrintsWhatThePageShows(@TempDir Path directory) throws Exception {
-    String page = Files.readString(Machine.ROOT.resolve("docs/guides/tutorial.md"));
+    Page page = Page.at("docs/guides/tutorial.md");
     int port = FreePorts.inARow(20);
-    String commands =
-        blocks(page, "sh").replace("7400", "" + port).replace("7490", "" + (port + 9));
+    String commands = page.blocks("sh").replace("7400", "" + port).replace("7490", "" + (port + 9));
     try (var machine = new Machine(directory)) {
       ProcessBuilder shell =
           machine.command("bash", machine.write("tutorial.sh", PRELUDE + commands));
@@ -43,7 +40,7 @@ class TutorialTest {
       String printed = machine.run(shell).exits(0).out();
 
       assertThat(printed.lines().map(String::strip))
-          .containsSubsequence(blocks(page, "text").lines().toList());
+          .containsSubsequence(page.blocks("text").lines().toList());
       assertThat(printed)
           .as("a guessed call in the timeline")
           .containsPattern("(?m)^who .* true +false +false$");
@@ -53,16 +50,16 @@ class TutorialTest {
   /** The two commands before its runbook are the tutorial's demo, and these tests. */
   @Test
   void theReadmesRunbookPagesOnce(@TempDir Path directory) throws Exception {
-    String readme = Files.readString(Machine.ROOT.resolve("README.md"));
-    String page = readme.substring(readme.indexOf("```yaml"));
+    String readme = Page.at("README.md").text();
+    var page = new Page(readme.substring(readme.indexOf("```yaml")));
     String commands =
-        blocks(page, "sh")
+        page.blocks("sh")
             .replace("/tmp/forkline", directory.resolve("cluster").toString())
             .replace("forkline up", "forkline up --port " + FreePorts.inARow(20));
     var pages = new ConcurrentLinkedQueue<Json>();
     try (var machine = new Machine(directory)) {
       int port = serveTools(machine, pages::add);
-      machine.write("checkout.yaml", blocks(page, "yaml").replace("9000", "" + port));
+      machine.write("checkout.yaml", page.blocks("yaml").replace("9000", "" + port));
       Files.createSymbolicLink(directory.resolve("bin"), Machine.ROOT.resolve("bin"));
       String script = "PATH=$PWD/bin:$PATH\n" + PRELUDE + commands + "forkline down\n";
 
@@ -93,13 +90,5 @@ class TutorialTest {
     tools.start();
     machine.<AutoCloseable>own(() -> tools.stop(0));
     return tools.getAddress().getPort();
-  }
-
-  private static String blocks(String page, String language) {
-    return Pattern.compile("(?ms)^```" + language + "\n(.*?)^```$")
-        .matcher(page)
-        .results()
-        .map(block -> block.group(1))
-        .collect(joining());
   }
 }
