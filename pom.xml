@@ -135,6 +135,13 @@
         <version>3.5.4</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- As in bin/junit.sh. -->
+          <environmentVariables>
+            <AWS_ACCESS_KEY_ID>forkline-test</AWS_ACCESS_KEY_ID>
+            <AWS_SECRET_ACCESS_KEY>forkline-test-secret</AWS_SECRET_ACCESS_KEY>
+            <AWS_REGION>us-east-1</AWS_REGION>
+            <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>

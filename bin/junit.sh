@@ -9,6 +9,9 @@ need_maven
 own_share=(env)
 if [[ $OSTYPE == linux* && ($cores -ge 4 || -n ${OWN_CORES:-}) ]]; then own_share=(setsid --wait); fi
 
+# As in pom.xml. With these, no S3 client in a test uses your credentials, or asks a metadata service for some.
+export AWS_ACCESS_KEY_ID=forkline-test AWS_SECRET_ACCESS_KEY=forkline-test-secret AWS_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true
+
 build() {
   # The optimizing compiler would double the cost of so short a run.
   export MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}"

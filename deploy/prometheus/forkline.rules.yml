@@ -84,6 +84,20 @@ groups:
         annotations:
           summary: "The cluster would not survive the loss of region {{ $labels.of_region }}."
           action: "`forkline status` says why. Start the coordinators that are down, or add some in other regions."
+      # A coordinator that is cut off hears of no later backup, so only those with a current copy count.
+      - alert: ForklineBackupFailing
+        expr: max(forkline_backup_failing and forkline_catalog_current == 1) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Backups to the bucket fail, or old ones cannot be deleted."
+          action: "`forkline backups` says why. Workflows go on meanwhile."
+      - alert: ForklineBackupLate
+        expr: max(forkline_backup_overdue_seconds and forkline_catalog_current == 1) > 900
+        labels: {severity: ticket}
+        annotations:
+          summary: "The next backup to the bucket is {{ $value | humanizeDuration }} late."
+          action: "`forkline backups` shows the last one, and any failure. With none, the bucket is too slow."
       - alert: ForklineCoordinatorNotReady
         expr: forkline_ready == 0
         for: 10m

@@ -1324,6 +1324,43 @@ paths:
           description: The placement.
           content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/cluster/backups:
+    get:
+      operationId: getBackups
+      summary: Read how the cluster backs itself up, and its newest whole backup
+      tags: [cluster]
+      x-role: cluster read
+      responses:
+        "200":
+          description: How the backups stand.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Backups"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    put:
+      operationId: setBackups
+      summary: Have the cluster back itself up to an S3 bucket
+      tags: [cluster]
+      x-role: cluster admin
+      description: |
+        Each coordinator takes its credentials from its own environment. The answer does not wait for the bucket:
+        read `last` and `warning` a little later. A prefix that another cluster has used is never written to.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BackupSchedule"}}}
+      responses:
+        "200":
+          description: How the backups stand.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Backups"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: stopBackups
+      summary: Turn backups to a bucket off, and leave the bucket as it is
+      tags: [cluster]
+      x-role: cluster admin
+      responses:
+        "200":
+          description: How the backups stand.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Backups"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/cluster/growth:
     put:
       operationId: grow
@@ -2411,6 +2448,7 @@ components:
         upgrade_waits_for: {type: string, description: What keeps the cluster from this release's format.}
         restore_waits_for: {type: string, description: What an operator has yet to do while a restore holds every write.}
         growth: {$ref: "#/components/schemas/Growth"}
+        backups: {$ref: "#/components/schemas/Backups"}
         growth_due: {type: string, description: "Why more shards would help, and the command."}
         balanced: {type: boolean, description: "Every shard has a leader, and no leader or replica is due to move."}
         survives_loss_of: {type: array, items: {type: string}, description: "In order, the regions that may each be lost now, with every group keeping a majority that is up."}
@@ -2477,6 +2515,33 @@ components:
         lag: {type: integer, description: The most log entries that a replica on a coordinator that answers lacks.}
         live_workflows: {type: integer}
         waiting_for: {type: string}
+    BackupSchedule:
+      type: object
+      required: [every, to, keep]
+      additionalProperties: false
+      properties:
+        every: {type: string, description: "A duration of 10s or more.", examples: [5m]}
+        to: {type: string, maxLength: 512, examples: ["s3://bucket/prefix"]}
+        keep: {type: integer, minimum: 1, maximum: 10000, description: "Older backups are deleted, with whatever only they need."}
+        endpoint: {type: string, maxLength: 512, description: "The URL of a server that is not AWS. The bucket is named in the path."}
+    Backups:
+      type: object
+      description: The schedule's fields are absent while backups are off.
+      properties:
+        every: {type: string}
+        to: {type: string}
+        keep: {type: integer}
+        endpoint: {type: string}
+        last:
+          type: object
+          description: The newest whole backup.
+          required: [at, name, bytes, uploaded_bytes]
+          properties:
+            at: {type: string, format: date-time, description: It holds all that was shown before this time.}
+            name: {type: string, description: Of its index in the bucket.}
+            bytes: {type: integer, description: Of all that it holds.}
+            uploaded_bytes: {type: integer, description: What the bucket lacked.}
+        warning: {type: string, description: "Why there may be no recent backup: a failure, a delay, or a restore."}
     Placement:
       type: object
       additionalProperties: false

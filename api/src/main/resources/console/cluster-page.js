@@ -30,6 +30,7 @@ export function clusterPage(visit) {
       h("div", "notice", warning(cluster)),
       h("div", "notice", growing(cluster)),
       h("div", "notice", exposure(cluster)),
+      h("div", "notice", unsaved(cluster)),
       totals(cluster),
       coordinators(cluster),
       h("div", "columns", shards(cluster), workers(cluster)),
@@ -53,6 +54,18 @@ function growing({ growth, growth_due }) {
 function exposure({ placement_warnings: warnings }) {
   const lines = warnings.map((line) => h("p", {}, line));
   return lines.length > 0 && callout("warn", "The placement needs attention", lines);
+}
+
+/** @param {Cluster} cluster */
+function unsaved({ backups }) {
+  return backups?.warning && callout("warn", "Backups need attention", [h("p", {}, backups.warning)]);
+}
+
+/** @param {Backups} backups */
+function lastBackup({ to, every, last, warning }) {
+  if (!to) return figure("Last backup", "Off", "forkline backups turns them on");
+  const age = last ? `${duration(Math.max(0, Date.now() - Date.parse(last.at)))} ago` : "None yet";
+  return figure("Last backup", age, `every ${every}, to ${clip(to, 60)}`, last && !warning ? "good" : "bad");
 }
 
 /** @param {Coordinator[]} coordinators */
@@ -106,7 +119,7 @@ function warning({ coordinators, metadata, shards, workers, pools }) {
 }
 
 /** @param {Cluster} cluster */
-function totals({ coordinators, shards, workers, survives_loss_of: spare }) {
+function totals({ backups, coordinators, shards, workers, survives_loss_of: spare }) {
   const regions = regionCount(coordinators);
   /** @param {string} label @param {number} well @param {number} all */
   const outOf = (label, well, all) => figure(label, `${well} of ${all}`, null, well === all ? "good" : "bad");
@@ -122,6 +135,7 @@ function totals({ coordinators, shards, workers, survives_loss_of: spare }) {
         spare.join(" or "),
         spare.length === regions ? "good" : "bad",
       ),
+    backups && lastBackup(backups),
     figure("Workers", count(workers.length)),
     shards.every(({ leader }) => leader)
       ? figure("Live workflows", count(shards.reduce((sum, shard) => sum + shard.live_workflows, 0)))

@@ -341,7 +341,15 @@ interface Pool {
   name: string;
   workers: { id: string; draining: boolean }[];
 }
+interface Backups {
+  every?: string;
+  to?: string;
+  keep?: number;
+  last?: { at: string; bytes: number; uploaded_bytes: number };
+  warning?: string;
+}
 interface Cluster {
+  backups?: Backups;
   survives_loss_of: string[];
   placement_warnings: string[];
   coordinators: Coordinator[];

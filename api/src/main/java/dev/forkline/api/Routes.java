@@ -20,6 +20,7 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import dev.forkline.api.admin.AllowedHostRoutes;
 import dev.forkline.api.admin.Apply;
 import dev.forkline.api.admin.AuditRoutes;
+import dev.forkline.api.admin.BackupRoutes;
 import dev.forkline.api.admin.ClusterRoutes;
 import dev.forkline.api.admin.ControlRoutes;
 import dev.forkline.api.admin.DefinitionRoutes;
@@ -196,6 +197,9 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
         Route.of(PUT, CLUSTER + "/growth", CLUSTER_ADMIN, blocking(ClusterRoutes::grow)),
         Route.of(DELETE, CLUSTER + "/growth", CLUSTER_ADMIN, blocking(ClusterRoutes::cancelGrowth)),
         Route.of(GET, CLUSTER + "/backup", CLUSTER_ADMIN, blocking(ClusterRoutes::backUp)),
+        Route.of(GET, CLUSTER + "/backups", CLUSTER_READ, blocking(BackupRoutes::get)),
+        Route.of(PUT, CLUSTER + "/backups", CLUSTER_ADMIN, blocking(BackupRoutes::put)),
+        Route.of(DELETE, CLUSTER + "/backups", CLUSTER_ADMIN, blocking(BackupRoutes::delete)),
         Route.of(POST, CLUSTER + "/init", CLUSTER_ADMIN, blocking(ClusterRoutes::init)),
         Route.of(POST, CLUSTER + "/go-on", CLUSTER_ADMIN, blocking(ClusterRoutes::goOn)));
   }

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.testkit.FreePorts;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminTest {
   private static final Rig RIG = Rig.shared();
@@ -163,6 +166,27 @@ class AdminTest {
       }
     }
     assertThat(entries).isGreaterThan(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'every': '9s', 'to': 's3://abc/p', 'keep': 1, 'endpoint': 'URL'",
+        "'every': 300, 'to': 's3://abc/p', 'keep': 1, 'endpoint': 'URL'",
+        "'every': '5m', 'to': 'abc/p', 'keep': 1, 'endpoint': 'URL'",
+        "'every': '5m', 'to': 's3://abc/p', 'keep': 0, 'endpoint': 'URL'",
+        "'every': '5m', 'to': 's3://abc/p', 'endpoint': 'URL'",
+        "'every': '5m', 'to': 's3://abc/p', 'keep': 1, 'endpoint': 'URL?a=b'",
+        "'every': '5m', 'to': 's3://abc/p', 'keep': 1, 'endpoint': 'ftp:URL'",
+        "'every': '5m', 'to': 's3://abc/p', 'keep': 1, 'endpoint': 'URL', 'secret': 'x'"
+      })
+  void aScheduleOfBackupsThatCannotWorkIsRefused(String fields) {
+    String path = "/v1/cluster/backups";
+
+    RIG.root
+        .put(path, "{" + fields.replace("URL", "http://127.0.0.1:" + FreePorts.one()) + "}")
+        .expect(400);
+    assertThat(RIG.root.get(path).expect(200)).isEmpty();
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.forkline.cli.access.NamespacesCommand;
 import dev.forkline.cli.access.PoolCommand;
 import dev.forkline.cli.access.TokenCommand;
 import dev.forkline.cli.cluster.BackupCommand;
+import dev.forkline.cli.cluster.BackupsCommand;
 import dev.forkline.cli.cluster.GrowCommand;
 import dev.forkline.cli.cluster.InitCommand;
 import dev.forkline.cli.cluster.MembersCommand;
@@ -138,6 +139,7 @@ public final class Forkline {
               PlacementCommand.class,
               RecoverCommand.class,
               BackupCommand.class,
+              BackupsCommand.class,
               RestoreCommand.class),
           HelpSection.of(
               "Test Forkline itself",

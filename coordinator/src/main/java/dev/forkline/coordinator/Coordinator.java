@@ -1,6 +1,6 @@
 package dev.forkline.coordinator;
 
-import dev.forkline.coordinator.backup.Unpacker;
+import dev.forkline.coordinator.backup.BackupSource;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Token;
@@ -8,6 +8,8 @@ import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.coordinator.growing.GrowthReport;
 import dev.forkline.coordinator.health.Ailment;
+import dev.forkline.coordinator.metadata.BackupSchedule;
+import dev.forkline.coordinator.metadata.BucketBackups;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.RollCall;
 import dev.forkline.coordinator.placement.Contact;
@@ -28,7 +30,6 @@ import dev.forkline.store.listing.Summary;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +69,7 @@ public interface Coordinator extends AutoCloseable {
    *
    * @param now the same for every founder
    */
-  static void restore(NodeConfig config, List<Contact> founders, Path backup, long now)
+  static void restore(NodeConfig config, List<Contact> founders, BackupSource backup, long now)
       throws IOException {
     try (var data = new DataDirectory(((NodeConfig.Coordinator) config.duties()).data())) {
       data.restore(config, founders, backup, now);
@@ -79,11 +80,9 @@ public interface Coordinator extends AutoCloseable {
    * Refuses a restore if the backup's cluster answers to the config's token at one of its
    * addresses. The backup knows only the token of its own day.
    */
-  static void requireStopped(NodeConfig config, Path backup, Duration patience) throws IOException {
-    String old;
-    try (var unpacker = new Unpacker(backup)) {
-      old = unpacker.manifest().metadata().topology().clusterId();
-    }
+  static void requireStopped(NodeConfig config, BackupSource backup, Duration patience)
+      throws IOException {
+    String old = backup.manifest().metadata().topology().clusterId();
     String running = RollCall.memberOf(old, config, patience);
     if (running != null) {
       throw new IOException(
@@ -240,6 +239,12 @@ public interface Coordinator extends AutoCloseable {
    * UnavailableException} if a node that it needs goes away. It leaves {@code out} open.
    */
   void backup(OutputStream out) throws IOException;
+
+  /** By this node's copy. Null until backups to a bucket have been turned on or off. */
+  @Nullable BucketBackups backups();
+
+  /** Has the cluster back itself up to a bucket, or with null no longer. */
+  CompletableFuture<Verdict> scheduleBackups(@Nullable BackupSchedule schedule, String command);
 
   /** This node's planner, for its statistics. */
   Speculator speculator();

@@ -5,7 +5,9 @@ import dev.forkline.coordinator.admission.Gauges;
 import dev.forkline.coordinator.admission.Leeway;
 import dev.forkline.coordinator.admission.Load;
 import dev.forkline.coordinator.admission.QuotaKeeper;
+import dev.forkline.coordinator.backup.BackupTimer;
 import dev.forkline.coordinator.backup.Checkpoints;
+import dev.forkline.coordinator.backup.Uploads;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.IdleVolumes;
 import dev.forkline.coordinator.catalog.Namespace;
@@ -249,7 +251,8 @@ final class CoordinatorWiring {
     pieces = new PieceFinder(mesh, metadata, shards);
     listing = own(new ShardListing(mesh, metadata, shards));
     deletion = new NamespaceDeletion(mesh, metadata, shards, clock);
-    own(new Checkpoints(mesh, shards, stores, data.checkpoints()));
+    own(new Uploads(mesh, own(new Checkpoints(mesh, shards, stores, data.checkpoints()))));
+    own(new BackupTimer(mesh, metadata, clock, config.token(), data.checkpoints()));
     var metadataReplica =
         own(new MetadataReplica(mesh, shelf, seeds, clock, duties.replaceAfterMillis()));
     own(new IdleVolumes(shelf, List.of(metadata.catalog()::state, metadataReplica::catalog)));

@@ -2,8 +2,8 @@ package dev.forkline.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.forkline.coordinator.backup.BackupSource;
 import dev.forkline.coordinator.backup.Manifest;
-import dev.forkline.coordinator.backup.Unpacker;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.clock.TimeFile;
 import dev.forkline.coordinator.format.DataFormat;
@@ -180,53 +180,52 @@ final class DataDirectory implements AutoCloseable {
   }
 
   /** Founds the groups that {@code self} is a member of, with what a backup holds. */
-  void restore(NodeConfig config, List<Contact> founders, Path file, long now) throws IOException {
+  void restore(NodeConfig config, List<Contact> founders, BackupSource backup, long now)
+      throws IOException {
     String self = config.id();
     Path unpacked = checkpoints();
     if (Files.exists(restoring())) {
       undoRestore();
     }
-    try (var backup = new Unpacker(file)) {
-      Manifest manifest = backup.manifest();
-      if (manifest.cameFrom(config.token())) {
-        throw new IOException(
-            "The config has the token of the cluster that %s came from. Give the new cluster a new one, so that the old one's workers and clients cannot reach it."
-                .formatted(file));
+    Manifest manifest = backup.manifest();
+    if (manifest.cameFrom(config.token())) {
+      throw new IOException(
+          "The config has the token of the cluster that %s came from. Give the new cluster a new one, so that the old one's workers and clients cannot reach it."
+              .formatted(backup));
+    }
+    Topology old = manifest.metadata().topology();
+    // Every founder derives the same identity, which no other restore of this backup has.
+    String seed =
+        old.clusterId()
+            + manifest.takenAt()
+            + founders.stream().map(Contact::toString).sorted().toList()
+            + Founding.replicasOf(config)
+            + "@"
+            + now;
+    String id = UUID.nameUUIDFromBytes(seed.getBytes(UTF_8)).toString();
+    Topology topology =
+        new Founding(id, founders, old.shards(), Founding.replicasOf(config)).topology();
+    requireFounder(self, topology);
+    requireRoom(backup.bytes() / topology.shards() * shardsOf(self, topology));
+    FileTrees.delete(unpacked);
+    Files.createFile(restoring());
+    ChecksummedFile.sync(root);
+    try {
+      backup.unpack(shard -> topology.group(shard).isHeldBy(self), unpacked);
+      if (manifest.jumps() != null) {
+        TimeFile.inherit(time(), manifest.jumps());
       }
-      Topology old = manifest.metadata().topology();
-      // Every founder derives the same identity, which no other restore of this backup has.
-      String seed =
-          old.clusterId()
-              + manifest.takenAt()
-              + founders.stream().map(Contact::toString).sorted().toList()
-              + Founding.replicasOf(config)
-              + "@"
-              + now;
-      String id = UUID.nameUUIDFromBytes(seed.getBytes(UTF_8)).toString();
-      Topology topology =
-          new Founding(id, founders, old.shards(), Founding.replicasOf(config)).topology();
-      requireFounder(self, topology);
-      requireRoom(Files.size(file) / topology.shards() * shardsOf(self, topology));
-      FileTrees.delete(unpacked);
-      Files.createFile(restoring());
+      Metadata restored = manifest.restoredAs(topology);
+      // As a snapshot, since a catalog may be larger than a log entry.
+      MetadataSnapshot.write(unpacked.resolve(Integer.toString(Topology.METADATA)), restored);
+      found(self, restored, unpacked);
+      Files.delete(restoring());
       ChecksummedFile.sync(root);
-      try {
-        backup.unpack(manifest, shard -> topology.group(shard).isHeldBy(self), unpacked);
-        if (manifest.jumps() != null) {
-          TimeFile.inherit(time(), manifest.jumps());
-        }
-        Metadata restored = manifest.restoredAs(topology);
-        // As a snapshot, since a catalog may be larger than a log entry.
-        MetadataSnapshot.write(unpacked.resolve(Integer.toString(Topology.METADATA)), restored);
-        found(self, restored, unpacked);
-        Files.delete(restoring());
-        ChecksummedFile.sync(root);
-      } catch (IOException e) {
-        undoRestore();
-        throw e;
-      } finally {
-        FileTrees.delete(unpacked);
-      }
+    } catch (IOException e) {
+      undoRestore();
+      throw e;
+    } finally {
+      FileTrees.delete(unpacked);
     }
   }
 

@@ -8,6 +8,9 @@ import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.coordinator.growing.GrowthReport;
 import dev.forkline.coordinator.health.Ailment;
+import dev.forkline.coordinator.metadata.BackupSchedule;
+import dev.forkline.coordinator.metadata.BucketBackups;
+import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.Proposal;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.UnavailableException;
@@ -228,6 +231,18 @@ final class RunningCoordinator implements Coordinator {
   @Override
   public void backup(OutputStream out) throws IOException {
     Backup.write(parts.mesh, parts.metadata, parts.config.token(), parts.clock, out);
+  }
+
+  @Override
+  public @Nullable BucketBackups backups() {
+    Metadata copy = parts.metadata.get();
+    return copy == null ? null : copy.backups();
+  }
+
+  @Override
+  public CompletableFuture<Verdict> scheduleBackups(
+      @Nullable BackupSchedule schedule, String command) {
+    return parts.metadata.propose(new Proposal.ScheduleBackups(schedule, command));
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.coordinator.backup.Backup;
+import dev.forkline.coordinator.backup.BackupFile;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.peers.Peers;
@@ -58,7 +59,7 @@ class BackupFileTest {
 
   private void restore(byte[] backup, TestCluster into) throws IOException {
     Path file = Files.write(directory.resolve("backup.zip"), backup);
-    Coordinator.restore(into.configs().getFirst(), into.contacts(), file, 0);
+    Coordinator.restore(into.configs().getFirst(), into.contacts(), new BackupFile(file), 0);
   }
 
   /** Leaders drop the checkpoints of a backup that they have not heard of for ten minutes. */

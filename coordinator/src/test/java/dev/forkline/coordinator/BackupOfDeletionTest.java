@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.backup.Backup;
+import dev.forkline.coordinator.backup.BackupFile;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.Verdict;
@@ -53,7 +54,8 @@ class BackupOfDeletionTest {
     }
 
     try (var restored = new TestCluster(directory.resolve("new"), 1)) {
-      Coordinator.restore(restored.configs().getFirst(), restored.contacts(), file, 0);
+      Coordinator.restore(
+          restored.configs().getFirst(), restored.contacts(), new BackupFile(file), 0);
       restored.startAll();
 
       assertThat(restored.any().catalog().state().namespaces()).doesNotContainKey("team");

@@ -5,6 +5,7 @@ import static dev.forkline.coordinator.TestCluster.submission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.backup.Backup;
+import dev.forkline.coordinator.backup.BackupFile;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.peers.PeerQuestion;
@@ -136,7 +137,8 @@ class BackupOfKeysTest {
       Backup.write(peers, parts.metadata, parts.config.token(), parts.clock, out);
     }
     assertThat(pageStatus).isDone();
-    Coordinator.restore(restored.configs().getFirst(), restored.contacts(), file, 0);
+    Coordinator.restore(
+        restored.configs().getFirst(), restored.contacts(), new BackupFile(file), 0);
     restored.startAll();
     restored.change(new Change.ReleaseWrites(Level.CLUSTER));
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.coordinator.backup.Backup;
+import dev.forkline.coordinator.backup.BackupFile;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.catalog.Verdict;
@@ -64,7 +65,8 @@ class BackupTest {
     }
 
     try (var restored = new TestCluster(directory.resolve("new"), 1)) {
-      Coordinator.restore(restored.configs().getFirst(), restored.contacts(), file, 0);
+      Coordinator.restore(
+          restored.configs().getFirst(), restored.contacts(), new BackupFile(file), 0);
       restored.startAll();
 
       assertThat(
@@ -130,10 +132,11 @@ class BackupTest {
       NodeConfig fresh = restored.configs().getFirst();
       String oldToken = old.configs().getFirst().token();
       var reused = new NodeConfig("c0", "a", fresh.coordinators(), oldToken, null, fresh.duties());
-      assertThatThrownBy(() -> Coordinator.restore(reused, restored.contacts(), file, 0))
+      assertThatThrownBy(
+              () -> Coordinator.restore(reused, restored.contacts(), new BackupFile(file), 0))
           .hasMessageContaining("Give the new cluster a new one");
       for (NodeConfig config : restored.configs()) {
-        Coordinator.restore(config, restored.contacts(), file, 0);
+        Coordinator.restore(config, restored.contacts(), new BackupFile(file), 0);
       }
       restored.startAll();
       if (to > 1) {
@@ -175,9 +178,11 @@ class BackupTest {
     Path text = Files.writeString(directory.resolve("notes.txt"), "not a backup");
     NodeConfig first = cluster.configs().getFirst();
 
-    assertThatThrownBy(() -> Coordinator.restore(first, cluster.contacts(), half, 0))
+    assertThatThrownBy(
+            () -> Coordinator.restore(first, cluster.contacts(), new BackupFile(half), 0))
         .hasMessageContaining("damaged or incomplete");
-    assertThatThrownBy(() -> Coordinator.restore(first, cluster.contacts(), text, 0))
+    assertThatThrownBy(
+            () -> Coordinator.restore(first, cluster.contacts(), new BackupFile(text), 0))
         .hasMessageContaining("is not a Forkline backup");
   }
 

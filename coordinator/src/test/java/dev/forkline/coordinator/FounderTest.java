@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.forkline.coordinator.backup.BackupFile;
 import dev.forkline.coordinator.backup.Manifest;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
@@ -150,10 +151,11 @@ class FounderTest {
       throws IOException {
     Path backup = backupOf(1);
     Coordinator.found(config, new Founding("old", alone, 1, 3));
-    Coordinator.requireStopped(config, backup, Duration.ofMillis(100));
+    Coordinator.requireStopped(config, new BackupFile(backup), Duration.ofMillis(100));
     cluster.start("c0");
 
-    assertThatThrownBy(() -> Coordinator.requireStopped(config, backup, Duration.ofMinutes(1)))
+    assertThatThrownBy(
+            () -> Coordinator.requireStopped(config, new BackupFile(backup), Duration.ofMinutes(1)))
         .hasMessageContaining("Coordinator c0", "is running");
   }
 
@@ -188,7 +190,7 @@ class FounderTest {
   /** Returns the new cluster's id. */
   private String restore(Path backup, String into, long now) throws IOException {
     try (var data = new DataDirectory(directory.resolve(into))) {
-      data.restore(config, alone, backup, now);
+      data.restore(config, alone, new BackupFile(backup), now);
       return requireNonNull(data.founding()).topology().clusterId();
     }
   }

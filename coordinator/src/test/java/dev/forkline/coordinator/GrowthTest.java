@@ -6,6 +6,7 @@ import static dev.forkline.coordinator.TestCluster.untilNot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.forkline.coordinator.backup.BackupFile;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.catalog.Verdict;
@@ -128,7 +129,8 @@ class GrowthTest {
       try (OutputStream out = Files.newOutputStream(file)) {
         old.any().backup(out);
       }
-      Coordinator.restore(restored.configs().getFirst(), restored.contacts(), file, 0);
+      Coordinator.restore(
+          restored.configs().getFirst(), restored.contacts(), new BackupFile(file), 0);
       restored.startAll();
       assertThat(list(restored)).isEqualTo(list(old));
       grow(restored, 6);

@@ -5,6 +5,7 @@ import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.health.HealthMonitor;
+import dev.forkline.coordinator.metadata.BucketBackups;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.transport.certs.NodeTls;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -39,6 +40,8 @@ final class NodeGauges implements MultiCollector {
     List<NodeStatus.Work> led =
         node.replicas().stream().map(NodeStatus.Replica::work).filter(Objects::nonNull).toList();
     Optional<HealthMonitor.Finding> health = Optional.ofNullable(node.health());
+    Optional<BucketBackups> backups =
+        Optional.ofNullable(coordinator.backups()).filter(it -> it.schedule() != null);
     return MetricSnapshots.of(
         survival(coordinator.survivesLossOf()),
         sickness(health.map(HealthMonitor.Finding::ailment).orElse(null)),
@@ -103,6 +106,15 @@ final class NodeGauges implements MultiCollector {
             "guessing_unlimited",
             "1 if the guard is switched off anywhere.",
             catalog.guessing().stream().anyMatch(rule -> rule.setting().unlimited())),
+        flag("backups_on", "1 if the cluster backs itself up to a bucket.", backups.isPresent()),
+        flag(
+            "backup_failing",
+            "1 if the latest try at a backup to the bucket, or the cleaning after it, failed.",
+            backups.map(BucketBackups::failure).isPresent()),
+        gauge(
+            "backup_overdue_seconds",
+            "For how long the next backup to the bucket has been due.",
+            backups.map(it -> it.overdueMillis(coordinator.now())).orElse(0L) / 1000.0),
         gauge("heap_used_bytes", "Heap in use.", node.heapUsedBytes()),
         gauge("heap_max_bytes", "The heap's limit.", node.heapMaxBytes()),
         gauge("disk_free_bytes", "Free space where the data is.", node.diskFreeBytes()),

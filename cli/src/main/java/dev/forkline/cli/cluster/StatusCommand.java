@@ -69,6 +69,7 @@ public final class StatusCommand extends ClientCommand {
       terminal.line("An upgrade is under way. " + status.path("upgrade_waits_for").asText());
     }
     restoreNote(status).ifPresent(terminal::line);
+    BackupsCommand.linesOf(status.path("backups")).forEach(terminal::line);
     boolean spansRegions =
         Set.copyOf(status.path("coordinators").findValuesAsText("region")).size() > 1;
     describeSurvival(status, spansRegions);

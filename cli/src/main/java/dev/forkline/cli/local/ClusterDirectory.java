@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.cli.node.Founder;
+import dev.forkline.coordinator.backup.BackupSource;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -58,7 +59,7 @@ final class ClusterDirectory implements AutoCloseable {
   }
 
   /** The only place where a local cluster is founded: empty data directories are never a reason. */
-  void found(Shape shape, @Nullable Path backup) throws IOException {
+  void found(Shape shape, @Nullable BackupSource backup) throws IOException {
     Path draft = root.resolve("config.new");
     if (Files.exists(draft) || Files.exists(root.resolve("c0"))) {
       throw new IOException(

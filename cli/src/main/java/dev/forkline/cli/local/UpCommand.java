@@ -1,11 +1,12 @@
 package dev.forkline.cli.local;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.forkline.cli.node.BackupPlace;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
+import dev.forkline.coordinator.backup.BackupSource;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,8 +38,9 @@ public final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--restore",
       paramLabel = "BACKUP",
-      description = "Make the new cluster from a backup, with every write held.")
-  @Nullable Path backup;
+      description =
+          "Make the new cluster from a backup file or s3://bucket/prefix, with every write held.")
+  @Nullable String backup;
 
   @Option(
       names = "--timeout",
@@ -58,14 +60,12 @@ public final class UpCommand implements Callable<Integer> {
     if (backup != null && ClusterDirectory.holdsCluster(directory)) {
       throw new IOException(directory + " holds a cluster. Restore into a new directory.");
     }
-    if (backup != null && !Files.isRegularFile(backup)) {
-      throw new IOException(backup + " is not a file.");
-    }
+    BackupSource source = backup == null ? null : BackupPlace.of(backup).newest(null, terminal);
     try (var files = new ClusterDirectory(directory)) {
       if (ClusterDirectory.holdsCluster(files.root)) {
         files.grow(shape);
       } else {
-        files.found(shape, backup);
+        files.found(shape, source);
       }
       List<LocalNode> nodes = files.nodes();
       List<String> apis = nodes.stream().map(LocalNode::api).filter(Objects::nonNull).toList();

@@ -2,6 +2,7 @@ package dev.forkline.cli.node;
 
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.Founding;
+import dev.forkline.coordinator.backup.BackupSource;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public final class Founder {
   }
 
   /** A cluster with what a backup holds. */
-  public static void restore(List<NodeConfig> founders, Path backup) throws IOException {
+  public static void restore(List<NodeConfig> founders, BackupSource backup) throws IOException {
     founders.forEach(Founder::duties);
     long now = System.currentTimeMillis();
     for (NodeConfig founder : founders) {

@@ -3,10 +3,12 @@ package dev.forkline.cli.node;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.backup.BackupSource;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +29,12 @@ import picocli.CommandLine.Parameters;
 public final class RestoreCommand implements Callable<Integer> {
   private static final Duration ROLL_CALL = Duration.ofSeconds(3);
 
-  @Parameters(index = "0", paramLabel = "BACKUP", description = "A file from `forkline backup`.")
-  Path backup;
+  @Parameters(
+      index = "0",
+      paramLabel = "BACKUP",
+      description =
+          "A file from `forkline backup`, or s3://bucket/prefix for the newest whole backup there. Credentials and any AWS_ENDPOINT_URL come from the environment.")
+  String address;
 
   @Parameters(
       index = "1",
@@ -50,6 +56,13 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "On each of those others: what the run with --with has printed.")
   @Nullable String planned;
 
+  @Option(
+      names = "--before",
+      paramLabel = "TIME",
+      description =
+          "From a bucket: take the newest backup up to this time, such as 2027-01-10T09:00:00Z.")
+  @Nullable OffsetDateTime before;
+
   @Mixin Terminal terminal;
 
   @Override
@@ -60,10 +73,14 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     NodeConfig config =
         planned == null && others.isEmpty() ? Founder.readLoneFounder(file) : NodeConfig.read(file);
+    BackupPlace place = BackupPlace.of(address);
+    RestorePlan given = planned == null ? null : RestorePlan.parse(planned);
+    BackupSource backup =
+        given == null ? place.newest(before, terminal) : place.named(given.inBucket(), terminal);
     RestorePlan plan =
-        planned == null
+        given == null
             ? RestorePlan.of(config, others.stream().map(NodeConfig::readRemote).toList(), backup)
-            : RestorePlan.parse(planned);
+            : given;
     plan.requireFits(config, backup);
     // That nobody answers is what is hoped for.
     System.setProperty("org.slf4j.simpleLogger.log.dev.forkline.transport", "error");
@@ -72,7 +89,8 @@ public final class RestoreCommand implements Callable<Integer> {
     terminal.line("Restored, with every write held. The old cluster may have made some of them.");
     if (!others.isEmpty()) {
       terminal.line("Before any node starts, run this on each other founder, with its own config:");
-      terminal.line("  forkline restore " + backup.getFileName() + " CONFIG --plan " + plan.text());
+      terminal.line(
+          "  forkline restore " + place.onAnotherMachine() + " CONFIG --plan " + plan.text());
     }
     terminal.line(Founder.NEXT);
     terminal.line(

@@ -49,7 +49,7 @@ final class BackupPauses {
     KeyMail.Pause pause = begun.pause();
     CompletableFuture<T> result =
         copy.get().thenCompose(copied -> pause.finish().thenApply(_ -> copied));
-    LinkedFutures.expire(result, Backup.PATIENCE_MILLIS, () -> "A checkpoint took too long.")
+    LinkedFutures.expire(result, Cut.PATIENCE_MILLIS, () -> "A checkpoint took too long.")
         .whenComplete((_, _) -> pause.abandon());
     return result;
   }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -65,7 +66,7 @@ public final class Checkpoints implements AutoCloseable {
   private final Stores stores;
   private final Path directory;
   private final ScheduledExecutorService thread = Threads.pool("backup", 1);
-  private final Map<String, Held> held = new HashMap<>();
+  private final Map<String, Held> held = new ConcurrentHashMap<>();
   private final Map<String, Long> wantedAt = new HashMap<>();
 
   public Checkpoints(Peers peers, Shards shards, Stores stores, Path directory) throws IOException {
@@ -126,31 +127,60 @@ public final class Checkpoints implements AutoCloseable {
   }
 
   private Piece read(Read read) {
-    Held checkpoint = held.get(read.checkpoint());
-    if (checkpoint == null || !checkpoint.taken().files().containsKey(read.file())) {
+    Taken taken = find(read.checkpoint());
+    if (!taken.files().containsKey(read.file())) {
+      throw new UnavailableException("A checkpoint on " + self + " has no " + read.file() + ".");
+    }
+    Path file = directoryOf(read.checkpoint()).resolve(read.file());
+    try (InputStream in = Files.newInputStream(file)) {
+      in.skipNBytes(read.offset());
+      byte[] bytes = in.readNBytes(PIECE_BYTES);
+      if (read.offset() + bytes.length == Files.size(file)) {
+        verify(taken.shard(), file);
+        Files.delete(file);
+      }
+      return new Piece(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Throws {@link UnavailableException} if it has gone. */
+  Taken find(String checkpoint) {
+    Held found = held.get(checkpoint);
+    if (found == null) {
       throw new UnavailableException(
           "Coordinator "
               + self
               + " no longer has its checkpoint. It has restarted, or needed the room.");
     }
-    int shard = checkpoint.taken().shard();
-    Path file = directory.resolve(read.checkpoint(), read.file());
-    try (InputStream in = Files.newInputStream(file)) {
-      in.skipNBytes(read.offset());
-      byte[] bytes = in.readNBytes(PIECE_BYTES);
-      if (read.offset() + bytes.length == Files.size(file)) {
-        // The backup's own checksums would only vouch for the damage.
-        stores.shard(shard).verifyAndReport(file);
-        Files.delete(file);
-      }
-      return new Piece(bytes);
+    return found.taken();
+  }
+
+  Path directoryOf(String checkpoint) {
+    return directory.resolve(checkpoint);
+  }
+
+  /** A backup's own checksums would only vouch for any damage. */
+  void verify(int shard, Path file) throws IOException {
+    try {
+      stores.shard(shard).verifyAndReport(file);
     } catch (CorruptStoreException e) {
       throw new UnavailableException(
           "Shard %d is damaged on %s: %s. Try again once another replica leads it."
               .formatted(shard, self, e.getMessage()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
+  }
+
+  /** Drops a checkpoint before its backup is over. */
+  void release(String checkpoint) {
+    thread.execute(
+        () -> {
+          Held found = held.get(checkpoint);
+          if (found != null) {
+            drop(found.taken());
+          }
+        });
   }
 
   private void note(Interest interest) {

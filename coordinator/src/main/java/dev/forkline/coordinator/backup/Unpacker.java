@@ -18,20 +18,20 @@ import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 
 /** Reads a backup from start to end, which checks every entry against its checksum. */
-public final class Unpacker implements AutoCloseable {
+final class Unpacker implements AutoCloseable {
   /** No name that matches can lead out of the directory that it is unpacked into. */
   private static final Pattern FILE = Pattern.compile("shard-([0-9]{1,4})/(\\w[\\w.-]*)");
 
   private final Path file;
   private final ZipInputStream zip;
 
-  public Unpacker(Path file) throws IOException {
+  Unpacker(Path file) throws IOException {
     this.file = file;
     zip = new ZipInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16));
   }
 
   /** Call it first. */
-  public Manifest manifest() throws IOException {
+  Manifest manifest() throws IOException {
     try {
       ZipEntry first = zip.getNextEntry();
       if (first != null && first.getName().equals(Manifest.ENTRY)) {
@@ -43,11 +43,8 @@ public final class Unpacker implements AutoCloseable {
     throw new IOException(file + " is not a Forkline backup.");
   }
 
-  /**
-   * Unpacks the namespaces and each wanted shard, each into a directory that has its group's number
-   * for a name.
-   */
-  public void unpack(Manifest manifest, Predicate<Integer> wanted, Path into) throws IOException {
+  /** See {@link BackupSource#unpack}. */
+  void unpack(Manifest manifest, Predicate<Integer> wanted, Path into) throws IOException {
     List<String> index = index();
     for (int i = 1; i <= manifest.files(); i++) {
       try {

@@ -51,6 +51,9 @@ record Decision(@Nullable Update update, Verdict verdict) {
       case Proposal.Grow(int shards, var command) ->
           grow(shards, now, seeds.mesh().live(), clock).unlessAnswered(command, now);
       case Proposal.Place place -> place(place, now).unlessAnswered(place.command(), now);
+      case Proposal.ScheduleBackups(var schedule, var command) ->
+          backUp(now, backupsIn(now).with(schedule, clock.now())).unlessAnswered(command, now);
+      case Proposal.AdvanceBackups(var before, var after) -> advanceBackups(before, after, now);
       case Proposal.AdvanceGrowth(var before, var after) ->
           reshape(now, before.equals(growth) ? topology.with(after) : topology);
       case Proposal.AbandonGrowth(long first, var why) ->
@@ -176,6 +179,27 @@ record Decision(@Nullable Update update, Verdict verdict) {
     return objection == null
         ? reshape(now, topology.with(policy))
         : new Decision(null, new Verdict.Refused(Verdict.Cause.INVALID, objection));
+  }
+
+  /** Of rivals that were built on the same backup, only one is accepted, and so may clean. */
+  static Decision advanceBackups(BucketBackups before, BucketBackups after, Metadata now) {
+    if (backupsIn(now).isAs(before)) {
+      return backUp(now, after);
+    }
+    return backupsIn(now).isAs(after)
+        ? reshape(now, now.topology())
+        : new Decision(
+            null, new Verdict.Refused(Verdict.Cause.CONFLICT, "The backups have moved on."));
+  }
+
+  private static BucketBackups backupsIn(Metadata now) {
+    return requireNonNullElse(now.backups(), BucketBackups.OFF);
+  }
+
+  private static Decision backUp(Metadata now, BucketBackups next) {
+    return new Decision(
+        next.equals(now.backups()) ? null : new Update.BackupsChanged(next),
+        new Verdict.Accepted(now.catalog().revision(), false));
   }
 
   /** A try can be served after its sender has had another try's answer, and has acted on it. */

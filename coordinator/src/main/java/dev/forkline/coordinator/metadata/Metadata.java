@@ -11,6 +11,7 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.NamesFormat;
 import dev.forkline.core.codec.Since;
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     has lost entries uses their versions again, but not their lineages.
  * @param fresh set if it was founded with no data, in the fourth format or later
  * @param laterEras null until a group has lost a majority
+ * @param backups null until backups to a bucket have been turned on or off
  */
 public record Metadata(
     long version,
@@ -31,12 +33,14 @@ public record Metadata(
     @Since(Formats.SECOND) @NamesFormat @Nullable Integer raisedFormat,
     @Since(Formats.THIRD) @Nullable String lineage,
     @Since(Formats.FOURTH) @Nullable Boolean fresh,
-    @Since(Formats.SIXTH) @Nullable Eras laterEras) {
+    @Since(Formats.SIXTH) @Nullable Eras laterEras,
+    @Since(Formats.SIXTH) @Nullable BucketBackups backups) {
 
   /** Of a cluster that this release founds. */
   public static Metadata founding(Topology topology, CatalogState catalog) {
     Boolean fresh = catalog.restore() == null ? true : null;
-    return new Metadata(1, topology, catalog, Formats.NEWEST, topology.clusterId(), fresh, null);
+    return new Metadata(
+        1, topology, catalog, Formats.NEWEST, topology.clusterId(), fresh, null, null);
   }
 
   /** The newest of the {@link Formats} that every node reads. */
@@ -57,7 +61,8 @@ public record Metadata(
         raisedFormat,
         lineage,
         fresh,
-        laterEras);
+        laterEras,
+        backups);
   }
 
   /** Applies an update to metadata that is null before the founding. */
@@ -85,6 +90,13 @@ public record Metadata(
               "restored@" + at);
       case Update.TreatedAsRestored(var eras, var id, long at) ->
           next(topology, Restoration.afterALoss(catalog, id, at), raisedFormat, id).in(eras);
+      case Update.BackupsChanged(var latest) ->
+          next(
+                  topology,
+                  catalog,
+                  raisedFormat,
+                  Arrays.toString(Codec.encode(latest, Formats.SIXTH)))
+              .with(latest);
       case Update.Several(var updates) -> {
         Metadata after = this;
         for (byte[] each : updates) {
@@ -105,11 +117,17 @@ public record Metadata(
         format,
         traced ? Token.hash(lineage + "/" + change) : null,
         fresh,
-        laterEras);
+        laterEras,
+        backups);
   }
 
   private Metadata in(Eras eras) {
-    return new Metadata(version, topology, catalog, raisedFormat, lineage, fresh, eras);
+    return new Metadata(version, topology, catalog, raisedFormat, lineage, fresh, eras, backups);
+  }
+
+  private Metadata with(BucketBackups latest) {
+    return new Metadata(
+        version, topology, catalog, raisedFormat, lineage, fresh, laterEras, latest);
   }
 
   static long versionOf(@Nullable Metadata metadata) {

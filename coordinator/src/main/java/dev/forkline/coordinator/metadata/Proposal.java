@@ -44,4 +44,14 @@ public sealed interface Proposal {
   @Since(Formats.SIXTH)
   record Place(@Nullable List<String> leadIn, @Nullable Integer replicas, String command)
       implements Proposal {}
+
+  /** Null turns backups to a bucket off. */
+  @Since(Formats.SIXTH)
+  record ScheduleBackups(@Nullable BackupSchedule schedule, String command) implements Proposal {}
+
+  /**
+   * It is refused unless the backups still stand as {@code before}, or already as {@code after}.
+   */
+  @Since(Formats.SIXTH)
+  record AdvanceBackups(BucketBackups before, BucketBackups after) implements Proposal {}
 }

@@ -36,6 +36,9 @@ sealed interface Update {
   @Since(Formats.SIXTH)
   record TreatedAsRestored(Eras eras, String id, long at) implements Update {}
 
+  @Since(Formats.SIXTH)
+  record BackupsChanged(BucketBackups backups) implements Update {}
+
   /** Encoded updates that share one round of the log. Each makes a version of its own. */
   @Since(Formats.SECOND)
   record Several(List<byte[]> updates) implements Update {}

@@ -67,6 +67,8 @@ final class Shapes {
         "core.state.Batch",
         "coordinator.metadata.Update",
         "coordinator.backup.Manifest",
+        "coordinator.bucket.BackupIndex",
+        "coordinator.bucket.Recipe",
         "store.listing.Ending",
         "store.expiry.Expiry$Due",
         "store.expiry.Expiry$FiringDue",

@@ -62,6 +62,34 @@ class ShippedRulesTest {
     expectSuccess(story, test);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "all is well,             0x40,      0x40,    1x40, 0",
+    "one try fails,           0x25 1 0x20, 0x40,  1x40, 0",
+    "every try fails,         1x40,      0x40,    1x40, 1",
+    "the bucket is slow,      0x40,      0+60x40, 1x40, 1",
+    "the node is cut off,     1x40,      0+60x40, 0x40, 0"
+  })
+  void backupsThatFailOrAreLateAreAlerted(
+      String story, String failing, String overdue, String current, int firing) throws IOException {
+    expectSuccess(
+        story,
+        """
+        rule_files: ['%s']
+        tests:
+          - interval: 1m
+            input_series:
+              - {series: 'forkline_backup_failing{instance="c0"}', values: '%s'}
+              - {series: 'forkline_backup_overdue_seconds{instance="c0"}', values: '%s'}
+              - {series: 'forkline_catalog_current{instance="c0"}', values: '%s'}
+            promql_expr_test:
+              - expr: count(ALERTS{alertstate="firing", alertname=~"ForklineBackup.*"}) or vector(0)
+                eval_time: 30m
+                exp_samples: [{labels: '{}', value: %d}]
+        """
+            .formatted(RULES, failing, overdue, current, firing));
+  }
+
   private void expectSuccess(String story, String test) throws IOException {
     Path file = Files.writeString(directory.resolve("story.yml"), test);
 

@@ -28,11 +28,14 @@ final class Site {
   final Workflows workflows;
   private final Machine machine;
 
-  Site(Machine machine) throws IOException, InterruptedException {
+  /** {@code options} are further ones of the first {@code up}. */
+  Site(Machine machine, Object... options) throws IOException, InterruptedException {
     this.machine = machine;
     directory = machine.directory.resolve("cluster");
     machine.<AutoCloseable>own(() -> forkline("down"));
-    up("--coordinators", 3, "--workers", 2, "--port", FreePorts.inARow(20));
+    Stream<Object> shape =
+        Stream.of("--coordinators", 3, "--workers", 2, "--port", FreePorts.inARow(20));
+    up(Stream.concat(shape, Stream.of(options)).toArray());
     JsonNode file = Json.parse(Files.readString(directory.resolve("cluster.json"))).tree();
     token = file.path("token").asText();
     apis = file.findValuesAsText("api").stream().map(URI::create).toList();

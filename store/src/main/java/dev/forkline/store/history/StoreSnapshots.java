@@ -13,8 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -67,6 +70,27 @@ public final class StoreSnapshots {
     } catch (NoSuchFileException e) {
       throw new CorruptStoreException(e.getFile() + " is missing", e);
     }
+  }
+
+  /**
+   * Every file's name, by series. The history files are one, in the order of their addresses:
+   * joined so, they are the same bytes on every replica, wherever each has ended its files. Any
+   * other file is a series by itself.
+   */
+  public static Map<String, List<String>> series(Path snapshot) throws IOException {
+    var series = new TreeMap<String, List<String>>();
+    var history = new LinkedHashSet<String>();
+    for (HistoryFile file : Inventory.in(snapshot).files()) {
+      history.add(HistoryFile.in(snapshot, file.number).getFileName().toString());
+    }
+    series.put("history", List.copyOf(history));
+    for (Path file : files(snapshot)) {
+      String name = file.getFileName().toString();
+      if (!history.contains(name)) {
+        series.put(name, List.of(name));
+      }
+    }
+    return series;
   }
 
   /** Reads all of a table or a blob file. Any other is small, and was written with the snapshot. */
