@@ -20,24 +20,19 @@ record LabelMatcher(String name, boolean negated, String value, @Nullable Patter
   /** Reads a route's {@code matchers}. Each item may hold several. */
   static List<LabelMatcher> readAll(Field list) {
     var matchers = new ArrayList<LabelMatcher>();
-    int instructions = 0;
     for (Field item : list.items()) {
       try {
-        for (MatcherSyntax.Written written : writtenIn(item)) {
-          LabelMatcher matcher = compile(written);
-          matchers.add(matcher);
-          instructions += matcher.regex == null ? 0 : matcher.regex.programSize();
-          if (matchers.size() > Limits.MAX_ROUTE_MATCHERS) {
-            list.reject("there are over " + Limits.MAX_ROUTE_MATCHERS + " matchers.", "Drop some.");
-            return matchers;
-          }
-          if (instructions > Limits.MAX_ROUTE_REGEX_SIZE) {
-            item.reject(
-                "this route's regular expressions have over %d characters, with their counted repetitions written out."
-                    .formatted(Limits.MAX_ROUTE_REGEX_SIZE),
-                "Use + or * in place of {n}, or split the route.");
-            return matchers;
-          }
+        matchers.addAll(read(item, Limits.MAX_ROUTE_REGEX_SIZE - sizeOf(matchers)));
+        if (matchers.size() > Limits.MAX_ROUTE_MATCHERS) {
+          list.reject("there are over " + Limits.MAX_ROUTE_MATCHERS + " matchers.", "Drop some.");
+          break;
+        }
+        if (sizeOf(matchers) > Limits.MAX_ROUTE_REGEX_SIZE) {
+          item.reject(
+              "this route's regular expressions have over %d characters, with their counted repetitions written out."
+                  .formatted(Limits.MAX_ROUTE_REGEX_SIZE),
+              "Use + or * in place of {n}, or split the route.");
+          break;
         }
       } catch (IllegalArgumentException | ExpressionException e) {
         item.reject(
@@ -49,12 +44,25 @@ record LabelMatcher(String name, boolean negated, String value, @Nullable Patter
     return matchers;
   }
 
-  private static List<MatcherSyntax.Written> writtenIn(Field item) {
+  private static int sizeOf(List<LabelMatcher> matchers) {
+    return matchers.stream().mapToInt(it -> it.regex == null ? 0 : it.regex.programSize()).sum();
+  }
+
+  private static List<LabelMatcher> read(Field item, int room) {
     String text = item.text();
     if (text != null && text.length() > Limits.MAX_MATCHER_CHARS) {
       throw new IllegalArgumentException("it has over " + Limits.MAX_MATCHER_CHARS + " characters");
     }
-    return text == null ? List.of() : MatcherSyntax.read(text);
+    return text == null ? List.of() : MatcherSyntax.read(text, written -> compile(written, room));
+  }
+
+  /** It stops once they are larger than {@code room}. */
+  private static List<LabelMatcher> compile(List<MatcherSyntax.Written> all, int room) {
+    var matchers = new ArrayList<LabelMatcher>();
+    for (int i = 0; i < all.size() && sizeOf(matchers) <= room; i++) {
+      matchers.add(compile(all.get(i)));
+    }
+    return matchers;
   }
 
   private static LabelMatcher compile(MatcherSyntax.Written written) {
@@ -68,7 +76,7 @@ record LabelMatcher(String name, boolean negated, String value, @Nullable Patter
   /** Valid ones that Alertmanager too would read otherwise than their author is likely to mean. */
   static void warn(Field list) {
     for (Field item : list.items()) {
-      for (MatcherSyntax.Written written : writtenIn(item)) {
+      for (LabelMatcher written : read(item, Limits.MAX_ROUTE_REGEX_SIZE)) {
         if (written.value().matches("(?s)['`‘“].*['`’”]|=.*")) {
           item.reject(
               "this compares %s with %s, marks and all."

@@ -2,11 +2,13 @@ package dev.forkline.runbook;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.forkline.runbook.expression.ExpressionException;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -44,13 +46,16 @@ final class MatcherSyntax {
 
   private MatcherSyntax() {}
 
-  /** Throws an {@link IllegalArgumentException} that says what is wrong. */
-  static List<Written> read(String text) {
+  /**
+   * What {@code reader} makes of the first reading that it does not refuse. Throws an {@link
+   * IllegalArgumentException} or an {@link ExpressionException} that says what is wrong.
+   */
+  static <T> T read(String text, Function<List<Written>, T> reader) {
     try {
-      return classic(text);
-    } catch (IllegalArgumentException notClassic) {
+      return reader.apply(classic(text));
+    } catch (IllegalArgumentException | ExpressionException notClassic) {
       try {
-        return utf8(text);
+        return reader.apply(utf8(text));
       } catch (IllegalArgumentException | CharacterCodingException _) {
         throw notClassic;
       }

@@ -34,8 +34,9 @@ public final class RouteInput {
               JsonNode value = source.in(alert);
               DeclaredInput wanted = declared.get(name);
               if (value != null) {
-                boolean spelt = wanted != null && source instanceof Part part && part.isMember();
-                input.set(name, spelt ? wanted.fromText(value.textValue()) : value);
+                boolean spelt = source instanceof Part part && part.isMember();
+                input.set(
+                    name, spelt && wanted != null ? wanted.fromText(value.textValue()) : value);
               }
             });
     return Json.inOrder(input, Limits.MAX_INPUT_BYTES);

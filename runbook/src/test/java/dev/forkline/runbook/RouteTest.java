@@ -58,6 +58,7 @@ class RouteTest {
           {}                          :: a :: b         :: true
           k8s.pod="b"                 :: k8s.pod :: b   :: true
           "a b"=~"\\u00e9\\xc3\\xa9"  :: a b :: éé      :: true
+          a=~"\\u00e9"                :: a :: é         :: true
           a="\\u00e9"                 :: a :: é         :: false
           """)
   void matchersAreReadAsInAlertmanager(String matcher, String label, String value, boolean fits) {
