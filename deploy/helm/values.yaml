@@ -16,6 +16,9 @@ secrets:
 # Has cert-manager make and renew the last two, such as {kind: Issuer, name: forkline}. It must give a ca.crt.
 issuer: {}
 
+# Lets people sign in, as docs/guides/sign-in.md says, such as {issuer: https://id.example.com, audience: forkline, client_id: forkline}.
+oidc: {}
+
 clusterDomain: cluster.local
 region: ""
 zone: "" # Each pod's label topology.kubernetes.io/zone, if it has one.

@@ -1113,10 +1113,59 @@ paths:
           description: The sums over the coordinators that answered.
           content: {application/json: {schema: {$ref: "#/components/schemas/Statistics"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/sign-in:
+    get:
+      operationId: getSignIn
+      summary: Ask whether people can sign in, and where
+      tags: [access]
+      x-role: none
+      security: []
+      responses:
+        "200":
+          description: It has no `issuer` if only tokens are taken.
+          content: {application/json: {schema: {type: object, properties: {issuer: {type: string}}}}}
+        default: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: beginSignIn
+      summary: Begin OAuth's authorization code flow, with PKCE
+      tags: [access]
+      x-role: none
+      security: []
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [redirect_uri], additionalProperties: false, properties: {redirect_uri: {type: string}}}
+      responses:
+        "200":
+          description: Send the browser to `url`, and keep the rest. Take only a code that comes back with this `state`.
+          content:
+            application/json:
+              schema: {type: object, required: [url, state, verifier], properties: {url: {type: string}, state: {type: string}, verifier: {type: string}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/sign-in/token:
+    post:
+      operationId: finishSignIn
+      summary: Exchange the issuer's code for a JWT, at any coordinator
+      tags: [access]
+      x-role: none
+      security: []
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [code, verifier, redirect_uri]
+              additionalProperties: false
+              properties: {code: {type: string, maxLength: 8192}, verifier: {type: string}, redirect_uri: {type: string}}
+      responses:
+        "200":
+          description: The bearer token. `GET /v1/whoami` says whether it is taken.
+          content: {application/json: {schema: {type: object, required: [token], properties: {token: {type: string}}}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/whoami:
     get:
       operationId: whoAmI
-      summary: Read the caller's own token
+      summary: Read the caller's own token, or a person's name and grants
       tags: [access]
       x-role: any
       responses:
@@ -1186,6 +1235,49 @@ paths:
           description: How many tokens awaited this.
           content: {application/json: {schema: {type: object, required: [tokens], properties: {tokens: {type: integer}}}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/grants:
+    get:
+      operationId: listClusterGrants
+      summary: List all grants
+      tags: [access]
+      x-role: cluster admin
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {$ref: "#/components/parameters/cursor"}
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Grants"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/grants/{group}:
+    parameters:
+      - {$ref: "#/components/parameters/group"}
+    put:
+      operationId: putClusterGrant
+      summary: Give a group a role in the whole cluster, in place of any that it has there
+      tags: [access]
+      x-role: cluster admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/GrantRequest"}}}
+      responses:
+        "200":
+          description: The group had a grant there.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}
+        "201":
+          description: Granted.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}
+        "409":
+          description: The cluster has too many tokens and grants.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: deleteClusterGrant
+      summary: Take back a group's role in the whole cluster
+      tags: [access]
+      x-role: cluster admin
+      responses:
+        "204": {description: Taken back on every node.}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/audit:
     get:
       operationId: getClusterAudit
@@ -1193,6 +1285,8 @@ paths:
       tags: [access]
       x-role: cluster admin
       parameters:
+        - {name: since, in: query, description: Only entries at or after this time., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: by, in: query, description: Only those of this person or token., schema: {type: string, minLength: 1, maxLength: 300}}
         - {$ref: "#/components/parameters/limit"}
         - {$ref: "#/components/parameters/cursor"}
       responses:
@@ -1243,6 +1337,52 @@ paths:
       responses:
         "204": {description: Revoked.}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/grants:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    get:
+      operationId: listGrants
+      summary: List the grants of a namespace
+      tags: [access]
+      x-role: admin
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {$ref: "#/components/parameters/cursor"}
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Grants"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/grants/{group}:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/group"}
+    put:
+      operationId: putGrant
+      summary: Give a group a role in a namespace, in place of any that it has there
+      tags: [access]
+      x-role: admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/GrantRequest"}}}
+      responses:
+        "200":
+          description: The group had a grant there.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}
+        "201":
+          description: Granted.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}
+        "409":
+          description: The cluster has too many tokens and grants.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: deleteGrant
+      summary: Take back a group's role in a namespace
+      tags: [access]
+      x-role: admin
+      responses:
+        "204": {description: Taken back on every node.}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces/{namespace}/audit:
     parameters:
       - {$ref: "#/components/parameters/namespace"}
@@ -1252,6 +1392,8 @@ paths:
       tags: [access]
       x-role: admin
       parameters:
+        - {name: since, in: query, description: Only entries at or after this time., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: by, in: query, description: Only those of this person or token., schema: {type: string, minLength: 1, maxLength: 300}}
         - {$ref: "#/components/parameters/limit"}
         - {$ref: "#/components/parameters/cursor"}
       responses:
@@ -1508,11 +1650,12 @@ paths:
           content: {application/yaml: {schema: {type: string}}}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer}
+    token: {type: http, scheme: bearer, description: "A token of Forkline's, or a JWT of the config's `oidc.issuer`."}
   parameters:
     namespace: {name: namespace, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/WorkflowId"}}
+    group: {name: group, in: path, required: true, description: As JWTs name it., schema: {type: string, minLength: 1, maxLength: 256}}
     node: {name: node, in: path, required: true, schema: {type: string}}
     file: {name: file, in: path, required: true, schema: {type: string}}
     wait:
@@ -2392,6 +2535,30 @@ components:
         restored: {type: boolean, description: "Set on a backup's token, which gets 503 until it is kept."}
         sha256: {type: string, description: "Of the secret of a worker's token, in hex."}
         token: {type: string, description: The secret. Only the answer that makes the token has it.}
+        groups: {type: array, items: {type: string}, description: "A person's, in `whoami`."}
+        grants: {type: array, items: {$ref: "#/components/schemas/Grant"}, description: "A person's first 1,000, in `whoami`. `role` and `namespace` are those of one of them."}
+    GrantRequest:
+      type: object
+      required: [role]
+      additionalProperties: false
+      properties:
+        role: {$ref: "#/components/schemas/Role", description: Any but `worker`.}
+    Grant:
+      type: object
+      required: [group, role, created_by, created_at]
+      properties:
+        group: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        namespace: {type: string, description: Absent for a grant in the whole cluster.}
+        created_by: {type: string}
+        created_at: {$ref: "#/components/schemas/Time"}
+        restored: {type: boolean, description: "Set on a backup's grant, which gives 503 until it is kept with the backup's tokens."}
+    Grants:
+      type: object
+      required: [grants]
+      properties:
+        grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+        next: {type: string, description: The cursor of the next page.}
     Tokens:
       type: object
       required: [tokens]
@@ -2406,13 +2573,14 @@ components:
           type: array
           items:
             type: object
-            required: [revision, at, by, action]
+            required: [at, by, action]
             properties:
-              revision: {type: integer}
+              revision: {type: integer, description: "Of a change to definitions, access or controls."}
               at: {$ref: "#/components/schemas/Time"}
               by: {type: string}
               namespace: {$ref: "#/components/schemas/Name"}
-              action: {type: string}
+              action: {type: string, description: "With a `target`: start, approve, refuse, resolve, cancel or resume. Otherwise the change, in words."}
+              target: {$ref: "#/components/schemas/WorkflowId"}
         next: {type: string}
     PoolWorkers:
       type: array

@@ -93,7 +93,7 @@ async function open(url, request) {
   const headers = { Authorization: `Bearer ${token()}`, ...request.headers };
   const response = await fetch(url, { ...request, headers }).catch(unanswered);
   if (response.ok) return response;
-  if (response.status === 401 && token()) signOut("Your token is no longer valid. It may have been revoked.");
+  if (response.status === 401 && token()) signOut("Your token is no longer valid. It has expired, or was revoked.");
   // A proxy's error page is not a problem document.
   const problem = await response.json().catch(() => ({}));
   throw new Problem(response.status, problem.detail ?? `The answer was HTTP ${response.status}.`);

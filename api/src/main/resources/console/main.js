@@ -1,16 +1,17 @@
 // Shows the page that the address names, or the sign-in form.
 
-import { get } from "./api.js";
+import { get, Problem } from "./api.js";
 import { clusterPage } from "./cluster-page.js";
 import { h } from "./dom.js";
 import { findPage } from "./find-page.js";
 import { frame } from "./frame.js";
+import { finishSignIn, isBackFromIssuer } from "./issuer.js";
 import { listPage } from "./list-page.js";
 import { keepCurrent } from "./live.js";
 import { here } from "./place.js";
 import { runbookPage } from "./runbook-page.js";
 import { runbooksPage } from "./runbooks-page.js";
-import { token } from "./session.js";
+import { callerIn, signOut, token } from "./session.js";
 import { signInPage } from "./sign-in-page.js";
 import { startPage } from "./start-page.js";
 import { toolsPage } from "./tools-page.js";
@@ -31,8 +32,11 @@ function start(whySignedOut) {
     return;
   }
   const notice = keepCurrent(session.signal, async (signal) => {
-    const caller = await get("/v1/whoami", signal);
-    const show = () => open(caller);
+    const me = await get("/v1/whoami", signal).catch((error) => {
+      if (error instanceof Problem && error.status === 403) signOut(error.message);
+      throw error;
+    });
+    const show = () => open(me);
     addEventListener("hashchange", show, { signal: session.signal });
     show();
     return "ended";
@@ -40,11 +44,12 @@ function start(whySignedOut) {
   document.body.replaceChildren(h("main", {}, notice));
 }
 
-/** @param {Caller} caller */
-function open(caller) {
+/** @param {WhoAmI} me */
+function open(me) {
   visit.abort();
   visit = new AbortController();
-  const place = here(caller.namespace ?? "default");
+  const place = here(me.namespace ?? "default");
+  const caller = callerIn(me, place.namespace);
   const context = { ...place, caller, signal: AbortSignal.any([session.signal, visit.signal]) };
   const focused = document.activeElement?.id ?? "";
   const main = h("main", { tabIndex: -1 }, page(context));
@@ -83,4 +88,5 @@ addEventListener("keydown", (event) => {
   event.preventDefault();
   document.querySelector("input")?.focus();
 });
-start();
+if (isBackFromIssuer()) finishSignIn().catch((error) => start(error.message));
+else start();

@@ -1,7 +1,8 @@
-import { checkToken, Problem } from "./api.js";
+import { checkToken, Problem, send } from "./api.js";
 import { h, update } from "./dom.js";
+import { goToIssuer } from "./issuer.js";
 import { signIn } from "./session.js";
-import { field, note } from "./widgets.js";
+import { button, field, note } from "./widgets.js";
 
 const UNKNOWN = "This cluster does not know that token.";
 
@@ -24,14 +25,27 @@ export function signInPage(whySignedOut) {
     }
   }
 
+  const withToken = h("button", "primary", "Sign in");
+  const label = field("Token", secret);
+  /** @param {Error} error */
+  const showFailure = (error) => update(failure, error.message);
+  send("GET", "/v1/sign-in").then(({ issuer }) => {
+    if (!issuer) return;
+    const go = () => goToIssuer(lasting.checked).catch(showFailure);
+    const atIssuer = button(`Sign in at ${new URL(issuer).host}`, go, "primary");
+    label.before(atIssuer, note("Or use a token:"));
+    withToken.className = "";
+    if (!secret.value) atIssuer.focus();
+  }, showFailure);
+
   const form = h(
     "form",
     { className: "card", onsubmit },
     h("h1", "brand", h("img", { src: "/console/logo.svg", alt: "" }), "Sign in to Forkline"),
-    field("Token", secret),
+    label,
     h("label", "choice", lasting, "Stay signed in on this device"),
     failure,
-    h("button", "primary", "Sign in"),
+    withToken,
     note(
       "An admin makes a token with ",
       h("code", {}, "forkline token create"),

@@ -360,12 +360,7 @@ function resumed(successor) {
 function actions({ caller }, role, buttons) {
   const allowed = may(caller, role);
   for (const button of buttons) button.disabled = !allowed;
-  return h(
-    "div",
-    "actions",
-    buttons,
-    !allowed && note(`This needs the role ${role}, and your token has ${caller.role}.`),
-  );
+  return h("div", "actions", buttons, !allowed && note(`This needs the role ${role}, and you have ${caller.role}.`));
 }
 
 /** @param {Child[]} text */

@@ -170,7 +170,7 @@ function form({ namespace, caller }, { name, version, document }, writes, pinned
       "actions",
       start,
       rehearse,
-      start.disabled && note(`This needs the role run, and your token has ${caller.role}.`),
+      start.disabled && note(`This needs the role run, and you have ${caller.role}.`),
     ),
   );
 }

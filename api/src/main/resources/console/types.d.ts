@@ -3,15 +3,25 @@
 /** A user's value, as the JSON text that the API sent. */
 type Payload = string;
 type Labels = Record<string, string>;
-type Role = "read" | "run" | "approve" | "admin";
+type Role = "read" | "run" | "approve" | "admin" | "deploy" | "signal";
 type Status = "running" | "waiting" | "in_doubt" | "completed" | "failed" | "cancelled";
 type StepStatus = "completed" | "skipped" | "failed" | "in_doubt";
 type Tone = "good" | "busy" | "warn" | "bad" | "plain";
 type Child = Node | string | false | null | undefined | Child[];
 
-interface Caller {
+interface WhoAmI {
   name: string;
   role: Role;
+  namespace?: string;
+  /** A person's. */
+  grants?: { role: Role; namespace?: string }[];
+}
+interface Caller {
+  name: string;
+  roles: Role[];
+  /** The same in words. */
+  role: string;
+  /** Set if its powers end at this namespace. */
   namespace?: string;
 }
 interface Place {

@@ -1,5 +1,6 @@
 package dev.forkline.api;
 
+import dev.forkline.api.admin.SignInRoutes;
 import dev.forkline.api.alerts.DeferredAlerts;
 import dev.forkline.api.alerts.PendingWatches;
 import dev.forkline.api.alerts.Webhook;
@@ -14,6 +15,7 @@ import dev.forkline.api.observe.Observers;
 import dev.forkline.api.observe.RepeatedSteps;
 import dev.forkline.api.observe.Statistics;
 import dev.forkline.api.observe.Tracing;
+import dev.forkline.api.oidc.Issuer;
 import dev.forkline.api.workflows.WorkflowRoutes;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.clock.ClusterClock;
@@ -22,6 +24,7 @@ import dev.forkline.transport.Address;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** A running coordinator with the API in front of it. */
@@ -29,6 +32,7 @@ public final class ApiNode implements AutoCloseable {
   private final Coordinator coordinator;
   private final Tracing tracing;
   private final List<Route> routes;
+  private final @Nullable Issuer issuer;
   private final Server server;
   private final PendingWatches watches;
   private final DeferredAlerts deferredAlerts;
@@ -72,22 +76,25 @@ public final class ApiNode implements AutoCloseable {
                 List.of(
                     tallies, exposed, repeated, metrics, tracing, deferredAlerts, new Advice())));
     metrics.watch(coordinator, config.tls());
+    issuer = duties.oidc() == null ? null : Issuer.follow(duties.oidc());
     routes =
         new Routes(
                 new WorkflowRoutes(tracing),
                 new Webhook(tracing),
                 new Statistics(coordinator, tallies, repeated),
-                metrics)
+                metrics,
+                new SignInRoutes(issuer))
             .all();
     try {
       server =
           Server.start(
               new Server.Settings(duties.api(), config.tls(), patience, memory),
               coordinator,
-              new Gatekeeper(coordinator, config.token()),
+              new Gatekeeper(coordinator, config.token(), issuer),
               routes,
               metrics);
     } catch (IOException e) {
+      closeIssuer();
       coordinator.close();
       throw e;
     }
@@ -120,5 +127,12 @@ public final class ApiNode implements AutoCloseable {
     server.close();
     coordinator.close();
     tracing.close();
+    closeIssuer();
+  }
+
+  private void closeIssuer() {
+    if (issuer != null) {
+      issuer.close();
+    }
   }
 }

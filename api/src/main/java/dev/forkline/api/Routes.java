@@ -24,12 +24,15 @@ import dev.forkline.api.admin.BackupRoutes;
 import dev.forkline.api.admin.ClusterRoutes;
 import dev.forkline.api.admin.ControlRoutes;
 import dev.forkline.api.admin.DefinitionRoutes;
+import dev.forkline.api.admin.GrantRoutes;
 import dev.forkline.api.admin.NamespaceRoutes;
 import dev.forkline.api.admin.PlacementRoutes;
 import dev.forkline.api.admin.PoolRoutes;
 import dev.forkline.api.admin.QuotaRoutes;
 import dev.forkline.api.admin.ServerLimits;
+import dev.forkline.api.admin.SignInRoutes;
 import dev.forkline.api.admin.TokenRoutes;
+import dev.forkline.api.admin.WhoAmI;
 import dev.forkline.api.alerts.AlertRoutes;
 import dev.forkline.api.alerts.Webhook;
 import dev.forkline.api.http.Route;
@@ -48,7 +51,12 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Every route, with who may use it. They are tried in order, so the busiest come first. */
-record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, Metrics metrics) {
+record Routes(
+    WorkflowRoutes workflows,
+    Webhook webhook,
+    Statistics statistics,
+    Metrics metrics,
+    SignInRoutes signIn) {
   private static final String NAMESPACE = "/v1/namespaces/{namespace}";
   private static final String WORKFLOW = NAMESPACE + "/workflows/{id}";
   private static final String TOOL = NAMESPACE + "/tools/{name}";
@@ -71,6 +79,7 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
             controls(TOOL, Level.Kind.TOOL, ADMIN),
             access("/v1", CLUSTER_ADMIN),
             access(NAMESPACE, ADMIN),
+            ofSignIn(),
             ofCluster(),
             ofNode())
         .flatMap(List::stream)
@@ -165,14 +174,28 @@ record Routes(WorkflowRoutes workflows, Webhook webhook, Statistics statistics, 
             .withQuery(PAGE),
         Route.of(POST, path + "/tokens", access, blocking(TokenRoutes::create)),
         Route.of(DELETE, path + "/tokens/{name}", access, blocking(TokenRoutes::revoke)),
+        Route.of(GET, path + "/grants", access, blocking(GrantRoutes::list))
+            .takingTurns()
+            .withQuery(PAGE),
+        Route.of(PUT, path + "/grants/{group}", access, blocking(GrantRoutes::put)),
+        Route.of(DELETE, path + "/grants/{group}", access, blocking(GrantRoutes::delete)),
         Route.of(GET, path + "/audit", access, blocking(AuditRoutes::list))
             .takingTurns()
-            .withQuery(PAGE));
+            .withQuery("since", "by", "limit", "cursor"));
+  }
+
+  private List<Route> ofSignIn() {
+    return List.of(
+        Route.of(GET, "/v1/sign-in", NONE, _ -> signIn.offer()),
+        Route.of(POST, "/v1/sign-in", NONE, blocking(signIn::begin))
+            .withBodyOf(SignInRoutes.MAX_BODY_BYTES),
+        Route.of(POST, "/v1/sign-in/token", NONE, blocking(signIn::finish))
+            .withBodyOf(SignInRoutes.MAX_BODY_BYTES));
   }
 
   private static List<Route> ofCluster() {
     return List.of(
-        Route.of(GET, "/v1/whoami", ANY, blocking(TokenRoutes::whoAmI)),
+        Route.of(GET, "/v1/whoami", ANY, blocking(WhoAmI::get)),
         Route.of(
             POST, "/v1/restored-tokens/keep", CLUSTER_ADMIN, blocking(TokenRoutes::keepRestored)),
         Route.of(

@@ -42,6 +42,7 @@ final class Rig implements AutoCloseable {
   private static @Nullable Rig shared;
 
   final FakeTools tools = new FakeTools();
+  final FakeIssuer issuer = new FakeIssuer();
   final int port = FreePorts.one();
   final Client root = new Client("http://127.0.0.1:" + port, ROOT_TOKEN);
   final ApiNode node;
@@ -82,8 +83,8 @@ final class Rig implements AutoCloseable {
       int replication = FreePorts.one();
       NodeConfig config =
           config(
-              "role: coordinator\nid: c0\ndata: data\napi: %d\nlisten: %d\nreplication: %d"
-                  .formatted(port, link, replication));
+              "role: coordinator\nid: c0\ndata: data\napi: %d\nlisten: %d\nreplication: %d\n%s"
+                  .formatted(port, link, replication, issuer.config()));
       var contact = new Contact("c0", "default", "127.0.0.1:" + link, "127.0.0.1:" + replication);
       Coordinator.found(config, new Founding("test", List.of(contact), 2, 1));
       node = new ApiNode(config, this::startCoordinator, tracing, patience, memory);
@@ -116,6 +117,13 @@ final class Rig implements AutoCloseable {
     in.put("/tools/page", "effect: write\nurl: %s".formatted(tools.url("/page"))).expect(201);
     in.put("/tools/flaky", "effect: write\nurl: %s".formatted(tools.url("/flaky"))).expect(201);
     return in;
+  }
+
+  /** A person who has signed in, at the same path as {@code where}. */
+  Client person(Client where, String email, String... groups) {
+    String jwt = issuer.jwt(email, groups);
+    until(() -> root.with(jwt).get("/v1/whoami").status() != 503);
+    return where.with(jwt);
   }
 
   static void until(BooleanSupplier condition) {
@@ -169,6 +177,7 @@ final class Rig implements AutoCloseable {
     worker.close();
     node.close();
     tools.close();
+    issuer.close();
     try (Stream<Path> files = Files.walk(directory)) {
       files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
     } catch (IOException e) {

@@ -66,11 +66,19 @@ class RouteTableTest {
   }
 
   @Test
-  void onlyProbesAndShippedFilesNeedNoToken() {
+  void onlyProbesShippedFilesAndSignInNeedNoToken() {
     assertThat(RIG.node.routes())
         .filteredOn(route -> route.access() == RouteAccess.NONE)
         .map(Route::path)
-        .containsExactlyInAnyOrder("/healthz", "/readyz", "/openapi.yaml", "/", "/console/{file}");
+        .containsExactlyInAnyOrder(
+            "/healthz",
+            "/readyz",
+            "/openapi.yaml",
+            "/",
+            "/console/{file}",
+            "/v1/sign-in",
+            "/v1/sign-in",
+            "/v1/sign-in/token");
   }
 
   @Test
@@ -79,11 +87,15 @@ class RouteTableTest {
     Client revoked = RIG.root.under("/v1").as("soon-revoked", "admin");
     revoked.get("/whoami").expect(200);
     RIG.root.delete("/v1/tokens/soon-revoked").expect(204);
+    RIG.root.put("/v1/grants/forged", "{'role': 'admin'}").expect(201);
+    RIG.person(RIG.root, "real@example.com", "forged").get("/v1/whoami").expect(200);
+    String forged =
+        FakeIssuer.sign(RIG.issuer.claims("real@example.com", "forged"), FakeIssuer.newKey());
 
     for (Route route : guarded()) {
       for (String token :
-          Arrays.asList(null, "guess", "fl_" + "0".repeat(64), revoked.token(), worker)) {
-        Client.Response response = call(route, token);
+          Arrays.asList(null, "guess", "fl_" + "0".repeat(64), revoked.token(), worker, forged)) {
+        Client.Response response = call(route, "walked", token);
         assertThat(response.status()).as("%s", route).isEqualTo(401);
         assertThat(response.headers().firstValue("www-authenticate")).contains("Bearer");
       }
@@ -118,6 +130,33 @@ class RouteTableTest {
     }
     assertThat(RIG.root.with(stranger).get("/v1/namespaces").expect(200).findValuesAsText("name"))
         .containsExactly("elsewhere");
+  }
+
+  @Test
+  void everyRouteTakesAPersonAsItTakesATokenWithTheirGrant() {
+    String nobody = RIG.person(RIG.root, "nobody@example.com", "no-grant").token();
+    guarded().forEach(route -> expect(route, nobody, false));
+    for (Role role : ROLES) {
+      String home = "of-people-" + role; // A cluster's admin deletes it on the way.
+      RIG.root.put("/v1/namespaces/" + home, "{}").expect(201);
+      String atHome = granted("/v1/namespaces/" + home, role);
+      String stranger = granted("/v1/namespaces/elsewhere", role);
+      String ofCluster = granted("/v1", role);
+      for (Route route : guarded()) {
+        boolean any = route.access() == RouteAccess.ANY;
+        expect(route, home, atHome, opens(role, route) && (any || route.access().isInNamespace()));
+        expect(route, home, stranger, opens(role, route) && any);
+      }
+      guarded().forEach(route -> expect(route, home, ofCluster, opens(role, route)));
+    }
+  }
+
+  private static @Nullable String granted(String where, Role role) {
+    String group = where.replace("/", "-") + "-" + role;
+    RIG.root
+        .put(where + "/grants/" + group, "{'role': '%s'}".formatted(ApiJson.word(role)))
+        .expect(201);
+    return RIG.person(RIG.root, "walker@example.com", group).token();
   }
 
   @Test
@@ -157,7 +196,12 @@ class RouteTableTest {
   }
 
   private static void expect(Route route, @Nullable String token, boolean admitted) {
-    int status = call(route, token).status();
+    expect(route, "walked", token, admitted);
+  }
+
+  private static void expect(
+      Route route, String namespace, @Nullable String token, boolean admitted) {
+    int status = call(route, namespace, token).status();
     if (admitted) {
       assertThat(status).as("%s", route).isNotIn(401, 403, 500);
     } else {
@@ -166,8 +210,8 @@ class RouteTableTest {
   }
 
   /** The body is wrong for every route, so that an admitted call changes nothing. */
-  private static Client.Response call(Route route, @Nullable String token) {
-    String path = route.path().replace("{namespace}", "walked").replaceAll("\\{\\w+}", "nothing");
+  private static Client.Response call(Route route, String namespace, @Nullable String token) {
+    String path = route.path().replace("{namespace}", namespace).replaceAll("\\{\\w+}", "nothing");
     return RIG.root
         .with(token)
         .send(route.method().name(), path, route.method().name().matches("PUT|POST") ? "[]" : "");

@@ -396,7 +396,11 @@ class ServerTest {
                 }));
     var settings = new Server.Settings(new Address("127.0.0.1", port), tls, patience, memory);
     return Server.start(
-        settings, coordinator, new Gatekeeper(coordinator, Rig.ROOT_TOKEN), routes, (_, _) -> {});
+        settings,
+        coordinator,
+        new Gatekeeper(coordinator, Rig.ROOT_TOKEN, null),
+        routes,
+        (_, _) -> {});
   }
 
   /** Some at once, as submissions are answered, and some later, as long polls are. */

@@ -3,6 +3,9 @@ package dev.forkline.cli;
 import dev.forkline.bench.BenchCommand;
 import dev.forkline.bench.DemoCommand;
 import dev.forkline.cli.access.AuditCommand;
+import dev.forkline.cli.access.GrantCommand;
+import dev.forkline.cli.access.LoginCommand;
+import dev.forkline.cli.access.LogoutCommand;
 import dev.forkline.cli.access.NamespacesCommand;
 import dev.forkline.cli.access.PoolCommand;
 import dev.forkline.cli.access.TokenCommand;
@@ -126,6 +129,9 @@ public final class Forkline {
               GuessingCommand.class,
               LimitCommand.class,
               NamespacesCommand.class,
+              LoginCommand.class,
+              LogoutCommand.class,
+              GrantCommand.class,
               TokenCommand.class,
               PoolCommand.class,
               AuditCommand.class),

@@ -23,7 +23,9 @@ import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.speculation.Speculator;
+import dev.forkline.core.state.Act;
 import dev.forkline.core.state.ValuePiece;
+import dev.forkline.store.listing.ActQuery;
 import dev.forkline.store.listing.Query;
 import dev.forkline.store.listing.Span;
 import dev.forkline.store.listing.Summary;
@@ -133,6 +135,11 @@ public interface Coordinator extends AutoCloseable {
   default CompletableFuture<List<Summary>> list(Query query) {
     return list(Span.of(query));
   }
+
+  /**
+   * One page of acts from all shards, from the sixth format. It fails if any shard cannot answer.
+   */
+  CompletableFuture<List<Act>> acts(ActQuery query);
 
   /** This node's copy of the catalog. */
   LocalCatalog catalog();

@@ -26,7 +26,9 @@ import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.speculation.Speculator;
+import dev.forkline.core.state.Act;
 import dev.forkline.core.state.ValuePiece;
+import dev.forkline.store.listing.ActQuery;
 import dev.forkline.store.listing.Span;
 import dev.forkline.store.listing.Summary;
 import java.io.IOException;
@@ -82,6 +84,11 @@ final class RunningCoordinator implements Coordinator {
   @Override
   public CompletableFuture<List<Summary>> list(Span span) {
     return parts.listing.list(span, PATIENCE_MILLIS);
+  }
+
+  @Override
+  public CompletableFuture<List<Act>> acts(ActQuery query) {
+    return parts.listing.acts(query, PATIENCE_MILLIS);
   }
 
   @Override

@@ -263,7 +263,8 @@ final class TestCluster implements AutoCloseable {
             0,
             replaceAfterMillis,
             witness,
-            List.of());
+            List.of(),
+            null);
     var config = new NodeConfig(id, region, "a", seeds, token, null, duties);
     configs.put(id, config);
     return config;

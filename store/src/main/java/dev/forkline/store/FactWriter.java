@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Slice;
+import dev.forkline.core.state.Act;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Firing;
@@ -23,6 +24,7 @@ import dev.forkline.store.listing.Ending;
 import dev.forkline.store.listing.Summary;
 import dev.forkline.store.rocks.Database.Change;
 import dev.forkline.store.rocks.Key;
+import dev.forkline.store.tables.ActTable;
 import dev.forkline.store.tables.HistoryInFiles;
 import dev.forkline.store.tables.HistoryInRows;
 import dev.forkline.store.tables.Keys;
@@ -31,6 +33,7 @@ import dev.forkline.store.tables.Marks;
 import dev.forkline.store.tables.Programs;
 import dev.forkline.store.tables.StoredHistory;
 import dev.forkline.store.tables.Tables;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -66,6 +69,8 @@ final class FactWriter {
 
   /** This batch's endings, by their numbers. */
   private final Map<Long, Summary> endings = new HashMap<>();
+
+  private final List<Act> acts = new ArrayList<>(0);
 
   private Remit remit;
   private long firstWithHistory;
@@ -149,6 +154,7 @@ final class FactWriter {
       case Fact.KeyChanged(var key) -> store(key);
       case Fact.LockChanged(var ticket) -> change.put(Keys.ticket(ticket.bid()), ticket);
       case Fact.LockLeft(var bid) -> change.delete(Keys.ticket(bid));
+      case Fact.Acted(var act) -> acts.add(act);
       case Fact.FiringChanged(var firing) -> store(firing);
       case Fact.KeyFreed(var id) -> {
         change.delete(Keys.openKey(id));
@@ -302,7 +308,14 @@ final class FactWriter {
 
   private void commit() throws RocksDBException {
     queueEndings();
-    change.commit();
+    if (acts.isEmpty()) {
+      change.commit();
+    } else {
+      var table = new ActTable(tables.database);
+      table.add(change, acts);
+      change.commit();
+      table.trim(acts);
+    }
     tables.marks = new Marks(tables.marks.ids(), firstWithHistory, nextEnding);
     tables.remit = remit;
     left.forEach(tables.live::remove);

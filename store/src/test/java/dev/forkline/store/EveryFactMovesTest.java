@@ -40,7 +40,10 @@ class EveryFactMovesTest extends GrowthFixture {
   /** So many that some hash to the child, whatever is hashed. */
   private static final List<String> NAMES = IntStream.range(0, 16).mapToObj(i -> "n" + i).toList();
 
-  /** Every case has the first five, in its workflows. The others are a steward's own. */
+  /**
+   * Every case has the first five, in its workflows. An act stays with the parent. The others are a
+   * steward's own.
+   */
   private static final Set<Class<?>> NOT_ALONE =
       Set.of(
           Fact.Started.class,
@@ -48,6 +51,7 @@ class EveryFactMovesTest extends GrowthFixture {
           Fact.StepEncoded.class,
           Fact.ValueLogged.class,
           Fact.Advanced.class,
+          Fact.Acted.class,
           Fact.RemitChanged.class,
           Fact.Emptied.class,
           Fact.WorkflowLeft.class,

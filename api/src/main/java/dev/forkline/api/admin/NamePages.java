@@ -27,8 +27,19 @@ final class NamePages {
       int usualSize,
       Function<String, Stream<T>> after,
       Function<T, String> name) {
+    return answer(query, CURSOR, list, usualSize, after, name);
+  }
+
+  /** The same, for names of another form. */
+  static <T> ApiAnswer answer(
+      RequestFields query,
+      Pattern form,
+      String list,
+      int usualSize,
+      Function<String, Stream<T>> after,
+      Function<T, String> name) {
     int size = query.has("limit") ? query.pageSize() : usualSize;
-    String cursor = query.has("cursor") ? query.text("cursor", CURSOR) : "";
+    String cursor = query.has("cursor") ? query.text("cursor", form) : "";
     List<T> found = after.apply(cursor).limit(size + 1L).toList();
     return ApiAnswer.ok(
         found.size() > size

@@ -8,7 +8,14 @@ import dev.forkline.api.http.CatalogAccess;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Grant;
 import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.coordinator.catalog.Role;
+import dev.forkline.coordinator.catalog.TokenTable;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Makes, lists and deletes namespaces. */
 public final class NamespaceRoutes {
@@ -27,17 +34,26 @@ public final class NamespaceRoutes {
   }
 
   public static ApiAnswer list(ApiRequest apiRequest) {
-    String own = apiRequest.caller().credential().namespace();
     CatalogState catalog = apiRequest.catalog();
+    Predicate<String> readable = readableBy(apiRequest.caller(), catalog.tokenTable());
     return NamePages.answer(
         apiRequest.query(),
         "namespaces",
         ApiLimits.MAX_PAGE_ITEMS,
         after ->
             catalog.volumes().keySet().tailSet(after, false).stream()
-                .filter(name -> own == null || own.equals(name))
+                .filter(readable)
                 .map(name -> View.of(name, catalog, apiRequest)),
         View::name);
+  }
+
+  private static Predicate<String> readableBy(Caller caller, TokenTable tokens) {
+    Set<Optional<String>> places =
+        (caller.isPerson() ? Grant.heldAnywhere(caller.groups(), tokens) : caller.rights().stream())
+            .filter(right -> right.role().includes(Role.READ) && !right.awaitsKeeping())
+            .map(right -> Optional.ofNullable(right.namespace()))
+            .collect(Collectors.toSet());
+    return name -> places.contains(Optional.<String>empty()) || places.contains(Optional.of(name));
   }
 
   public static ApiAnswer get(ApiRequest apiRequest) {

@@ -24,7 +24,7 @@ public final class TokenRoutes {
 
   private TokenRoutes() {}
 
-  private record View(
+  record View(
       String name,
       Role role,
       @Nullable String namespace,
@@ -52,10 +52,6 @@ public final class TokenRoutes {
   }
 
   private record Count(int tokens) {}
-
-  public static ApiAnswer whoAmI(ApiRequest apiRequest) {
-    return ApiAnswer.ok(View.of(apiRequest.caller().credential(), null, null));
-  }
 
   public static ApiAnswer list(ApiRequest apiRequest) {
     String scope = apiRequest.scope();

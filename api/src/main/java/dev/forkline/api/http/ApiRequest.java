@@ -8,7 +8,6 @@ import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
-import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Names;
 import dev.forkline.runbook.json.TreeSize;
@@ -69,10 +68,6 @@ public final class ApiRequest {
 
   public Coordinator coordinator() {
     return coordinator;
-  }
-
-  public Token token() {
-    return caller().credential();
   }
 
   public Caller caller() {

@@ -2,6 +2,7 @@ package dev.forkline.api.http;
 
 import dev.forkline.coordinator.catalog.Role;
 import dev.forkline.coordinator.catalog.Token;
+import dev.forkline.core.state.PersonNames;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,10 @@ public record Caller(String name, Set<String> groups, List<Token> rights) {
 
   static Caller of(Token token) {
     return new Caller(token.name(), Set.of(), List.of(token));
+  }
+
+  public boolean isPerson() {
+    return PersonNames.includes(name);
   }
 
   /** Whether it has this role at the request's path. */

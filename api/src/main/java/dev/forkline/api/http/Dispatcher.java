@@ -24,6 +24,9 @@ final class Dispatcher {
   private static final int TURNS_AT_ONCE = MemoryPlan.OF_PROCESS.turnsAtOnce();
   private static final Duration WAIT_FOR_A_TURN = Duration.ofMillis(Coordinator.PATIENCE_MILLIS);
 
+  /** All who have shown no valid token share one part of the node. */
+  private static final String UNKNOWN = "(unknown)";
+
   private final Coordinator coordinator;
   private final Gatekeeper gatekeeper;
   private final ApiLimits.Patience patience;
@@ -74,12 +77,11 @@ final class Dispatcher {
       Gatekeeper.Presented secret =
           route.access() == RouteAccess.NONE
               ? null
-              : Gatekeeper.presented(request.getHeader(HttpHeaders.AUTHORIZATION));
+              : gatekeeper.presented(request.getHeader(HttpHeaders.AUTHORIZATION));
       Caller caller = secret == null ? null : callerOf(route, secret, namespace);
       Runnable admission =
           secret == null ? () -> {} : () -> gatekeeper.admit(secret, route.gate(), namespace);
-      OpenRequests.Seat seat =
-          caller == null ? null : open.seat(holder(caller, namespace), request);
+      OpenRequests.Seat seat = seatFor(route, caller, namespace, request);
       if (seat != null) {
         answered.whenComplete((_, _) -> seat.leave());
       }
@@ -129,6 +131,15 @@ final class Dispatcher {
         .whenComplete((_, _) -> finished.complete(true));
   }
 
+  /** Probes and files take none, so that a full node still answers them. */
+  private OpenRequests.@Nullable Seat seatFor(
+      Route route, @Nullable Caller caller, @Nullable String namespace, HttpServerRequest request) {
+    if (caller != null) {
+      return open.seat(holder(caller, namespace), request);
+    }
+    return route.method().equals(HttpMethod.GET) ? null : open.seat(UNKNOWN, request);
+  }
+
   private Caller callerOf(Route route, Gatekeeper.Presented secret, @Nullable String namespace) {
     // A change is refused for its namespace only once it is read, so that this can be remembered.
     return route.isAdminsChange()
@@ -142,7 +153,7 @@ final class Dispatcher {
     if (problem == null || problem.status() != 503 || coordinator.catalogIsCurrent()) {
       return CompletableFuture.failedFuture(failure);
     }
-    OpenRequests.Seat seat = open.seat("(unknown)", request);
+    OpenRequests.Seat seat = open.seat(UNKNOWN, request);
     return CompletableFuture.supplyAsync(answer, Thread::startVirtualThread)
         .whenComplete((_, _) -> seat.leave());
   }

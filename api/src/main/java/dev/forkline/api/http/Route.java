@@ -43,17 +43,12 @@ public record Route(
   }
 
   public Route withLargeBody() {
+    return withBodyOf(ApiLimits.MAX_LARGE_BODY_BYTES);
+  }
+
+  public Route withBodyOf(int maxBytes) {
     return new Route(
-        method,
-        path,
-        access,
-        handler,
-        ApiLimits.MAX_LARGE_BODY_BYTES,
-        false,
-        inTurns,
-        previews,
-        query,
-        outageAnswer);
+        method, path, access, handler, maxBytes, false, inTurns, previews, query, outageAnswer);
   }
 
   /** For a handler that reads an {@link Upload}. The limit is on what it holds at once. */

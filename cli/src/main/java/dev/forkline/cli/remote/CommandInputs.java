@@ -3,6 +3,7 @@ package dev.forkline.cli.remote;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.runbook.Durations;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.file.SourceFile;
@@ -10,6 +11,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 
 /** Reads what a user hands to a command. */
@@ -54,5 +58,17 @@ public final class CommandInputs {
       labels.put(parts[0], parts[1]);
     }
     return labels;
+  }
+
+  /** A time, or a duration before now, as the API takes it. */
+  public static String moment(String text) {
+    try {
+      return text.contains("-")
+          ? OffsetDateTime.parse(text).toInstant().toString()
+          : Instant.ofEpochMilli(System.currentTimeMillis() - Durations.parseMillis(text))
+              .toString();
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(text + " is not a time like 2027-01-04T03:00:00Z.", e);
+    }
   }
 }

@@ -81,7 +81,29 @@ public final class ConnectionOptions {
     return directory != null || !addresses.isEmpty();
   }
 
+  /** The coordinators that the options name, and the cluster.json of a local cluster. */
+  private record Target(List<URI> nodes, JsonNode file) {}
+
   public Cluster open() throws IOException {
+    Target target = target();
+    return open(target.nodes(), token(target));
+  }
+
+  /** With this token, whatever the options and variables say. */
+  public Cluster open(List<URI> nodes, String bearer) throws IOException {
+    return new Cluster(nodes, bearer, patience, authority == null ? null : trust(authority));
+  }
+
+  public List<URI> nodes() throws IOException {
+    return target().nodes();
+  }
+
+  /** Whether an option or a variable gives a token, which beats a sign-in. */
+  public boolean hasOwnToken() throws IOException {
+    return ownToken(target().file()).isPresent();
+  }
+
+  private Target target() throws IOException {
     if (authority == null) {
       authority = variable("FORKLINE_CA").map(Path::of).orElse(null);
     }
@@ -98,22 +120,27 @@ public final class ConnectionOptions {
     JsonNode file = local == null ? NullNode.getInstance() : ClusterFile.read(local);
     List<URI> nodes =
         urls.isEmpty() ? ClusterFile.apis(file) : urls.stream().map(this::url).toList();
-    return new Cluster(nodes, token(file), patience, authority == null ? null : trust(authority));
+    return new Target(nodes, file);
   }
 
-  private String token(JsonNode clusterFile) throws IOException {
-    if (token != null) {
-      return token;
-    }
-    if (tokenFile != null) {
-      return new ClusterTokens(Files.readString(tokenFile)).presented();
-    }
-    return Optional.ofNullable(clusterFile.path("token").textValue())
-        .or(() -> variable("FORKLINE_TOKEN"))
+  private String token(Target target) throws IOException {
+    Optional<String> own = ownToken(target.file());
+    return (own.isPresent() ? own : SavedLogins.of(target.nodes()))
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
-                    "Give a token, in FORKLINE_TOKEN or with --token-file."));
+                    "Give a token, in FORKLINE_TOKEN or with --token-file. Or sign in with `forkline login`."));
+  }
+
+  private Optional<String> ownToken(JsonNode clusterFile) throws IOException {
+    if (token != null) {
+      return Optional.of(token);
+    }
+    if (tokenFile != null) {
+      return Optional.of(new ClusterTokens(Files.readString(tokenFile)).presented());
+    }
+    return Optional.ofNullable(clusterFile.path("token").textValue())
+        .or(() -> variable("FORKLINE_TOKEN"));
   }
 
   /** Without a scheme, the token goes in the clear only to this machine. */
@@ -145,7 +172,7 @@ public final class ConnectionOptions {
     }
   }
 
-  private static Optional<String> variable(String name) {
+  static Optional<String> variable(String name) {
     return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isBlank());
   }
 }

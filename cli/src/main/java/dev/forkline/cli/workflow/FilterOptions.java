@@ -4,10 +4,6 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.cli.remote.CommandInputs;
 import dev.forkline.client.Request;
-import dev.forkline.runbook.Durations;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -42,10 +38,10 @@ final class FilterOptions {
       fields.put("runbook", runbook);
     }
     if (since != null) {
-      fields.put("since", moment(since));
+      fields.put("since", CommandInputs.moment(since));
     }
     if (until != null) {
-      fields.put("until", moment(until));
+      fields.put("until", CommandInputs.moment(until));
     }
     return fields;
   }
@@ -60,16 +56,5 @@ final class FilterOptions {
       query = query.with("label", label);
     }
     return query;
-  }
-
-  private static String moment(String text) {
-    try {
-      return text.contains("-")
-          ? OffsetDateTime.parse(text).toInstant().toString()
-          : Instant.ofEpochMilli(System.currentTimeMillis() - Durations.parseMillis(text))
-              .toString();
-    } catch (DateTimeParseException e) {
-      throw new IllegalArgumentException(text + " is not a time like 2027-01-04T03:00:00Z.", e);
-    }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Base64;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +35,23 @@ public record Grant(String group, @Nullable String namespace) {
         .takeWhile(token -> token.name().startsWith(PREFIX));
   }
 
-  /** A group's grants, the cluster's first. */
-  public static Stream<Token> to(String group, TokenTable tokens) {
-    String start = new Grant(group, null).tokenName();
+  /** The grants to these groups that hold in a namespace, or with null, in the whole cluster. */
+  public static Stream<Token> heldIn(
+      @Nullable String namespace, Set<String> groups, TokenTable tokens) {
+    return groups.stream()
+        .flatMap(group -> Stream.of(new Grant(group, null), new Grant(group, namespace)).distinct())
+        .flatMap(grant -> Stream.ofNullable(tokens.named(grant.tokenName())));
+  }
+
+  /** All the grants to these groups, the cluster's first. */
+  public static Stream<Token> heldAnywhere(Set<String> groups, TokenTable tokens) {
     return Stream.concat(
-        Stream.ofNullable(tokens.named(start)),
-        tokens.after(start).takeWhile(token -> token.name().startsWith(start)));
+        heldIn(null, groups, tokens),
+        groups.stream()
+            .sorted()
+            .map(group -> new Grant(group, null).tokenName())
+            .flatMap(
+                start -> tokens.after(start).takeWhile(token -> token.name().startsWith(start))));
   }
 
   /** The group is encoded, since it may hold the slash that marks a pool's token. */

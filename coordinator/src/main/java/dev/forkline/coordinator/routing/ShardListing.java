@@ -8,18 +8,22 @@ import dev.forkline.coordinator.process.Threads;
 import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.Act;
+import dev.forkline.store.listing.ActQuery;
 import dev.forkline.store.listing.Query;
 import dev.forkline.store.listing.Span;
 import dev.forkline.store.listing.Summary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists workflows across all shards. Each leader first proves that it leads, so a row is never
- * older than an answer given before.
+ * Lists workflows and acts across all shards. Each leader first proves that it leads, so a row is
+ * never older than an answer given before.
  */
 public final class ShardListing implements AutoCloseable {
   /** {@code span} is set for a listing of every namespace. */
@@ -41,6 +45,15 @@ public final class ShardListing implements AutoCloseable {
 
   private static final PeerQuestion<Ask, Page> LIST =
       new PeerQuestion<>("list", Ask.class, Page.class);
+
+  @Since(Formats.SIXTH)
+  record AskForActs(int shard, ActQuery query, int shards) {}
+
+  @Since(Formats.SIXTH)
+  record Acts(List<Act> newestFirst) {}
+
+  private static final PeerQuestion<AskForActs, Acts> ACTS =
+      new PeerQuestion<>("acts", AskForActs.class, Acts.class);
 
   private final Peers peers;
   private final MetadataCopy metadata;
@@ -66,6 +79,12 @@ public final class ShardListing implements AutoCloseable {
                             store,
                             ask.shards()),
                     scans));
+    peers.answer(
+        ACTS,
+        ask ->
+            shards
+                .proveLead(ask.shard(), ask.shards())
+                .thenApplyAsync(store -> new Acts(store.acts(ask.query())), scans));
   }
 
   private Page page(List<Summary> rows) {
@@ -92,6 +111,34 @@ public final class ShardListing implements AutoCloseable {
       pages.add(peers.askLeader(shard, LIST, () -> ask, 0, patienceMillis));
     }
     return LinkedFutures.all(pages);
+  }
+
+  public CompletableFuture<List<Act>> acts(ActQuery query, long patienceMillis) {
+    return metadata.shardCount().ask(patienceMillis, (shards, left) -> acts(query, shards, left));
+  }
+
+  /** Each shard's page is merged as it comes, so that only one page is kept. */
+  private CompletableFuture<List<Act>> acts(ActQuery query, int shards, long patienceMillis) {
+    var newest = new TreeSet<>(Act.NEWEST_FIRST);
+    var merged = new ArrayList<CompletableFuture<Boolean>>();
+    for (int shard = 0; shard < shards; shard++) {
+      var ask = new AskForActs(shard, query, shards);
+      merged.add(
+          peers
+              .askLeader(shard, ACTS, () -> ask, 0, patienceMillis)
+              .thenApplyAsync(page -> merge(page, newest, query.limit()), scans));
+    }
+    return LinkedFutures.all(merged).thenApply(_ -> List.copyOf(newest));
+  }
+
+  private static boolean merge(Acts page, NavigableSet<Act> newest, int limit) {
+    synchronized (newest) {
+      newest.addAll(page.newestFirst());
+      while (newest.size() > limit) {
+        newest.pollLast();
+      }
+    }
+    return true;
   }
 
   @Override

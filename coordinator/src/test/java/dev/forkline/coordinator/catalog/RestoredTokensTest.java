@@ -44,6 +44,23 @@ class RestoredTokensTest {
   }
 
   @Test
+  void grantsWaitLikeTokensUnlessTheyAreGivenAgain() {
+    for (String group : List.of("left", "stayed")) {
+      apply(new Change.SetGrant(group, null, Role.ADMIN));
+    }
+    restore();
+    apply(new Change.SetGrant("stayed", null, Role.ADMIN));
+    assertThat(state.tokenTable().awaitingKeeping())
+        .map(Grant::of)
+        .containsExactly(new Grant("left", null));
+    assertThat(apply(RELEASE)).isInstanceOf(Verdict.Refused.class);
+
+    apply(new Change.DropRestoredTokens());
+
+    assertThat(state.tokens().values()).map(Grant::of).containsExactly(new Grant("stayed", null));
+  }
+
+  @Test
   void aDropAfterAKeepRevokesNothing() {
     create("old");
     restore();

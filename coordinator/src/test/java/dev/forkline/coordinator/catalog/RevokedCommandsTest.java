@@ -14,6 +14,23 @@ class RevokedCommandsTest {
   private long now;
 
   @Test
+  void aPersonsCommandThatOutlastsItsGrantIsRefused() {
+    CatalogState granted =
+        CatalogState.initial()
+            .apply(Command.of(Token.ROOT, 1, new Change.SetGrant("ops", null, Role.ADMIN)))
+            .state();
+    Token grant = granted.tokens().values().iterator().next();
+    Command late = Command.of("ana@example.com", 2, new Change.PutNamespace("hers")).under(grant);
+    assertThat(new AdminAuthority(granted).objection(late)).isNull();
+
+    for (Role left : new Role[] {null, Role.READ, Role.DEPLOY}) {
+      CatalogState after =
+          granted.apply(Command.of(Token.ROOT, 3, new Change.SetGrant("ops", null, left))).state();
+      assertThat(new AdminAuthority(after).objection(late)).contains("ana@example.com");
+    }
+  }
+
+  @Test
   void itIsRefusedEvenOnceItsNameIsTakenAgain() {
     createOps();
     Command late = Command.of("ops", ++now, NEW_ADMIN);

@@ -68,6 +68,7 @@ final class Changes {
             Fact.OlderKeysEnded _,
             Fact.OlderResumesEnded _,
             Fact.OldClaimsEnded _ -> {}
+        case Fact.Acted _ -> {} // The parent keeps it, and the audit trail asks every shard.
         // Only a steward logs these.
         case Fact.RemitChanged _,
             Fact.Emptied _,

@@ -115,4 +115,8 @@ public sealed interface Fact {
   /** A workflow neither holds a lock nor waits for it. It may never have been stored. */
   @Since(Formats.SIXTH)
   record LockLeft(LockBid bid) implements Fact {}
+
+  /** An entry of the audit trail. It stays in this shard, wherever its workflow goes. */
+  @Since(Formats.SIXTH)
+  record Acted(Act act) implements Fact {}
 }

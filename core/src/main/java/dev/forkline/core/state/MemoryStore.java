@@ -60,6 +60,7 @@ public final class MemoryStore implements Store {
         case Fact.IdKept(var key, var runbook, long startedAt, var end) ->
             advance(key, runbook, startedAt, end);
         case Fact.RemitChanged(var next) -> remit = next;
+        case Fact.Acted _ -> {} // No leader reads it.
         case Fact.Emptied() -> empty();
         case Fact.WorkflowLeft(var key) ->
             Stream.of(progress, submissions, steps, postscripts).forEach(it -> it.remove(key));

@@ -86,6 +86,7 @@ class HelmChartTest {
     Map.of(
             "coordinators.count=2", "Each shard has 3 replicas",
             "coordinators.config.data=/tmp", "The chart sets \"data\" itself",
+            "oidc.issuer=https://id.example.com", "client_id",
             "coordinator.count=5", "'coordinator' not allowed",
             "coordinators.resources.requests=null", "requests")
         .forEach((value, why) -> assertThat(shell(render + value).exits(1).err()).contains(why));
@@ -93,7 +94,7 @@ class HelmChartTest {
     assertThat(
             shell(
                     render
-                        + "region=us,coordinators.count=1,coordinators.witness=true,workers.count=0,otherCoordinators='{a:1,b:1}' --set-string zone=1")
+                        + "region=us,coordinators.count=1,coordinators.witness=true,workers.count=0,otherCoordinators='{a:1,b:1}',oidc.issuer=https://id.example.com,oidc.audience=a,oidc.client_id=c --set-string zone=1")
                 .exits(0)
                 .out())
         .containsSubsequence(
@@ -102,6 +103,7 @@ class HelmChartTest {
             "east-forkline-0.east-forkline-peers.ops.svc.cluster.local:7401",
             "a:1",
             "witness: true",
+            "oidc: {\"audience\":\"a\",\"client_id\":\"c\",\"issuer\":\"https://id.example.com\"}",
             "image: \"%s\"".formatted(shell("forkline --version").out().strip().replace(' ', ':')))
         .doesNotContain("Deployment");
   }

@@ -17,8 +17,9 @@ import dev.forkline.store.rocks.Key;
 import java.util.zip.CRC32C;
 
 /**
- * The stored layout. Values other than pieces and contents are {@code Codec} records. A workflow
- * that began in the fourth format has its slots and pieces in {@link HistoryFiles} instead.
+ * The stored layout. Values other than pieces, contents and counts are {@code Codec} records. A
+ * workflow that began in the fourth format has its slots and pieces in {@link HistoryFiles}
+ * instead.
  *
  * <pre>
  * OPEN     l workflow                           Fact.Advanced of a live workflow
@@ -38,7 +39,11 @@ import java.util.zip.CRC32C;
  *          c                                    Fact.OlderResumesEnded
  *          o                                    left by release 0.2, and never read
  *          r namespace tool                     Fact.Refills
- * INDEX    p digest                             Program
+ *          q [namespace kind]                   how many Acts it has, in four bytes
+ * INDEX    a -time id                           Act, like the next two: see ActTable
+ *          b namespace kind -time id
+ *          c sender -time id
+ *          p digest                             Program
  *          i workflow                           Ending
  *          e number                             Summary, in the order of ending
  *          s namespace runbook status -start id Summary; once more with an empty runbook

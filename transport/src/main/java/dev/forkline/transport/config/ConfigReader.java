@@ -230,7 +230,8 @@ final class ConfigReader {
         size("disk_budget"),
         duration("replace_after"),
         flag("witness"),
-        workerSecrets());
+        workerSecrets(),
+        field("oidc").isMissingNode() ? null : OidcConfig.read(field("oidc"), this::mistake));
   }
 
   private List<String> workerSecrets() {

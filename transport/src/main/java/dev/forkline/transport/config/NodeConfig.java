@@ -56,6 +56,7 @@ public record NodeConfig(
    * @param replaceAfterMillis from {@code replace_after}; 0 if not given
    * @param witness it keeps replicas and votes, but hands over any shard that it comes to lead
    * @param workerSecrets the lines of {@code worker_token_file}
+   * @param oidc null if only Forkline's own tokens are taken
    */
   public record Coordinator(
       Address listen,
@@ -69,7 +70,8 @@ public record NodeConfig(
       long diskBudgetBytes,
       long replaceAfterMillis,
       boolean witness,
-      List<String> workerSecrets)
+      List<String> workerSecrets,
+      @Nullable OidcConfig oidc)
       implements Duties {
     /** Leaves the secrets out. */
     @Override

@@ -43,6 +43,33 @@ class NodeConfigTest {
   }
 
   @Test
+  void anIssuerIsHttpsExceptOnLoopback() throws IOException {
+    String text =
+        "{id: c0, role: coordinator, token: t0ken, data: d, oidc: {audience: a, client_id: c, issuer: '%s'%s}}";
+
+    for (String issuer :
+        List.of("https://id.example.com/realms/ops", "http://localhost:8080", "http://[::1]")) {
+      assertThat(((NodeConfig.Coordinator) read(text.formatted(issuer, "")).duties()).oidc())
+          .isEqualTo(new OidcConfig(issuer, "a", "c", "email", "groups"));
+    }
+    for (String issuer :
+        List.of(
+            "http://id.example.com",
+            "http://127.0.0.1.example.com",
+            "id.example.com",
+            "file:///keys",
+            "https://id.example.com?a",
+            "")) {
+      assertThatThrownBy(() -> read(text.formatted(issuer, "")))
+          .hasMessageContaining("\"oidc.issuer\" must be");
+    }
+    assertThatThrownBy(
+            () -> read(text.formatted("https://id.example.com", ", secret: s, name_claim: 7")))
+        .hasMessageContainingAll(
+            "\"oidc\" has only the fields", "\"oidc.name_claim\" must be text");
+  }
+
+  @Test
   void filesSavedOnWindowsReadLikeCleanOnes() throws IOException {
     Files.writeString(directory.resolve("token"), "\uFEFFt0ken\r\n");
 

@@ -2,12 +2,18 @@ package dev.forkline.core.shard.requests;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.shard.progress.ProgressLog;
 import dev.forkline.core.shard.term.Context;
 import dev.forkline.core.shard.workflow.Runs;
+import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.shard.writes.Writes;
+import dev.forkline.core.state.Act;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Runbook;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +21,22 @@ import org.jspecify.annotations.Nullable;
 record Cancelling(Context context, Runs runs, Writes writes) {
   /** Null unless it is refused. */
   @Nullable Reply judge(Request.Cancel cancel, Progress progress) {
+    WorkflowKey key = cancel.key();
+    List<Write.State> notices = keptNotices(key);
+    Reply refusal = act(cancel, progress);
+    ProgressLog live = runs.progressLog(key);
+    if ((live != null && !Objects.equals(live.progress().stop(), progress.stop()))
+        || !keptNotices(key).equals(notices)) {
+      Acts.log(context, cancel.by(), Act.Kind.CANCEL, key);
+    }
+    return refusal;
+  }
+
+  private List<Write.State> keptNotices(WorkflowKey key) {
+    return writes.unclearedNotices(key).stream().map(WriteDriver::state).toList();
+  }
+
+  private @Nullable Reply act(Request.Cancel cancel, Progress progress) {
     boolean bodyCounts =
         (cancel.undo() != null || cancel.flaw() != null) && mayUndo(cancel.key(), progress);
     if (bodyCounts && cancel.flaw() != null) {

@@ -25,6 +25,8 @@ import dev.forkline.core.shard.workflow.Run;
 import dev.forkline.core.shard.workflow.RunParts;
 import dev.forkline.core.shard.workflow.Runs;
 import dev.forkline.core.shard.writes.Writes;
+import dev.forkline.core.state.Act;
+import dev.forkline.core.state.PersonNames;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
@@ -142,11 +144,19 @@ public final class ClientRequests {
           null;
       case Request.Cancel cancel ->
           new Cancelling(context, runs, writes).judge(cancel, requireNonNull(progress));
-      case Request.Decide decide -> run != null && run.take(decide) ? null : undecided(decide);
+      case Request.Decide decide -> decide(decide, run);
       case Request.AwaitVerdict notice -> awaitVerdict(notice);
       case Request.SendRest word -> sendRest(word);
       case Request.Resume resume -> Resumption.of(resume, parts, watchers);
     };
+  }
+
+  private @Nullable Reply decide(Request.Decide word, @Nullable Run run) {
+    if (run == null || !run.take(word)) {
+      return undecided(word);
+    }
+    Acts.log(context, word.by(), word.approved() ? Act.Kind.APPROVE : Act.Kind.REFUSE, word.key());
+    return null;
   }
 
   private Reply undecided(Request.Decide decide) {
@@ -227,12 +237,16 @@ public final class ClientRequests {
           cleared,
           lock,
           prepared == null ? null : prepared.release());
+      if (PersonNames.includes(submit.by())) {
+        Acts.log(context, submit.by(), Act.Kind.START, key);
+      }
     } else {
       runs.start(
           submission, program, request, inherit.steps(), inherit.items(), cleared, lock, null);
       if (inherit.signals() != null) {
         inherit.signals().forEach(requireNonNull(runs.progressLog(key))::addSignal);
       }
+      Acts.log(context, submit.by(), Act.Kind.RESUME, inherit.from().key());
     }
     return null;
   }

@@ -16,6 +16,7 @@ import dev.forkline.core.shard.workflow.Runs;
 import dev.forkline.core.shard.writes.Postscripts;
 import dev.forkline.core.shard.writes.WriteDriver;
 import dev.forkline.core.shard.writes.Writes;
+import dev.forkline.core.state.Act;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.GroupMember;
 import dev.forkline.core.state.Postscript;
@@ -244,6 +245,7 @@ final class Resolving {
     Reply refusal = checkOutput(word, () -> OutputReaders.of(context, runs, write));
     if (refusal == null) {
       write.resolve(word);
+      Acts.log(context, word.by(), Act.Kind.RESOLVE, word.key());
       WriteId id = write.order().id();
       if (write.state().detached() && !id.isNotice()) {
         Resolution said = requireNonNull(write.state().resolved());
