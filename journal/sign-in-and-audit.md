@@ -16,3 +16,24 @@ Written before the code.
 | A deleted namespace | They go with its tokens. | The same. | They stay in the cluster's trail, like its other entries. |
 
 A JWT has no state in Forkline, so it meets none of these.
+
+## Choices
+
+Nothing here is on a step's path, and nothing was timed. The options were weighed, and only the chosen ones were built.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Where a grant is kept | As a row of the token table, under a key that no hash can equal. Revocation, a restore's wait, a namespace's deletion and the bound all came with it. | A table of its own would repeat each of those rules. |
+| What a person's command rests on | It names the strongest grant, so the metadata leader refuses one that outlived that grant, and knows whether a hold is a tenant's. | The name alone: a person is in no table. |
+| Who speaks OAuth | The coordinator, with Nimbus. The client keeps `state` and the PKCE verifier, so any coordinator can finish a sign-in. | The browser would need CORS at the issuer, a wider content security policy, and OAuth written by hand, since the console has no build step. |
+| When keys are fetched | By a thread, every 30 s and after a bad signature, at most once a second. The first JWT with a new key may get one 401. | Nimbus's caching source fetches inside the request, which would block an event loop while the issuer is down. |
+| Where an act is kept | As a fact in the batch of its effect, in that shard's store. | A note in the catalog, as bulk actions write, is lost if the node dies between the two, and would put every cancel through one Raft group. |
+| An act in a growth | It stays with the parent, which never goes away, and the listing asks every shard. | A copy to the child would need care for doubles, and gain nothing. |
+| The bound on acts | For each kind in each namespace, so that a robot's cancels push out no approval. A second bound covers the shard. | One ring would let any tenant erase the others' trail. Over twenty full lists in one shard can still do that. |
+
+## Left out
+
+- Refresh tokens and the device flow. A sign-in ends with its JWT.
+- EdDSA keys, for which Nimbus needs another library.
+- A page of the console for the trail or for grants.
+- The trail has no entry for a refused request.
