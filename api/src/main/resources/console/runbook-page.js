@@ -8,6 +8,7 @@ import { members } from "./json.js";
 import { keepCurrent } from "./live.js";
 import { longText } from "./payload.js";
 import { runbookLink, sectionLink, startLink } from "./place.js";
+import { routesOf } from "./routes.js";
 import { callout, card, factList, heading, link, needing, note, startButton } from "./widgets.js";
 
 /** @param {Visit} visit @param {string} name */
@@ -45,11 +46,17 @@ export function runbookPage(visit, name) {
     );
     return "ended";
   });
-  return [h("nav", "crumbs", link(sectionLink(namespace, "runbooks"), "← Runbooks")), top, notice, body];
+  return [
+    h("nav", "crumbs", link(sectionLink(namespace, "runbooks"), "← Runbooks")),
+    top,
+    notice,
+    body,
+    routesOf(visit, name),
+  ];
 }
 
 /** @param {Visit} visit @param {RunbookText} shown @param {number} latest */
-function about(visit, { name, version, oldest_version, changed_at, changed_by, document }, latest) {
+function about(visit, { name, version, oldest_version, changed_at, changed_by, owner, document }, latest) {
   const { namespace, caller } = visit;
   const start =
     version === latest
@@ -73,6 +80,7 @@ function about(visit, { name, version, oldest_version, changed_at, changed_by, d
     factList({
       Version: picker,
       Applied: `${dateAndClock(changed_at)} by ${changed_by}`,
+      Owner: owner,
       Workflows: link(sectionLink(namespace, "workflows", { runbook: name }), "Show them"),
     }),
     h("p", "description", JSON.parse(members(document).get("description") ?? '""')),

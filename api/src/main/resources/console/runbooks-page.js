@@ -4,11 +4,17 @@ import { controlBadges, guessingButton, holdButton } from "./controls.js";
 import { h } from "./dom.js";
 import { count, duration, percent } from "./format.js";
 import { runbookLink } from "./place.js";
+import { routesCard } from "./routes.js";
 import { accuracy, statisticsPage, waste } from "./statistics.js";
 import { link, note, table } from "./widgets.js";
 
 /** @param {Visit} visit */
 export function runbooksPage(visit) {
+  return [figures(visit), routesCard(visit)];
+}
+
+/** @param {Visit} visit */
+function figures(visit) {
   /** @param {Figures} runbook @returns {Level} */
   const level = ({ name }) => ({ level: "runbook", name });
   return statisticsPage(visit, "runbooks", "Runbooks", ({ runbooks, tools }, controls, definitions) => {

@@ -271,8 +271,12 @@ interface Definition {
   document?: Payload;
   name: string;
   version: number;
+  owner?: string;
   effect?: string;
   tools?: string[];
+}
+interface Route extends Definition {
+  runbook: string;
 }
 interface Figures {
   name: string;

@@ -217,6 +217,23 @@ class NoTerminalTest extends Stage {
   }
 
   @Test
+  void routesShowWhichAlertsStartARunbookAndWhoseItIs() throws Exception {
+    String documents =
+        """
+        {'owner': '<b>cart</b>', 'documents': [
+          {'kind': 'runbook', 'name': 'routed', 'steps': [{'id': 'a', 'wait': '1s'}]},
+          {'kind': 'route', 'name': 'crash-loops', 'runbook': 'routed', 'matchers': ['alertname=~Kube.*']}]}""";
+    send(at("apply").post(json(documents)));
+
+    visit("runbooks");
+    sees("Routes", "crash-loops", "<b>cart</b>");
+    browser.shootWhole("routes");
+    browser.click("routed");
+    sees("Owner", "Route crash-loops", "alertname=~Kube.*");
+    browser.shootWhole("routed-runbook");
+  }
+
+  @Test
   void aPoolWithoutWorkersSaysWhatThatMeans() throws Exception {
     send(at("pools", "acme").put(json("{}")));
     for (String page : List.of("cluster", "tools")) {
