@@ -4,6 +4,7 @@ import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.config.LogFile;
 import dev.forkline.transport.config.NodeConfig;
 import dev.forkline.transport.stall.StallWatchdog;
+import dev.forkline.worker.http.LocalPorts;
 import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +37,7 @@ public final class WorkerMain {
           "-XX:-UsePerfData",
           "-XX:TrimNativeHeapInterval=10000",
           "-XX:+ExitOnOutOfMemoryError",
+          LocalPorts.JVM_FLAG,
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-Dio.netty.leakDetection.level=disabled");

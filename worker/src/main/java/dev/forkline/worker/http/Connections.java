@@ -34,6 +34,7 @@ final class Connections {
   private final Resolutions resolutions;
   private final LinkLocal linkLocal;
   private final UnacceptedWrites backlogs;
+  private final LocalPorts ports;
   private final Dials dials;
   private final EventLoop loop;
   private final LongSupplier clock;
@@ -47,6 +48,7 @@ final class Connections {
       Resolutions resolutions,
       LinkLocal linkLocal,
       UnacceptedWrites backlogs,
+      LocalPorts ports,
       EventLoop loop,
       LongSupplier clock) {
     this.bootstrap =
@@ -57,6 +59,7 @@ final class Connections {
     this.resolutions = resolutions;
     this.linkLocal = linkLocal;
     this.backlogs = backlogs;
+    this.ports = ports;
     this.dials = new Dials(loop, clock, CONNECT_MILLIS);
     this.loop = loop;
     this.clock = clock;
@@ -126,12 +129,7 @@ final class Connections {
         dials.dial(
             origin,
             write,
-            () ->
-                AddressRace.run(
-                    loop,
-                    addresses,
-                    address ->
-                        tunnel ? connectTunnel(origin, address) : bootstrap.connect(address)));
+            () -> AddressRace.run(loop, addresses, address -> connect(origin, address, tunnel)));
     if (addresses.size() > 1) {
       connecting.addListener(
           _ -> {
@@ -141,6 +139,12 @@ final class Connections {
           });
     }
     return new ToolConnection(origin, addresses, tunnel, connecting, clock);
+  }
+
+  private ChannelFuture connect(Origin origin, InetSocketAddress address, boolean tunnel) {
+    ChannelFuture later = tunnel ? connectTunnel(origin, address) : bootstrap.connect(address);
+    ports.prepare(later.channel()); // A bootstrap connects in a task of its own.
+    return later;
   }
 
   private ChannelFuture connectTunnel(Origin origin, InetSocketAddress address) {
@@ -195,7 +199,7 @@ final class Connections {
     sweeping = false;
     long now = clock.getAsLong();
     idle.forEach(this::makeWayIfStuck);
-    idle.values().forEach(parked -> parked.closeExpired(now));
+    idle.values().forEach(parked -> parked.closeExpired(now, ports));
     idle.values().removeIf(parked -> parked.isDisused(now));
     spares.values().removeIf(this::expire);
     warmUntil.values().removeIf(until -> now > until);

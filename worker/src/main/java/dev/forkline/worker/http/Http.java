@@ -5,6 +5,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,9 @@ public final class Http {
     this.dialling = new PacedTasks(loop);
     this.decoding = new PacedTasks(loop);
     this.resolutions = new Resolutions(bootstrap.config().resolver(), loop, clock);
-    this.connections = new Connections(bootstrap, resolutions, linkLocal, backlogs, loop, clock);
+    var ports = new LocalPorts(Path.of("/proc"), clock);
+    this.connections =
+        new Connections(bootstrap, resolutions, linkLocal, backlogs, ports, loop, clock);
   }
 
   /** The listener hears once, or twice if a write's reply comes after its time-out. */

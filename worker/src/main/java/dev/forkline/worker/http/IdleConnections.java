@@ -16,6 +16,12 @@ final class IdleConnections {
   /** For so long the server must have closed none sooner than that, before a write takes one. */
   static final long STEADY_MILLIS = 10_000;
 
+  /** Twice the usual swing in the open calls of a worker that has 4,000 at one server. */
+  static final int RESERVE = 128;
+
+  /** For those past the reserve, while ports are scarce. Their calls have gone to other workers. */
+  private static final long MAX_SURPLUS_MILLIS = 2_000;
+
   private final Deque<ToolConnection> parked = new ArrayDeque<>();
   private long steadySince;
   private long usedAt;
@@ -66,7 +72,12 @@ final class IdleConnections {
     }
   }
 
-  void closeExpired(long now) {
+  void closeExpired(long now, LocalPorts ports) {
+    while (parked.size() > RESERVE
+        && now - parked.getFirst().parkedAt() > MAX_SURPLUS_MILLIS
+        && ports.areScarce()) {
+      parked.removeFirst().reset();
+    }
     while (!parked.isEmpty() && now - parked.getFirst().parkedAt() > MAX_IDLE_MILLIS) {
       parked.removeFirst().close();
     }
