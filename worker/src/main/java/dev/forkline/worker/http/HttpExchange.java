@@ -3,21 +3,13 @@ package dev.forkline.worker.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.forkline.runbook.tool.ToolRequest;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -59,7 +51,7 @@ final class HttpExchange {
   private Stage stage = Stage.CONNECTING;
   private Future<?> timer;
   private @Nullable Long placeInBacklog;
-  private @Nullable ToolRequest unsent;
+  private @Nullable Order unsent;
   private @Nullable ChannelFuture writing;
   private @Nullable HttpResponse head;
   private long declaredBytes;
@@ -89,7 +81,7 @@ final class HttpExchange {
     this.room = order.room();
     this.sending = order.sending();
     this.tap = tap;
-    this.unsent = order.request();
+    this.unsent = order;
     this.listener = listener;
     this.loop = loop;
     this.clock = clock;
@@ -107,9 +99,10 @@ final class HttpExchange {
   }
 
   void connectionReady() {
-    FullHttpRequest request;
+    Order order = requireNonNull(unsent);
+    RequestText request;
     try {
-      request = encode(requireNonNull(unsent));
+      request = RequestText.of(order, connection.endsAtProxy());
     } catch (IllegalArgumentException e) {
       hangUp(new RequestEnding.NoConnection("a header holds a character that HTTP does not allow"));
       return;
@@ -132,7 +125,7 @@ final class HttpExchange {
       if (write) {
         sending.leftBy(this);
       }
-      writing = connection.write(request, write);
+      writing = connection.write(order.request().method(), request, write);
     }
   }
 
@@ -285,34 +278,5 @@ final class HttpExchange {
     } else if (before == Stage.LINGERING && sending.isWatched()) {
       listener.accept(new RequestEnding.TimedOut());
     }
-  }
-
-  private FullHttpRequest encode(ToolRequest request) {
-    var method = HttpMethod.valueOf(request.method());
-    var encoded =
-        new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, method, request.target(), Unpooled.wrappedBuffer(request.body()));
-    var headers = encoded.headers();
-    headers.set("Host", origin.authority());
-    headers.set("User-Agent", "forkline");
-    headers.set("Accept-Encoding", "identity"); // Without it, a server may pick any coding.
-    request.headers().forEach(headers::set);
-    // A kept reply could be older than the workflow's last write, or be that to a guess. Other
-    // writes are spared, since S3 would store the header with the object.
-    boolean isGet = method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
-    if ((isGet || !write) && !headers.contains("Cache-Control")) {
-      headers.set("Cache-Control", "no-cache, no-store");
-    }
-    if (connection.endsAtProxy()) {
-      encoded.setUri("http://" + origin.authority() + request.target());
-      requireNonNull(origin.proxy()).authorize(headers);
-    }
-    if (request.body().length > 0 || !method.equals(HttpMethod.GET)) {
-      headers.setInt("Content-Length", request.body().length);
-    }
-    if (!sharesConnections) {
-      headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    }
-    return encoded;
   }
 }

@@ -15,7 +15,7 @@ final class ReplyIntake {
   private static final long PACE_MILLIS = 250;
 
   /** For the largest head, the largest trailers, and the decoder's copy of a line. */
-  private static final int LARGE_HEAD_BYTES = 3 * ToolConnection.MAX_HEAD_BYTES;
+  private static final int LARGE_HEAD_BYTES = 3 * ReplyDecoder.MAX_HEAD_BYTES;
 
   /** A chunk of one byte takes nearly as long as one of thousands. */
   private static final int CHUNKS_A_TURN = 1_024;

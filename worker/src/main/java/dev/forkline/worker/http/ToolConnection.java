@@ -11,12 +11,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.proxy.ProxyConnectionEvent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
@@ -30,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection to a tool, which passes what happens on it to the exchange that holds it. */
 final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
-  static final int MAX_HEAD_BYTES = 128 << 10;
-
   /** With the slice in which it ends, which may be mostly body. */
   private static final int USUAL_HEAD_BYTES = 24 << 10;
 
@@ -45,6 +39,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private List<InetSocketAddress> addresses;
   private @Nullable Channel channel;
   private @Nullable SslHandler tls;
+  private final ReplyDecoder decoder = new ReplyDecoder();
   private final ReplyValve valve = new ReplyValve(this::countAsHead);
 
   /** What has come since the last piece of a body: a head, trailers, or a chunk's extension. */
@@ -94,18 +89,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
       tls = origin.tls().newHandler(opened.alloc(), origin.address());
       opened.pipeline().addLast(tls);
     }
-    // Safe for a client that has one request open on a connection, and passes nothing on.
-    var lenient =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_HEAD_BYTES)
-            .setMaxHeaderSize(MAX_HEAD_BYTES)
-            .setMaxChunkSize(MAX_HEAD_BYTES)
-            .setHeadersFactory(ReplyHeaders.FACTORY)
-            .setTrailersFactory(ReplyHeaders.FACTORY)
-            .setUseRfc9112TransferEncoding(false)
-            .setStrictLineParsing(false)
-            .setAllowDuplicateContentLengths(true);
-    opened.pipeline().addLast(valve, new HttpClientCodec(lenient, false, false), this);
+    opened.pipeline().addLast(valve, decoder, this);
     if (origin.tls() == null && !tunnel) {
       becomeReady();
     }
@@ -172,19 +156,22 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
     return parkedAt;
   }
 
-  ChannelFuture write(HttpRequest request, boolean isWrite) {
+  ChannelFuture write(String method, RequestText request, boolean isWrite) {
     used = true;
+    decoder.expectReplyTo(method);
     Channel open = requireNonNull(channel);
-    if (isWrite && HttpUtil.getContentLength(request, 0) > SEND_BUFFER_BYTES) {
+    if (isWrite && request.body().length > SEND_BUFFER_BYTES) {
       open.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
     }
-    ChannelFuture written = open.writeAndFlush(request);
-    return written.addListener(
-        _ -> {
-          if (!written.isSuccess()) {
-            fail(written.cause());
-          }
-        });
+    ChannelFuture written = open.writeAndFlush(request.in(open.alloc()));
+    return written.isSuccess()
+        ? written
+        : written.addListener(
+            _ -> {
+              if (!written.isSuccess()) {
+                fail(written.cause());
+              }
+            });
   }
 
   /**
