@@ -14,6 +14,12 @@ public final class ByteBlocks {
   private int size;
   private int spare;
 
+  /** Makes room for so many in one block, which {@link #take} need not copy. It must be empty. */
+  void expect(int bytes) {
+    spare = bytes;
+    blocks.add(new byte[bytes]);
+  }
+
   /** Reads all that the buffer has. */
   public void add(ByteBuf bytes) {
     while (bytes.isReadable()) {
@@ -40,7 +46,7 @@ public final class ByteBlocks {
   /** Gives at most so many from the start, and keeps none. */
   byte[] take(int most) {
     int count = Math.min(size, most);
-    boolean exact = blocks.size() == 1 && count == size;
+    boolean exact = blocks.size() == 1 && count == blocks.getFirst().length;
     byte[] whole = exact ? blocks.getFirst() : new byte[count];
     for (int index = 0, at = 0; !exact && at < count; at += blocks.get(index++).length) {
       byte[] block = blocks.get(index);

@@ -138,7 +138,7 @@ final class Connections {
             }
           });
     }
-    return new ToolConnection(origin, addresses, tunnel, connecting, clock);
+    return new ToolConnection(origin, addresses, tunnel, connecting, loop, clock);
   }
 
   private ChannelFuture connect(Origin origin, InetSocketAddress address, boolean tunnel) {

@@ -84,23 +84,40 @@ public final class Http {
 
   private void sendRouted(Order order, @Nullable BodySink tap, Consumer<RequestEnding> listener) {
     long halfTime = (now() + order.dueAt()) / 2;
-    onLoop(
-        () -> {
-          var found = resolutions.find(order.origin().firstHop(), order.dueAt());
-          Runnable start = () -> start(order, found.getNow(), halfTime, tap, listener);
-          found.addListener(
-              _ -> {
-                if (!found.isSuccess()) {
-                  listener.accept(
-                      new RequestEnding.NoConnection(String.valueOf(found.cause().getMessage())));
-                } else if (order.write() || connections.hasIdle(order.origin())) {
-                  start.run();
-                } else {
-                  // By its turn, another read may have left a connection.
-                  dialling.execute(order.room(), start);
-                }
-              });
+    onLoop(() -> resolve(order, halfTime, tap, listener));
+  }
+
+  private void resolve(
+      Order order, long halfTime, @Nullable BodySink tap, Consumer<RequestEnding> listener) {
+    List<InetSocketAddress> known = resolutions.known(order.origin().firstHop());
+    if (known != null) {
+      startInTurn(order, known, halfTime, tap, listener);
+      return;
+    }
+    var found = resolutions.find(order.origin().firstHop(), order.dueAt());
+    found.addListener(
+        _ -> {
+          if (found.isSuccess()) {
+            startInTurn(order, found.getNow(), halfTime, tap, listener);
+          } else {
+            listener.accept(
+                new RequestEnding.NoConnection(String.valueOf(found.cause().getMessage())));
+          }
         });
+  }
+
+  private void startInTurn(
+      Order order,
+      List<InetSocketAddress> found,
+      long halfTime,
+      @Nullable BodySink tap,
+      Consumer<RequestEnding> listener) {
+    if (order.write() || connections.hasIdle(order.origin())) {
+      start(order, found, halfTime, tap, listener);
+    } else {
+      // By its turn, another read may have left a connection.
+      dialling.execute(order.room(), () -> start(order, found, halfTime, tap, listener));
+    }
   }
 
   private void start(
@@ -123,7 +140,7 @@ public final class Http {
     }
     ToolConnection first =
         tunnels ? connections.tunnel(order.origin(), addresses) : connection(order, addresses);
-    first.loseHopeAfter((order.dueAt() - now()) / 4, loop);
+    first.loseHopeAfter((order.dueAt() - now()) / 4);
     // No byte has left when a tunnel or a handshake fails, so even a write may go the other way.
     exchange(
         order,

@@ -11,7 +11,6 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +48,7 @@ final class HttpExchange {
   private final @Nullable BodySink tap;
   private final ReplyIntake intake;
   private Stage stage = Stage.CONNECTING;
-  private Future<?> timer;
+  private long lingerUntil;
   private @Nullable Long placeInBacklog;
   private @Nullable Order unsent;
   private @Nullable ChannelFuture writing;
@@ -88,10 +87,10 @@ final class HttpExchange {
     this.connections = connections;
     this.backlogs = backlogs;
     this.connection = connection;
-    this.timer = loop.schedule(this::timedOut, order.dueAt() - clock.getAsLong(), MILLISECONDS);
   }
 
   void start() {
+    connection.wakeHolderBy(timeoutAt + room.waitedMillis());
     connection.lendTo(this);
     if (tap != null) {
       tap.enough().thenRun(() -> loop.schedule(this::abandon, LET_TOOL_CLOSE_MILLIS, MILLISECONDS));
@@ -204,7 +203,7 @@ final class HttpExchange {
         giveConnectionBack();
       }
     } else if (write) {
-      loop.schedule(connection::close, LET_TOOL_CLOSE_MILLIS, MILLISECONDS);
+      connection.closeAt(clock.getAsLong() + LET_TOOL_CLOSE_MILLIS);
     } else {
       connection.close();
     }
@@ -223,15 +222,17 @@ final class HttpExchange {
     }
   }
 
-  private void timedOut() {
-    long left = timeoutAt + room.waitedMillis() - clock.getAsLong();
-    if (left > 0 && stage != Stage.LINGERING) {
-      timer = loop.schedule(this::timedOut, left, MILLISECONDS);
+  void checkTime() {
+    long now = clock.getAsLong();
+    long dueAt = stage == Stage.LINGERING ? lingerUntil : timeoutAt + room.waitedMillis();
+    if (now < dueAt) {
+      connection.wakeHolderBy(dueAt);
     } else if (stage == Stage.CONNECTING) {
       hangUp(new RequestEnding.NoConnection("the time-out came first"));
     } else if (stage == Stage.SENT && write && isWritten() && sending.lingerMillis() > 0) {
       stage = Stage.LINGERING;
-      timer = loop.schedule(this::timedOut, sending.lingerMillis(), MILLISECONDS);
+      lingerUntil = now + sending.lingerMillis();
+      connection.wakeHolderBy(lingerUntil);
       if (sending.isWatched()) {
         sending.becameOverdue();
       } else {
@@ -270,7 +271,6 @@ final class HttpExchange {
   private void end(RequestEnding ending) {
     Stage before = stage;
     stage = Stage.ENDED;
-    timer.cancel(false);
     intake.close();
     if (before != Stage.ENDED
         && (before != Stage.LINGERING || ending instanceof RequestEnding.Replied)) {

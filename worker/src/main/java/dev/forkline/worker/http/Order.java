@@ -93,6 +93,8 @@ public record Order(
   }
 
   Order to(Origin routed) {
-    return new Order(routed, request, write, sendBy, timeoutAt, maxBytes, room, sending);
+    return routed.proxy() == null
+        ? this
+        : new Order(routed, request, write, sendBy, timeoutAt, maxBytes, room, sending);
   }
 }

@@ -86,11 +86,12 @@ public final class Proxies {
 
   /** The part of that login after its user's name, if there is one. */
   Optional<String> passwordFor(Origin origin) throws IOException {
-    return secretsFor(origin).stream()
-        .filter(login -> login.contains(":"))
-        .map(login -> login.substring(login.indexOf(':') + 1))
-        .filter(password -> !password.isEmpty())
-        .findAny();
+    List<String> logins = secretsFor(origin);
+    if (logins.isEmpty()) {
+      return Optional.empty();
+    }
+    String[] parts = logins.getLast().split(":", 2);
+    return parts.length < 2 || parts[1].isEmpty() ? Optional.empty() : Optional.of(parts[1]);
   }
 
   private static Proxy proxy(String text) throws IOException {

@@ -78,6 +78,12 @@ final class ReplyIntake {
     if (dropping) {
       body.clear();
     } else if (tap == null) {
+      if (body.size() == 0
+          && bodyBytes > 0
+          && bodyBytes < declaredBytes
+          && declaredBytes <= ByteBudget.SMALL_BYTES) {
+        body.expect((int) declaredBytes);
+      }
       body.add(chunk);
       askForRoom(bodyBytes == 0 ? 0 : declaredBytes);
     } else {

@@ -44,6 +44,17 @@ final class Resolutions {
     this.clock = clock;
   }
 
+  /** What {@link #find} would give at once, with no lookup due; or else null. */
+  @Nullable List<InetSocketAddress> known(Address address) {
+    Name name = names.get(address);
+    return name != null
+            && name.lookup.isDone()
+            && clock.getAsLong() - name.askedAt < FRESH_MILLIS
+            && name.isUsable()
+        ? name.known
+        : null;
+  }
+
   /** Its addresses, best first. It is done by {@code timeoutAt}. */
   Future<List<InetSocketAddress>> find(Address address, long timeoutAt) {
     long now = clock.getAsLong();

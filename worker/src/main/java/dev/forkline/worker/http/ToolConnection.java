@@ -35,8 +35,10 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Origin origin;
   private final boolean tunnel;
   private final Future<Channel> connecting;
+  private final EventLoop loop;
   private final LongSupplier clock;
   private List<InetSocketAddress> addresses;
+  private @Nullable List<InetSocketAddress> foundAmong;
   private @Nullable Channel channel;
   private @Nullable SslHandler tls;
   private final ReplyDecoder decoder = new ReplyDecoder();
@@ -56,13 +58,17 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable HttpExchange holder;
   private @Nullable IdleConnections parkedIn;
   private long parkedAt;
+  private @Nullable Future<?> alarm;
+  private long alarmAt;
 
   ToolConnection(
       Origin origin,
       List<InetSocketAddress> addresses,
       boolean tunnel,
       Future<Channel> connecting,
+      EventLoop loop,
       LongSupplier clock) {
+    this.loop = loop;
     this.clock = clock;
     this.tunnel = tunnel;
     this.origin = origin;
@@ -96,8 +102,13 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** Whether it goes to one of these, whichever address it is still trying. */
+  @SuppressWarnings("ReferenceEquality")
   boolean leadsTo(List<InetSocketAddress> current) {
-    return current.containsAll(addresses);
+    // A lookup's answer is one list for as long as it lasts, so few calls compare addresses.
+    if (current != foundAmong && current.containsAll(addresses)) {
+      foundAmong = current;
+    }
+    return current == foundAmong;
   }
 
   /** Whether a proxy reads its requests, and makes its own to the tool. */
@@ -110,15 +121,15 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** For a way of connecting that some networks drop in silence, while another is left to try. */
-  void loseHopeAfter(long millis, EventLoop loop) {
+  void loseHopeAfter(long millis) {
     if (!ready && failure == null) {
-      patience = loop.schedule(() -> loseHope(millis, loop), millis, MILLISECONDS);
+      patience = loop.schedule(() -> loseHope(millis), millis, MILLISECONDS);
     }
   }
 
-  private void loseHope(long millis, EventLoop loop) {
+  private void loseHope(long millis) {
     if (channel == null) {
-      loseHopeAfter(Math.max(millis, 1), loop); // The other way would have got no further.
+      loseHopeAfter(Math.max(millis, 1)); // The other way would have got no further.
     } else if (tls == null) {
       fail("the proxy gave no tunnel in time");
     } else if (ToolTls.isQuick(tls)) {
@@ -140,6 +151,43 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
       exchange.connectionLost(failure);
     } else if (ready) {
       exchange.connectionReady();
+    }
+  }
+
+  /**
+   * Its holder is woken by then, and maybe sooner. One timer so serves many calls in a row, each of
+   * which would otherwise join and leave a heap of thousands.
+   */
+  void wakeHolderBy(long at) {
+    if (failure == null && (alarm == null || at < alarmAt)) {
+      setAlarm(at, this::wakeHolder);
+    }
+  }
+
+  private void wakeHolder() {
+    alarm = null;
+    if (holder != null) {
+      holder.checkTime();
+    }
+  }
+
+  /** Unless its tool has closed it by then. It must not be lent again. */
+  void closeAt(long at) {
+    if (failure == null) {
+      setAlarm(at, this::close);
+    }
+  }
+
+  private void setAlarm(long at, Runnable task) {
+    clearAlarm();
+    alarmAt = at;
+    alarm = loop.schedule(task, at - clock.getAsLong(), MILLISECONDS);
+  }
+
+  private void clearAlarm() {
+    if (alarm != null) {
+      alarm.cancel(false);
+      alarm = null;
     }
   }
 
@@ -319,6 +367,7 @@ final class ToolConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (failure == null) {
       failure = reason;
       endPatience();
+      clearAlarm();
       if (parkedIn != null) {
         parkedIn.wasDropped(parkedAt, clock.getAsLong());
       }

@@ -69,7 +69,9 @@ class LocalPortsTest {
     var loop = new EmbeddedChannel().eventLoop();
     List<ToolConnection> all =
         Stream.generate(
-                () -> new ToolConnection(origin, List.of(), false, loop.newPromise(), clock::get))
+                () ->
+                    new ToolConnection(
+                        origin, List.of(), false, loop.newPromise(), loop, clock::get))
             .limit(IdleConnections.RESERVE + 10)
             .toList();
     all.forEach(connection -> idle.add(connection, 0));
