@@ -46,16 +46,19 @@ final class HeapKeeper implements Runnable {
         } while (periods < MAX_PERIODS
             && oldBytes() < limit + (periods < rest ? MAX_EXCESS_BYTES : 0)
             && !isCramped(collectingMillis() - before, periods, pause, youngBytes));
-        leaveFree(young.freePercentAfter(collectingMillis() - before, periods * PERIOD.toMillis(), live));
+        leaveFree(
+            young.freePercentAfter(collectingMillis() - before, periods * PERIOD.toMillis(), live));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private static boolean isCramped(long collectingMillis, int periods, Duration pause, long youngBytes) {
+  private static boolean isCramped(
+      long collectingMillis, int periods, Duration pause, long youngBytes) {
     return HEAP_PER_YOUNG * youngBytes < Runtime.getRuntime().maxMemory() / 2
-        && YoungRoom.isCramped(collectingMillis, periods * PERIOD.toMillis(), pause.toMillis(), youngBytes);
+        && YoungRoom.isCramped(
+            collectingMillis, periods * PERIOD.toMillis(), pause.toMillis(), youngBytes);
   }
 
   private static long collectingMillis() {

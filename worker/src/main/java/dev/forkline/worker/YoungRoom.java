@@ -12,7 +12,8 @@ final class YoungRoom {
 
   /**
    * Only what is filled of it takes memory, but the young generation is half as large. In an
-   * overload, a larger one of those would stop the worker for much of the time that it may be silent.
+   * overload, a larger one of those would stop the worker for much of the time that it may be
+   * silent.
    */
   private static final double MOST_OLD_BYTES = 512 << 20;
 
@@ -29,7 +30,9 @@ final class YoungRoom {
    * @param youngBytes the young generation's size
    */
   static boolean isCramped(long youngMillis, long millis, long fullMillis, long youngBytes) {
-    return youngBytes < MOST_OLD_BYTES / 4 && youngMillis > HIGH_SHARE * millis && youngMillis > YOUNG_PER_FULL * fullMillis;
+    return youngBytes < MOST_OLD_BYTES / 4
+        && youngMillis > HIGH_SHARE * millis
+        && youngMillis > YOUNG_PER_FULL * fullMillis;
   }
 
   /** How much of the old generation the next full collection should leave free. */

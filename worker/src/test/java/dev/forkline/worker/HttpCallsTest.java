@@ -250,6 +250,31 @@ class HttpCallsTest extends Rig {
   }
 
   @Test
+  void eachCallOnAConnectionHasItsOwnTimeOut() throws Exception {
+    leader.read(tool("read", "timeout: 1h"), "{}");
+    server.script = _ -> {};
+    assertThat(leader.read(tool("read", "timeout: 1s"), "{}"))
+        .isEqualTo(new Outcome.Unknown("no reply within 1000 ms", 0));
+
+    server.script = request -> request.reply(200, "{}");
+    leader.read(tool("read", "timeout: 1s"), "{}");
+    server.script = _ -> {};
+    long began = System.nanoTime();
+    assertThat(leader.read(tool("read", "timeout: 2s"), "{}")).isInstanceOf(Outcome.Unknown.class);
+    assertThat(System.nanoTime() - began).isGreaterThan(1_900_000_000L);
+  }
+
+  @Test
+  void aReplyToHeadHasNoBodyAndTheNextOnItsConnectionHasOne() throws Exception {
+    server.script = request -> request.write("HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\n");
+    assertThat(leader.read(tool("read", "method: HEAD"), "{}")).isEqualTo(success("null"));
+
+    server.script = request -> request.reply(200, "[1]");
+    assertThat(leader.read(tool("read"), "{}")).isEqualTo(success("[1]"));
+    assertThat(server.connections).hasSize(1);
+  }
+
+  @Test
   void onlyAFirstAttemptThatCouldBeSentAgainTakesAUsedConnection() throws Exception {
     Json deduplicating = tool("write", "deduplicates: 1h");
     while (!takesAUsedConnection(deduplicating, ToolCall::wantingTimes)) {
