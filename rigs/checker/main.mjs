@@ -5,6 +5,7 @@ import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
+import { readActs } from "./audit.mjs";
 import { report } from "./check.mjs";
 import { Clients } from "./clients.mjs";
 import { Cluster } from "./cluster.mjs";
@@ -237,6 +238,7 @@ const record = {
   calls: seen.first,
   tries: clients.tries,
   events: clients.events,
+  acts: await readActs(cluster),
   canaries: clients.canaries,
   newer: { calls: seen.newer, tries: newer.tries, events: newer.events, controls: newer.controls },
   ops: { calls: seen.ops, plays: stage.plays },
