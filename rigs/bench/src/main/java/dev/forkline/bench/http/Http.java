@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Http implements AutoCloseable {
   /** A loop carries about 10,000 requests a second. More of them only wake each other. */
   private static final int EVENT_LOOPS =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
   private static final int MAX_CONNECTIONS = 128;
   private static final int CONNECT_MILLIS = 10_000;
