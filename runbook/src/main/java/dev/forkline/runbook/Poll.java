@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.Variable;
-import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Usage;
 import java.util.BitSet;
 import java.util.Objects;
@@ -50,7 +49,7 @@ public final class Poll {
   /** Whether this output ends the polling: {@code true} or {@code false}. */
   public Evaluated done(Scope scope, Json output) {
     var bindings = new ScopeBindings(scope, outline, step);
-    JsonNode view = LazyView.of(usage, output.bytes());
+    JsonNode view = output.view(usage);
     return Rendering.attempt(
         () -> Rendering.truth(until(), bindings.with(ScopeBindings.open(view))) ? TRUE : FALSE);
   }

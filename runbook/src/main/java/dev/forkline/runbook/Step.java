@@ -258,7 +258,7 @@ public final class Step {
    */
   public JsonNode view(Json output) {
     Usage usage = usage();
-    return usage == null ? NullNode.getInstance() : LazyView.of(usage, output.bytes());
+    return usage == null ? NullNode.getInstance() : output.view(usage);
   }
 
   /** What anything later reads of its output, or null if nothing does. */

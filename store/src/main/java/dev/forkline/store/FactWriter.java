@@ -115,7 +115,7 @@ final class FactWriter {
           history(key).put(change, Keys.FIRST_STEP_SLOT + index, step, true);
       case Fact.ValueLogged(var key, long id, var value) -> {
         for (int number = 0; number < ValuePiece.countOf(value); number++) {
-          history(key).putPiece(change, id, number, ValuePiece.cut(value, number));
+          history(key).putPiece(change, id, number, value);
         }
       }
       case Fact.Advanced last -> advance(last);

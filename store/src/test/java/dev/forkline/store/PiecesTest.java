@@ -3,6 +3,8 @@ package dev.forkline.store;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.history.StoredValues;
@@ -12,6 +14,7 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.ValuePiece;
 import dev.forkline.runbook.Json;
+import dev.forkline.store.history.Compressor;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,34 @@ class PiecesTest extends StoreFixture {
         .isEqualTo(outputs);
     assertThat(StoredValues.piece(store, piece(found, 7)))
         .isEqualTo(ValuePiece.cut(outputs.getFirst(), 7));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Formats.THIRD, Formats.FIFTH, Formats.SIXTH})
+  void anOutputThatCameCompressedIsStoredAndReadLikeAnyOther(int format) throws Exception {
+    // The noise makes one block longer than its text.
+    String noise = Facts.noise(random, 2 * ValuePiece.BYTES).toString();
+    List<Json> outputs =
+        List.of(
+            Json.parse("[" + "\"again\",".repeat(100_000) + noise + "]"),
+            Json.parse("[" + "\"again\",".repeat(500) + "1.50]"));
+    store.apply(Compressor.pack(facts.start(), format), format);
+    for (int index = 0; index < outputs.size(); index++) {
+      Batch step = facts.step(index, outputs.get(index).compressed());
+      byte[] entry = Codec.encode(Compressor.pack(step, format), format);
+      if (format == Formats.SIXTH) {
+        assertThat(entry).hasSizeLessThan(outputs.get(index).size() / 2);
+      }
+      store.apply(Codec.decode(entry, Batch.class), format);
+    }
+    store.apply(facts.end(outputs.size(), Status.COMPLETED, HOUR), format);
+    store.restore(snapshot("s"));
+
+    var found = (Reply.Found) plan().readWhole(store);
+
+    assertThat(found.steps()).map(StepRecord::output).isEqualTo(outputs);
+    assertThat(requireNonNull(found.steps().getLast().output()).blocks() != null)
+        .isEqualTo(format == Formats.SIXTH);
   }
 
   @Test

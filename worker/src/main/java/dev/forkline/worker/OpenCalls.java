@@ -59,6 +59,10 @@ final class OpenCalls {
   private final LongSupplier clock;
   private final Stalls stalls;
   private final Consumer<WorkerEvent> events;
+
+  /** False for a pool's worker, whose gateway takes only text that it can check. */
+  private final boolean compresses;
+
   private final Map<CallId, OpenCall> calls = new HashMap<>();
   private final Set<Shipment> largeOutcomesOnTheirWay = new HashSet<>();
   final FoundPlaces places = new FoundPlaces(this::tellLater);
@@ -71,7 +75,9 @@ final class OpenCalls {
       EventLoop loop,
       LongSupplier clock,
       Stalls stalls,
-      Consumer<WorkerEvent> events) {
+      Consumer<WorkerEvent> events,
+      boolean compresses) {
+    this.compresses = compresses;
     this.caller = caller;
     this.loop = loop;
     this.clock = clock;
@@ -356,7 +362,8 @@ final class OpenCalls {
      */
     void ended(Outcome outcome) {
       room.hold(outcome.bytes());
-      loop.execute(() -> onEnded(outcome));
+      Outcome kept = compresses && !room.isUnwanted() ? outcome.compressed() : outcome;
+      loop.execute(() -> onEnded(kept));
     }
 
     private void onEnded(Outcome outcome) {

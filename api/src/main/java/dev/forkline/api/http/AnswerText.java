@@ -3,6 +3,7 @@ package dev.forkline.api.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.forkline.runbook.Json;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.internal.buffer.BufferInternal;
@@ -14,20 +15,28 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The text of an answer. It refers to large values instead of copying them, and has a gap for each
- * stand-in, which is filled only when the client has taken all before it.
+ * The text of an answer. Each value is written once, straight into its place, or only referred to
+ * if it is large. It has a gap for each stand-in, which is filled only when the client has taken
+ * all before it.
  */
 final class AnswerText extends ByteArrayOutputStream {
-  private static final int MAX_COPIED_BYTES = 4096;
+  private static final int MAX_COPIED_BYTES = 32 << 10;
 
   /** Some text, and the stand-in that follows it unless it is the last. */
   record Stretch(Buffer text, @Nullable Json gap) {}
 
+  private record Splice(int at, Json value) {}
+
   private final Deque<Stretch> stretches = new ArrayDeque<>();
-  private final List<byte[]> parts = new ArrayList<>();
+  private final List<ByteBuf> parts = new ArrayList<>();
+
+  /** Those that belong in what has been written since the last part. */
+  private final List<Splice> splices = new ArrayList<>();
+
+  private int splicedBytes;
 
   AnswerText() {
-    super(512);
+    super(1024);
   }
 
   AnswerText append(String text) {
@@ -39,11 +48,11 @@ final class AnswerText extends ByteArrayOutputStream {
     if (value.standIn() != null) {
       stretches.add(new Stretch(takeText(), value));
     } else if (value.size() <= MAX_COPIED_BYTES) {
-      writeBytes(value.bytes());
+      splices.add(new Splice(count, value));
+      splicedBytes = Math.addExact(splicedBytes, value.size());
     } else {
-      parts.add(toByteArray());
-      parts.add(value.bytes());
-      reset();
+      endPart();
+      parts.add(Unpooled.wrappedBuffer(value.bytes()));
     }
   }
 
@@ -53,15 +62,32 @@ final class AnswerText extends ByteArrayOutputStream {
     return stretches;
   }
 
-  private Buffer takeText() {
-    parts.add(toByteArray());
+  private void endPart() {
+    byte[] part = new byte[Math.addExact(count, splicedBytes)];
+    int from = 0;
+    int to = 0;
+    for (Splice splice : splices) {
+      System.arraycopy(buf, from, part, to, splice.at() - from);
+      to += splice.at() - from;
+      from = splice.at();
+      splice.value().copyTo(part, to);
+      to += splice.value().size();
+    }
+    System.arraycopy(buf, from, part, to, count - from);
+    parts.add(Unpooled.wrappedBuffer(part));
+    splices.clear();
+    splicedBytes = 0;
     reset();
-    Buffer text = wrap(parts.toArray(byte[][]::new));
+  }
+
+  private Buffer takeText() {
+    endPart();
+    Buffer text = BufferInternal.buffer(Unpooled.wrappedBuffer(parts.toArray(ByteBuf[]::new)));
     parts.clear();
     return text;
   }
 
-  static Buffer wrap(byte[]... parts) {
-    return BufferInternal.buffer(Unpooled.wrappedBuffer(parts));
+  static Buffer wrap(byte[] text) {
+    return BufferInternal.buffer(Unpooled.wrappedBuffer(text));
   }
 }

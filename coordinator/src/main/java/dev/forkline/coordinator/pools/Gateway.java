@@ -232,7 +232,7 @@ final class Gateway implements Link.Handler {
           requireNonNull(
               bytes.length > PoolSocket.MAX_PLAIN_BYTES
                   ? Codec.decodeWithin(MAX_LISTED, bytes, Uplink.class)
-                  : Codec.decode(bytes, Uplink.class));
+                  : Codec.decodeUntrusted(bytes, Uplink.class));
       if (message instanceof Uplink.Report(var report) && !worker.account.hearListed(report)) {
         close(worker, "lists far more reads than it was given");
         return null;

@@ -16,6 +16,7 @@ public final class ByteReader {
   private int depth;
 
   private int itemsLeft = Integer.MAX_VALUE;
+  private boolean takesCompressed = true;
 
   ByteReader(Slice input) {
     bytes = input.array();
@@ -70,6 +71,15 @@ public final class ByteReader {
     long count = readUnsigned();
     require(count >= 0 && count <= end - at, "a length runs past its end");
     return (int) count;
+  }
+
+  /** A few bytes of a compressed value can stand for any number. */
+  void refuseCompressed() {
+    takesCompressed = false;
+  }
+
+  boolean takesCompressed() {
+    return takesCompressed;
   }
 
   void allowItems(int most) {

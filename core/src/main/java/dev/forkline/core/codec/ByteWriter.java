@@ -19,7 +19,12 @@ public final class ByteWriter {
   private byte[] buffer = new byte[256];
   private int size;
 
-  ByteWriter() {}
+  /** The format that its reader has reached. */
+  final int format;
+
+  ByteWriter(int format) {
+    this.format = format;
+  }
 
   public void writeBoolean(boolean value) {
     writeByte(value ? 1 : 0);

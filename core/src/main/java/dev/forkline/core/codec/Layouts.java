@@ -31,7 +31,7 @@ final class Layouts {
           plain(Long.class, ByteWriter::writeLong, ByteReader::readLong),
           plain(Float.class, ByteWriter::writeFloat, ByteReader::readFloat),
           plain(Double.class, ByteWriter::writeDouble, ByteReader::readDouble),
-          plain(Json.class, Layouts::writeJson, Layouts::readJson),
+          plain(Json.class, JsonForms::write, JsonForms::read),
           plain(
               byte[].class,
               (out, all) -> out.writeBytes(all, 0, all.length),
@@ -167,23 +167,6 @@ final class Layouts {
           }
           return all;
         });
-  }
-
-  private static void writeJson(ByteWriter out, Json json) {
-    Json.StandIn standIn = json.standIn();
-    out.writeBoolean(standIn != null);
-    if (standIn != null) {
-      out.writeLong(standIn.id());
-      out.writeInt(standIn.size());
-    } else {
-      out.writeBytes(json.bytes(), 0, json.size());
-    }
-  }
-
-  private static Json readJson(ByteReader in) {
-    return in.readBoolean()
-        ? Json.of(new Json.StandIn(in.readLong(), in.readInt()))
-        : Json.trusted(in.readSlice().copy());
   }
 
   private static <T> Map.Entry<Class<?>, Layout> plain(

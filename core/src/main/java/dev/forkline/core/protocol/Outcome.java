@@ -31,6 +31,13 @@ public sealed interface Outcome {
     return this instanceof Succeeded success ? success.output().size() : 0;
   }
 
+  /** An equal one, whose output takes less room. */
+  default Outcome compressed() {
+    return this instanceof Succeeded(var output, var error, var cacheable)
+        ? new Succeeded(output.compressed(), error, cacheable)
+        : this;
+  }
+
   /** The pause that its tool asked for, or 0. */
   default long retryAfterMillis() {
     return 0;

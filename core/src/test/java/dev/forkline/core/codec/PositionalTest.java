@@ -75,6 +75,26 @@ class PositionalTest {
   }
 
   @Test
+  void aCompressedValueStaysSoOnlyFromTheSixthFormatOn() {
+    Json text = Json.parse("[" + "\"again\",".repeat(100) + "0]");
+    var plain = new Drawing(List.of(), Map.of(), text, 1);
+    var compressed = new Drawing(List.of(), Map.of(), text.compressed(), 1);
+    byte[] message = Codec.encode(compressed, Formats.SIXTH);
+
+    assertThat(message).hasSizeLessThan(text.size() / 4);
+    assertThat(Codec.decode(message, Drawing.class)).isEqualTo(plain);
+    assertThat(Codec.encode(Codec.decode(message, Drawing.class), Formats.SIXTH))
+        .isEqualTo(message);
+    for (int format = Formats.FIRST; format < Formats.SIXTH; format++) {
+      assertThat(Codec.encode(compressed, format)).isEqualTo(Codec.encode(plain, format));
+    }
+    assertThatThrownBy(() -> Codec.decodeUntrusted(message, Drawing.class))
+        .hasMessageContaining("a value is compressed");
+    assertThatThrownBy(() -> Codec.decodeWithin(10, message, Drawing.class))
+        .hasMessageContaining("a value is compressed");
+  }
+
+  @Test
   void halfASurrogatePairIsMendedAsInSmile() {
     var chain = new Chain(0, List.of("a\ud800b"), null);
 

@@ -48,8 +48,13 @@ public final class LazyView {
 
   /** The used parts of a text: as a tree if that is small, and else lazily. */
   public static JsonNode of(Usage usage, byte[] text) {
-    JsonNode tree = usage.readWithin(text, KEPT_SIZE);
+    JsonNode tree = smallTree(usage, text);
     return tree != null ? tree : of(usage, text.length, () -> text);
+  }
+
+  /** Null unless the used parts of the array's first value are small. It keeps no part of that. */
+  public static @Nullable JsonNode smallTree(Usage usage, byte[] text) {
+    return usage.readWithin(text, KEPT_SIZE);
   }
 
   /** The used parts of a text that is not JSON's null, and is not even fetched until then. */

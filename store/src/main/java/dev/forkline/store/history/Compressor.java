@@ -5,8 +5,11 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Slice;
 import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.state.Batch;
-import io.airlift.compress.lz4.Lz4Compressor;
-import io.airlift.compress.lz4.Lz4Decompressor;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.ValuePiece;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.json.CompressedText;
+import dev.forkline.runbook.json.Scratch;
 import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
 
@@ -18,10 +21,6 @@ public final class Compressor {
   private static final byte MARK = 0;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
-  /** Anything smaller has too few repeats. */
-  private static final int MIN_BYTES = 192;
-
-  private static final ThreadLocal<Lz4Compressor> LZ4 = ThreadLocal.withInitial(Lz4Compressor::new);
   private static final Scratch PLAIN = new Scratch();
   private static final Scratch SHORTENED = new Scratch();
 
@@ -34,26 +33,40 @@ public final class Compressor {
   public static Batch pack(Batch decided, int format) {
     return format < Formats.FOURTH
         ? BatchPacker.pack(decided, BatchPacker.INLINE_BYTES, format)
-        : BatchPacker.pack(
-            decided, BatchPacker.INLINE_BYTES, step -> Slice.of(encode(step, format).copy()));
+        : BatchPacker.pack(decided, BatchPacker.INLINE_BYTES, step -> encode(step, format));
   }
 
-  private static Slice encode(Object record, int format) {
-    return compress(Codec.encode(record, format, PLAIN::atLeast));
+  private static Slice encode(StepRecord step, int format) {
+    return format >= Formats.SIXTH && isMostlyCompressed(step)
+        ? Slice.of(Codec.encode(step, format))
+        : Slice.of(compress(Codec.encode(step, format, PLAIN::atLeast)).copy());
+  }
+
+  private static boolean isMostlyCompressed(StepRecord step) {
+    byte[] blocks = step.output() == null ? null : step.output().blocks();
+    return blocks != null && (step.args() == null || step.args().size() < blocks.length);
+  }
+
+  /** A piece of a value, as {@link #compress} gives it. */
+  public static Slice piece(Json value, int number) {
+    byte[] blocks = value.blocks();
+    if (blocks == null) {
+      return compress(Slice.of(ValuePiece.cut(value, number)));
+    }
+    ByteBuffer block = CompressedText.block(blocks, number);
+    var out = ByteBuffer.wrap(SHORTENED.atLeast(HEADER_BYTES + block.remaining()));
+    return Slice.remainingIn(
+        out.put(MARK).putInt(ValuePiece.sizeOf(value, number)).put(block).flip());
   }
 
   /** Gives the same unless it can be shortened. The result is lent until this thread's next. */
   public static Slice compress(Slice plain) {
-    if (plain.length() < MIN_BYTES) {
+    if (plain.length() < CompressedText.MIN_BYTES) {
       return plain;
     }
-    Lz4Compressor lz4 = LZ4.get();
-    int most = lz4.maxCompressedLength(plain.length());
-    byte[] out = SHORTENED.atLeast(HEADER_BYTES + most);
+    byte[] out = SHORTENED.atLeast(HEADER_BYTES + CompressedText.roomFor(plain.length()));
     ByteBuffer.wrap(out).put(MARK).putInt(plain.length());
-    int length =
-        HEADER_BYTES
-            + lz4.compress(plain.array(), plain.offset(), plain.length(), out, HEADER_BYTES, most);
+    int length = HEADER_BYTES + CompressedText.compress(plain.buffer(), out, HEADER_BYTES);
     return length < plain.length() ? new Slice(out, 0, length) : plain;
   }
 
@@ -65,11 +78,8 @@ public final class Compressor {
   private static Slice expand(Slice stored, IntFunction<byte[]> room) {
     int length = stored.from(1).buffer().getInt();
     byte[] plain = room.apply(length);
-    Slice body = stored.from(HEADER_BYTES);
-    int made =
-        new Lz4Decompressor()
-            .decompress(body.array(), body.offset(), body.length(), plain, 0, length);
-    return new Slice(plain, 0, made);
+    CompressedText.expand(stored.from(HEADER_BYTES).buffer(), length, plain, 0);
+    return new Slice(plain, 0, length);
   }
 
   /** Not for a type that holds a {@link Slice}, which would point into an array that is reused. */

@@ -1,6 +1,7 @@
 package dev.forkline.store.history;
 
 import dev.forkline.core.codec.Slice;
+import dev.forkline.runbook.json.Scratch;
 import dev.forkline.store.failure.CorruptStoreException;
 import dev.forkline.store.failure.FileFailedException;
 import java.io.IOException;

@@ -2,11 +2,12 @@ package dev.forkline.store.tables;
 
 import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.json.Scratch;
 import dev.forkline.store.history.Compressor;
 import dev.forkline.store.history.Contents;
 import dev.forkline.store.history.Extent;
 import dev.forkline.store.history.HistoryFiles;
-import dev.forkline.store.history.Scratch;
 import dev.forkline.store.rocks.Database.Change;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -78,8 +79,8 @@ public final class HistoryInFiles implements StoredHistory {
   }
 
   @Override
-  public void putPiece(Change change, long value, int number, byte[] text) {
-    Extent extent = files.append(Compressor.compress(Slice.of(text)));
+  public void putPiece(Change change, long value, int number, Json whole) {
+    Extent extent = files.append(Compressor.piece(whole, number));
     contents.putPiece(value, number, extent);
   }
 

@@ -2,7 +2,9 @@ package dev.forkline.store.tables;
 
 import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.ValuePiece;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Json;
 import dev.forkline.store.history.Compressor;
 import dev.forkline.store.rocks.Database;
 import dev.forkline.store.rocks.Database.Change;
@@ -51,8 +53,8 @@ public final class HistoryInRows implements StoredHistory {
   }
 
   @Override
-  public void putPiece(Change change, long value, int number, byte[] text) throws RocksDBException {
-    change.putBytes(pieces().and(value).and(number), text);
+  public void putPiece(Change change, long value, int number, Json whole) throws RocksDBException {
+    change.putBytes(pieces().and(value).and(number), ValuePiece.cut(whole, number));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.forkline.store.tables;
 
 import dev.forkline.core.codec.Slice;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.runbook.Json;
 import dev.forkline.store.rocks.Database.Change;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,8 @@ public sealed interface StoredHistory permits HistoryInFiles, HistoryInRows {
   /** {@code asItIs} says that its leader has compressed the record, if that was worth it. */
   void put(Change change, int slot, Slice record, boolean asItIs) throws RocksDBException;
 
-  void putPiece(Change change, long value, int number, byte[] text) throws RocksDBException;
+  /** Stores that piece of a whole value. */
+  void putPiece(Change change, long value, int number, Json whole) throws RocksDBException;
 
   /** No less than it takes on the disk. */
   long bytes() throws RocksDBException;

@@ -1,4 +1,4 @@
-package dev.forkline.store.history;
+package dev.forkline.runbook.json;
 
 /** An array that each thread uses again and again, and that so stays in its processor's cache. */
 public final class Scratch extends ThreadLocal<byte[]> {
