@@ -1,6 +1,7 @@
 package dev.forkline.replication;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,12 @@ public interface Machine {
    */
   default void discard() throws IOException {}
 
-  /** Applies one committed entry. Indexes rise, but skip those that the log uses for itself. */
-  void apply(long index, byte[] entry) throws IOException;
+  /**
+   * Applies one committed entry. Indexes rise, but skip those that the log uses for itself.
+   *
+   * @param entry it has an array, which is the log's own and must not be changed
+   */
+  void apply(long index, ByteBuffer entry) throws IOException;
 
   /**
    * Creates {@code directory}, and fills it with the state after the last applied entry. Applying

@@ -3,6 +3,7 @@ package dev.forkline.replication;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,9 +71,9 @@ final class Ledger implements Machine {
   }
 
   @Override
-  public void apply(long index, byte[] entry) throws IOException {
+  public void apply(long index, ByteBuffer entry) throws IOException {
     beforeApply.run();
-    String text = new String(entry, ISO_8859_1);
+    String text = ISO_8859_1.decode(entry).toString();
     if (text.equals(BULK) && !Files.exists(bulk)) {
       Files.write(bulk, new byte[BULK_BYTES]);
     }

@@ -14,10 +14,12 @@ import dev.forkline.coordinator.process.ChecksummedFile;
 import dev.forkline.coordinator.process.Halt;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Slice;
 import dev.forkline.replication.CorruptSnapshotException;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Machine;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -114,9 +116,9 @@ public final class MetadataReplica implements AutoCloseable {
     }
 
     @Override
-    public void apply(long index, byte[] entry) {
-      if (entry.length > 0) {
-        state = Metadata.apply(state, Codec.decode(entry, Update.class));
+    public void apply(long index, ByteBuffer entry) {
+      if (entry.hasRemaining()) {
+        state = Metadata.apply(state, Codec.decode(Slice.remainingIn(entry), Update.class));
       }
     }
 

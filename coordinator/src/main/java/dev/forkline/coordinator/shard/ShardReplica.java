@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Slice;
 import dev.forkline.core.shard.ShardTerm;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Descent;
@@ -15,8 +16,8 @@ import dev.forkline.store.ShardStore;
 import dev.forkline.store.failure.CorruptStoreException;
 import dev.forkline.store.failure.StoreFailedException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,11 +136,12 @@ final class ShardReplica implements Machine {
   }
 
   @Override
-  public void apply(long index, byte[] entry) {
-    if (entry.length > 0) {
+  public void apply(long index, ByteBuffer logged) {
+    if (logged.hasRemaining()) {
+      Slice entry = Slice.remainingIn(logged);
       LeaderShell current = term;
       LeaderShell.InFlight own = current == null ? null : current.inFlight();
-      boolean known = own != null && Arrays.equals(own.entry(), entry);
+      boolean known = own != null && Slice.of(own.entry()).equals(entry);
       Batch batch = known ? requireNonNull(own).batch() : Codec.decode(entry, Batch.class);
       shards.applying(Codec.formatOf(entry));
       synchronized (applying) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Machine;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** A log that commits each entry at once. */
@@ -21,7 +22,7 @@ public final class LoneLog {
               if (method.getName().equals("confirmLead")) {
                 return completedFuture(null);
               }
-              machine.get().apply(0, (byte[]) append[1]);
+              machine.get().apply(0, ByteBuffer.wrap((byte[]) append[1]));
               return completedFuture(0L);
             });
     machine.set(group.machine((Log) log));

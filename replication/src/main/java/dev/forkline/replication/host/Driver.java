@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.forkline.replication.Machine;
 import dev.forkline.replication.ratis.Engine;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -66,7 +67,7 @@ final class Driver {
   }
 
   /** Looks first, so that a machine is deposed before it sees its successor's entries. */
-  void apply(@Nullable Engine engine, long index, byte[] entry) throws IOException {
+  void apply(@Nullable Engine engine, long index, ByteBuffer entry) throws IOException {
     try (var _ = AutoCloseableLock.acquire(calling)) {
       look(engine);
       machine.get().apply(index, entry);

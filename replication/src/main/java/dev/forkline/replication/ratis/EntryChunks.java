@@ -1,8 +1,10 @@
 package dev.forkline.replication.ratis;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteOutput;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,7 @@ final class EntryChunks {
   }
 
   /** Returns the entry that this record completes. One with a part missing is never applied. */
-  byte @Nullable [] add(ByteString record) {
+  @Nullable ByteBuffer add(ByteString record) throws IOException {
     if (record.byteAt(0) != FORMAT) {
       throw new IllegalStateException("the log has a newer format: run a newer Forkline");
     }
@@ -62,8 +64,36 @@ final class EntryChunks {
     if (collected.size() < Byte.toUnsignedInt(record.byteAt(HEADER_BYTES - 1))) {
       return null;
     }
-    byte[] entry = ByteString.copyFrom(collected).toByteArray();
+    ByteString entry = ByteString.copyFrom(collected);
     collected.clear();
-    return entry;
+    var last = new LastRun();
+    UnsafeByteOperations.unsafeWriteTo(entry, last);
+    return last.run.hasArray() && last.run.remaining() == entry.size()
+        ? last.run.slice()
+        : ByteBuffer.wrap(entry.toByteArray());
+  }
+
+  /** The only way to the array behind a {@link ByteString}. */
+  private static final class LastRun extends ByteOutput {
+    ByteBuffer run = ByteBuffer.allocate(0);
+
+    @Override
+    public void writeLazy(byte[] bytes, int offset, int length) {
+      run = ByteBuffer.wrap(bytes, offset, length);
+    }
+
+    @Override
+    public void writeLazy(ByteBuffer bytes) {
+      run = bytes;
+    }
+
+    @Override
+    public void write(byte lent) {}
+
+    @Override
+    public void write(byte[] lent, int offset, int length) {}
+
+    @Override
+    public void write(ByteBuffer lent) {}
   }
 }

@@ -5,6 +5,7 @@ import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.recovery.Roster;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
@@ -13,7 +14,7 @@ public interface Owner {
   /** A small request that has no answer by then has failed. */
   long LONGEST_ANSWER_MILLIS = 2_000;
 
-  void apply(long index, byte[] entry) throws IOException;
+  void apply(long index, ByteBuffer entry) throws IOException;
 
   void snapshot(Path directory) throws IOException;
 

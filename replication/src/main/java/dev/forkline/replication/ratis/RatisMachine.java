@@ -5,6 +5,7 @@ import dev.forkline.replication.disk.GroupDir;
 import dev.forkline.replication.disk.Snapshot;
 import dev.forkline.replication.recovery.Position;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -96,11 +97,12 @@ final class RatisMachine extends BaseStateMachine {
       return CompletableFuture.completedFuture(Message.EMPTY);
     }
     try {
-      byte[] entry = parts.add(record);
+      ByteBuffer entry = parts.add(record);
       if (entry != null) {
+        int bytes = entry.remaining();
         promise(); // A leader has counted its own disk.
         owner.apply(logged.getIndex(), entry);
-        snapshotIfDue(new Position(logged.getTerm(), logged.getIndex()), entry.length);
+        snapshotIfDue(new Position(logged.getTerm(), logged.getIndex()), bytes);
       }
     } catch (IOException | RuntimeException e) {
       halt();

@@ -7,6 +7,7 @@ import dev.forkline.replication.Member;
 import dev.forkline.replication.host.Hosts;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -53,7 +54,7 @@ record HostNode(Log log, Load load) implements Machine {
   public void restore(@Nullable Path snapshot) {}
 
   @Override
-  public void apply(long index, byte[] entry) {}
+  public void apply(long index, ByteBuffer entry) {}
 
   @Override
   public void leaderChanged(@Nullable String leader) {}
