@@ -74,6 +74,22 @@ class CatchUpTest extends ClusterStory {
     cluster.assertNothingLost("a", "b", "c");
   }
 
+  @Test
+  void aFollowerGetsEntriesThatItsLeaderHasOnlyInTheSegmentThatItIsWriting() throws Exception {
+    cluster.snapshotEvery = 100_000;
+    cluster.found("a", "b", "c");
+    cluster.lead("a");
+    cluster.kill("c");
+    cluster.commitMany("small", 40);
+    cluster.commitMany(ENTRY, 10);
+
+    cluster.wires.drop(call -> call.request() instanceof Message.Vote);
+    cluster.start("c");
+    cluster.commitMany(ENTRY, 20);
+
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
   /** Takes the place of a leader's senders, and deposes it when a trim first looks at them. */
   private static final class DeposingSenders extends ForwardingMap<Object, Object> {
     private final Engine engine;
