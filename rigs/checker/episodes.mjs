@@ -3,7 +3,9 @@
 // `minor: true` marks those that may hold a shard up for at most 5 s.
 // `survives` names the rule under which an episode's workflows are counted. `deadly: true` marks those most likely to stop a shard for good.
 // `last: true` marks one that cannot be undone, and so comes once, after all others.
+import { EPISODES as REGIONS } from "./placement/episodes.mjs";
 import { now, request, sleep } from "./util.mjs";
+import { Volume } from "./volumes.mjs";
 
 /** Lets the clients that avoid harmed nodes use all but this one. */
 const othersAreWell = (dealer, harmed) =>
@@ -566,6 +568,32 @@ export const EPISODES = {
       d.start(...all);
     },
   },
+  // The power goes while votes, new segments and their names are on their way to the disks.
+  "power-cuts-in-elections": {
+    disks: true,
+    volumes: true,
+    survives: "a power cut loses nothing",
+    async deal(d, all) {
+      const { cluster, draw } = d;
+      await d.kill(...all);
+      const volumes = await Promise.all(all.map(({ data }) => Volume.under(data)));
+      for (let i = 0; i < 3; i++) {
+        d.start(...all);
+        if (!(await cluster.settle())) throw new Error("the cluster did not come back from a power cut");
+        for (const node of all) cluster.setDisk(node, { delayMs: draw.pick([0, 100, 300]) });
+        await sleep(1500);
+        await d[draw.pick(["pause", "isolate"])](draw.pick(all));
+        await sleep(draw.between(600, 2600));
+        await Promise.all(volumes.map((volume) => volume.cutPower()));
+        await d.kill(...all);
+        d.mend(true);
+        for (const node of all) cluster.machines.clearMemory(node);
+        await Promise.all(volumes.map((volume) => volume.restorePower()));
+      }
+      await Promise.all(volumes.map((volume) => volume.remove()));
+      d.start(...all);
+    },
+  },
   "full-disk": {
     disks: true,
     survives: DISKS,
@@ -787,6 +815,7 @@ export const EPISODES = {
       await d.retire(c);
     },
   },
+  ...REGIONS,
   // The first episode of a run with --upgrade-from.
   upgrade: {
     named: true,

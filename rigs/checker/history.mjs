@@ -14,6 +14,9 @@ export function historyOf({ spans, lags, toolLags, episodes, canaries, terms = [
   troubles.push(
     ...canaries.filter(({ whole }) => whole > 1500).map(({ began, whole }) => ({ from: began, to: began + whole })),
   );
+  const elections = terms
+    .map(({ to, shards }, nth) => ({ from: terms[nth - 1]?.from ?? 0, to, shards, before: terms[nth - 1]?.shards }))
+    .filter(({ shards, before }) => shards.includes(null) || `${shards}` !== `${before}`);
   const lost = (span) => span.kind !== "term";
   const coordinators = (span) => span.node.startsWith("c");
   return {
@@ -50,6 +53,9 @@ export function historyOf({ spans, lags, toolLags, episodes, canaries, terms = [
       const shard = shardOf(name, before.shards.length);
       return before.shards[shard] !== null && before.shards[shard] === after.shards[shard];
     },
+    /** Whether some shard may have got a new leader, or a worker been lost, between these times. */
+    mayHaveLostCalls: (from, to) =>
+      during(elections, from, to).length > 0 || during(spans, from, to).some((span) => !coordinators(span)),
     /** How late a tool may have been in noting this time. */
     lag: (at) => during(toolLags, at - 300, at + 100).reduce((sum, lag) => sum + lag.to - lag.from, 0),
     /** The length of the pause that this node came out of within the last half second, or 0. */

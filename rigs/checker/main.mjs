@@ -18,6 +18,7 @@ import { SCENES, Stage } from "./ops/scenes.mjs";
 import { load, save } from "./records.mjs";
 import { startTools } from "./tool-thread.mjs";
 import { now, random, sleep, watchLags } from "./util.mjs";
+import { hasVolumes } from "./volumes.mjs";
 
 const numbers = {
   port: 14000,
@@ -35,7 +36,7 @@ const numbers = {
   restores: 2,
   rest: 22,
 };
-const lists = { workloads: "first,newer,ops", epilogues: "days,restore,wiped" };
+const lists = { workloads: "first,newer,ops", epilogues: "majority,days,restore,wiped,deployed" };
 const { values } = parseArgs({
   options: {
     ...Object.fromEntries(
@@ -83,7 +84,7 @@ if (!options.project) {
 if (!options.isolated && spawnSync("unshare", ["-n", "nft", "list", "ruleset"]).status === 0) {
   spawnSync(join(options.project, "bin/forkline"), ["--version"]);
   const again = [
-    "-n",
+    "-nm",
     "sh",
     "-c",
     'ip link set lo up && exec "$@"',
@@ -134,9 +135,10 @@ const timers = [
   setInterval(() => clients.askStale(), 50),
   setInterval(() => cluster.noteTerms(), 1000),
 ];
-const fits = ({ cuts, disks, clocks, replaces, deadly, named, coordinators = 0, replicas = 0 }) =>
+const fits = ({ cuts, disks, volumes, clocks, replaces, deadly, named, coordinators = 0, replicas = 0 }) =>
   !named &&
   (!cuts || options.isolated) &&
+  (!volumes || (options.isolated && hasVolumes())) &&
   (!disks || cluster.machines.disks) &&
   (!clocks || cluster.machines.clocks) &&
   (!replaces || options["replace-after"]) &&
@@ -146,6 +148,7 @@ const fits = ({ cuts, disks, clocks, replaces, deadly, named, coordinators = 0, 
 const fitting = Object.keys(EPISODES).filter((name) => fits(EPISODES[name]));
 const names = () => options.only?.split(";") ?? draw.shuffle(fitting.filter((name) => !EPISODES[name].last));
 const lastNames = options.only || !options.rounds ? [] : fitting.filter((name) => EPISODES[name].last);
+const isSkipped = (name) => existsSync(join(scratch, `skip-${name}`));
 const episodes = [];
 const rest = async (name) =>
   episodes.push({ name, began: now(), healed: await sleep(options.rest * 1000).then(now), settled: now() });
@@ -190,7 +193,7 @@ if (has("ops")) stage.start();
 await Promise.all([sleep(15_000), cluster.tryStrangers().then((more) => Object.assign(facts, more))]);
 await rest("no fault");
 for (const name of [...Array.from({ length: options.rounds }, names).flat(), ...lastNames])
-  if (existsSync(join(scratch, "enough")) || !(await deal(name))) break;
+  if (existsSync(join(scratch, "enough")) || !(isSkipped(name) || (await deal(name)))) break;
 
 await sleep(12_000);
 await rest("no fault, at the end");
@@ -244,7 +247,7 @@ const record = {
   ops: { calls: seen.ops, plays: stage.plays },
 };
 const over = now();
-let whole = true;
+let whole = !stage.broken.size;
 save(join(scratch, "record-before-epilogues.json"), { ...record, later: [] });
 for (const name of options.epilogues
   .split(",")
@@ -254,7 +257,7 @@ for (const name of options.epilogues
       has("ops") &&
       (one !== "days" || (cluster.machines.clocks && !episodes.some(({ stuck }) => stuck))),
   )) {
-  if (existsSync(join(scratch, `skip-${name}`))) continue;
+  if (isSkipped(name)) continue;
   console.log(`${(now() / 1000).toFixed(0).padStart(5)} s  epilogue: ${name}`);
   stage.stopped = false;
   const patience = setTimeout(() => {

@@ -44,7 +44,7 @@ export function checkNewer(record, rule, history) {
     finals,
     callsOf: groupBy(calls, nameOf),
     eventsOf: groupBy(events, nameOf),
-    extrasAt: groupBy(guessesAndHedges(calls), ({ tool }) => TOOLS[tool].server),
+    extrasAt: groupBy([...guessesAndHedges(calls), ...earlyReads(calls, finals)], ({ tool }) => TOOLS[tool].server),
     byKey: groupBy(
       calls.filter(({ key }) => key),
       ({ key }) => key,
@@ -536,9 +536,19 @@ function guessesAndHedges(calls) {
   return [...reads.values()].flatMap((list) => list.filter((call, i) => call.guess || isHedge(call, list[i - 1])));
 }
 
+/** An early read has no mark either. It comes before a call of an earlier step has been answered. */
+function earlyReads(calls, finals) {
+  return [...groupBy(calls, nameOf)].flatMap(([name, own]) => {
+    const placeOf = (call) => RUNBOOKS[finals.get(name)?.runbook]?.steps.findIndex(({ id }) => id === call.step);
+    return own.filter(
+      (call) => !call.key && own.some((other) => placeOf(other) < placeOf(call) && call.arrived < other.replied),
+    );
+  });
+}
+
 /**
  * For each attempt, the time so far that used none of retry_for: for up to a minute, that of each 429 that came within a
- * minute after one of its server's guesses and hedges.
+ * minute after one of its server's extra calls.
  */
 export function sparedBefore(attempts, extras) {
   let [sum, until] = [0, Infinity];
@@ -548,6 +558,17 @@ export function sparedBefore(attempts, extras) {
     if (!extras.some((extra) => extra.arrived <= replied && arrived <= extra.replied + MINUTE)) return sum;
     until = Math.min(until, replied + MINUTE + DELIVERY);
     return (sum += call.arrived - arrived);
+  });
+}
+
+/** For each attempt, the time so far of refusals that a lost call can have caused, for one time-out of its tool. */
+export function copiedBefore(attempts, timeoutMs, history) {
+  let sum = 0;
+  return attempts.map((call, i) => {
+    const last = attempts[i - 1];
+    if (last && history.mayHaveLostCalls(last.arrived - timeoutMs, last.replied ?? last.arrived))
+      sum += call.arrived - last.arrived;
+    return sum;
   });
 }
 
@@ -584,13 +605,15 @@ function failure({ rule, history, extrasAt }, { name, final, own, tries }, step,
   // After an outage, a last attempt is fair. A whole new series is not.
   const stalled = stallsBefore(name, attempts, history);
   const spared = sparedBefore(attempts, extrasAt.get(TOOLS[step.tool].server) ?? []);
+  const copied = copiedBefore(attempts, millis(TOOLS[step.tool].timeout ?? "30s"), history);
+  const excused = attempts.map((_, i) => stalled[i] + spared[i] + copied[i]);
   const overdue = attempts.filter(
-    (call, i) => call.arrived > Math.max(turn, attempts[0].arrived) + limit + 5000 + stalled[i] + spared[i],
+    (call, i) => call.arrived > Math.max(turn, attempts[0].arrived) + limit + 5000 + excused[i],
   );
   if (step.tool === "down" && attempts[0]?.arrived > turn)
     rule("retry_for does not start over", overdue.length <= 2, where);
   if (history.calm(turn, over) && marked < Infinity && step.tool === "down")
-    rule("a step gives up once retry_for is over", over - turn <= limit + 4000 + (spared.at(-1) ?? 0), where);
+    rule("a step gives up once retry_for is over", over - turn <= limit + 4000 + (excused.at(-1) ?? 0), where);
 }
 
 function endings({ record, rule, triesOf, callsOf }, name, final) {

@@ -1,13 +1,14 @@
 // Judges the operators' scenes, from the documents alone.
 
+import { judgeBucket } from "../bucket/scene.mjs";
 import { judgeFirings } from "../firings/check.mjs";
 import { JUDGES as POOLS } from "../pools/check.mjs";
 import { judgeRevisions } from "../revisions/check.mjs";
 import { judgeRollouts } from "../rollouts/check.mjs";
 import { judgeSites } from "../sites/check.mjs";
+import { JUDGES as STORIES } from "../stories/all.mjs";
 import { canon, ended, finalOf, groupBy, same, seconds } from "../util.mjs";
-import { JUDGES as DRILLS } from "./drills.mjs";
-import { judgeEpilogues } from "./epilogues.mjs";
+import { EPILOGUES, judgeEpilogues } from "./epilogues.mjs";
 import { SETTINGS } from "./scenes.mjs";
 import { REQUESTS, TABLES } from "./tables.mjs";
 import { BATCHES, randomRunbook } from "./workload.mjs";
@@ -25,7 +26,7 @@ const median = (list) => list.toSorted((a, b) => a - b)[list.length >> 1];
 const isState = ({ status, json }) => [200, 201].includes(status) && json?.started_at && json.steps;
 
 export function checkOps(record, rule, history) {
-  const plays = record.ops.plays.filter(({ scene }) => !["days", "restore", "wiped"].includes(scene));
+  const plays = record.ops.plays.filter(({ scene }) => !(scene in EPILOGUES));
   const [{ calls }, log] = [record.ops, plays.flatMap((play) => play.log)];
   const triesOf = groupBy(
     log.filter(({ wf }) => wf).sort((a, b) => a.answered - b.answered),
@@ -57,7 +58,7 @@ export function checkOps(record, rule, history) {
   for (const [name, final] of finals) if (!name.startsWith("deleted")) answers(world, name, final);
   effects(world);
   for (const play of plays) JUDGES[play.scene]?.(world, play);
-  for (const judge of [settings, speed, room, expiry]) judge(world);
+  for (const judge of [settings, speed, room, expiry, judgeBucket]) judge(world);
   for (const entry of log.filter(({ status }) => status))
     rule("statuses are documented ones", entry.status < 500 || entry.status === 503, () => brief(entry));
   for (const call of calls)
@@ -366,7 +367,7 @@ function truth({ rule, history, record: { epoch } }, entry, step, opsOf, own, bo
 
 const JUDGES = {
   ...POOLS,
-  ...DRILLS,
+  ...STORIES,
   random: randomRun,
   rollouts: (world, play) => judgeRollouts(world, play, (op) => excused(world, op)),
   pools: (world, play) => judgeSites(world, play, (op) => excused(world, op)),

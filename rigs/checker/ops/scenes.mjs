@@ -4,13 +4,14 @@ import { createWriteStream, mkdirSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import { join } from "node:path";
 import { pipeline } from "node:stream/promises";
+import { BUCKET } from "../bucket/scene.mjs";
 import { FIRINGS } from "../firings/scene.mjs";
 import { SCENES as POOLS } from "../pools/scenes.mjs";
 import { REVISIONS } from "../revisions/scene.mjs";
 import { ROLLOUTS } from "../rollouts/scene.mjs";
 import { SITES } from "../sites/scene.mjs";
+import { SCENES as STORIES } from "../stories/all.mjs";
 import { now, random, sleep } from "../util.mjs";
-import { SCENES as DRILLS } from "./drills.mjs";
 import { Play } from "./play.mjs";
 import { REQUESTS, TABLES } from "./tables.mjs";
 import { PENDING_MS, pendingAlert } from "./tools.mjs";
@@ -58,7 +59,7 @@ export const SETTINGS = {
 
 export const SCENES = {
   ...POOLS,
-  ...DRILLS,
+  ...STORIES,
 
   /** A random runbook, whose tools refuse, hang up and answer late. People approve, resolve, force, cancel and resume. */
   random: {
@@ -135,6 +136,7 @@ export const SCENES = {
   pools: SITES,
   revisions: REVISIONS,
   firings: FIRINGS,
+  bucket: BUCKET,
 
   /** A step that reads the workflow's start or id fails half way, and is resumed some seconds later. */
   resumed: {
@@ -616,6 +618,8 @@ async function decide(p, state) {
 export class Stage {
   plays = [];
   open = new Set();
+  /** The scenes that have thrown. They leave their rules with no cases, so they fail the run. */
+  broken = new Set();
   #waiting = [];
 
   constructor(cluster, tools, options) {
@@ -646,13 +650,18 @@ export class Stage {
         while (!this.draining) {
           const p = this.play(scene, index++, ns);
           this.open.add(p);
-          if ((await play(p).catch((error) => console.log(`The scene ${p.id} broke: ${error.stack}`))) === false)
+          if ((await play(p).catch((error) => this.#broke(p, error))) === false)
             this.plays.splice(this.plays.lastIndexOf(p), 1);
           this.open.delete(p);
           await sleep(every);
         }
       });
     }
+  }
+
+  #broke({ scene, id }, error) {
+    if (!this.broken.has(scene)) console.log(`The scene ${id} broke: ${error.stack}`);
+    this.broken.add(scene);
   }
 
   strike() {
@@ -663,7 +672,7 @@ export class Stage {
   }
 
   get backups() {
-    return this.plays.filter(({ scene, facts }) => scene === "backup" && facts.whole && !facts.deleted);
+    return this.plays.filter(({ facts }) => facts.whole && !facts.deleted);
   }
 
   /** Backups are large, so only as many stay as will be restored. */

@@ -12,9 +12,8 @@ import { doctor } from "../doctor.mjs";
 import { FORGERIES as FIRINGS } from "../firings/forgeries.mjs";
 import { documents as firings } from "../firings/scene.mjs";
 import { historyOf, shardOf } from "../history.mjs";
-import { sparedBefore, stallsBefore } from "../newer/check.mjs";
+import { copiedBefore, sparedBefore, stallsBefore } from "../newer/check.mjs";
 import * as newer from "../newer/workload.mjs";
-import * as drills from "../ops/drills.mjs";
 import { documentsOf } from "../ops/play.mjs";
 import { definitions } from "../ops/workload.mjs";
 import * as pools from "../pools/workload.mjs";
@@ -26,17 +25,20 @@ import { documents as rollouts } from "../rollouts/scene.mjs";
 import { RULES } from "../rules.mjs";
 import { FORGERIES as SITES } from "../sites/forgeries.mjs";
 import { documents as sites } from "../sites/scene.mjs";
+import { ANTHOLOGIES } from "../stories/all.mjs";
 import * as first from "../workload.mjs";
 
 const PORT = 14_000;
 const pathOf = (name) => fileURLToPath(new URL(name, import.meta.url));
 const directory = mkdtempSync(join(tmpdir(), "forkline-checker-"));
 after(() => rmSync(directory, { recursive: true }));
-const [load, loadPools, loadScenes] = ["record.json", "pools.json", "scenes.json"].map((name) => {
-  const saved = join(directory, name);
-  writeFileSync(saved, gunzipSync(readFileSync(pathOf(`${name}.gz`))));
-  return () => records.load(saved);
-});
+const [load, loadPools, loadScenes, loadRegions] = ["record.json", "pools.json", "scenes.json", "regions.json"].map(
+  (name) => {
+    const saved = join(directory, name);
+    writeFileSync(saved, gunzipSync(readFileSync(pathOf(`${name}.gz`))));
+    return () => records.load(saved);
+  },
+);
 const promises = readFileSync(pathOf("../PROMISES.md"), "utf8")
   .split("\n")
   .filter((line) => /^\| R\d/.test(line))
@@ -48,7 +50,10 @@ test("a sound record passes, on cases of most rules", () => {
     rules.flatMap(({ broken }) => broken),
     [],
   );
-  const met = [rules, ...[loadPools, loadScenes].map((other) => [...check(other()).rules.values()])].flat();
+  const met = [
+    rules,
+    ...[loadPools, loadScenes, loadRegions].map((other) => [...check(other()).rules.values()]),
+  ].flat();
   assert.ok(new Set(met.filter(({ cases }) => cases).map(({ id }) => id)).size > (2 * RULES.size) / 3);
 });
 
@@ -83,6 +88,17 @@ test("each rule of rollouts, sites, revisions and firings passes a sound record,
       names.map((name) => RULES.get(name).id),
     ),
   );
+});
+
+test("each rule of regions, founding, buckets and the later stories passes a sound record, and catches its forgery", () => {
+  const rules = [...check(loadRegions()).rules.values()];
+  assert.deepEqual(
+    rules.flatMap(({ broken }) => broken),
+    [],
+  );
+  // V213 and V240 judge workloads that this record lacks.
+  const ids = rules.map(({ id }) => id).filter((id) => id.slice(1) >= 198 && !["V213", "V240"].includes(id));
+  assert.ok(doctor([loadRegions], ids));
 });
 
 test("a notice may be delivered after a cancel has shown the end, but nothing else may change", () => {
@@ -128,6 +144,13 @@ test("only a 429 that follows a guess is spared, and only for a minute", () => {
   assert.equal(sparedWith(503, [-1]), 0);
 });
 
+test("a refusal is given back only for one time-out after an election", () => {
+  const terms = [1, 1, 2, 2].map((term, nth) => ({ from: 10_000 * nth, to: 10_000 * nth + 1, shards: [term] }));
+  const history = historyOf({ spans: [], lags: [], toolLags: [], episodes: [], canaries: [], terms });
+  const attempts = [5000, 9000, 21_000, 24_000, 30_000].map((at) => ({ arrived: at, replied: at }));
+  assert.deepEqual(copiedBefore(attempts, 3000, history), [0, 0, 0, 3000, 3000]);
+});
+
 test("a workflow's shard is the one that the product's Sharding gives", () => {
   assert.deepEqual(
     ["default/a", "ops/together-17:r1", "site/pooled-5"].map((name) => shardOf(name, 24)),
@@ -157,7 +180,8 @@ test("the product still takes each workload's definitions", () => {
     ([namespace, path]) => namespace === "ops" && /^\/(tools|runbooks)\//.test(path),
   );
   const namespaces = [
-    ...[drills, pools].map(({ tools, RUNBOOKS }) => documentsOf(tools(PORT), RUNBOOKS)),
+    ...ANTHOLOGIES.map((anthology) => documentsOf(...anthology.definitions(PORT))),
+    documentsOf(pools.tools(PORT), pools.RUNBOOKS),
     [
       ...each("tool", first.TOOLS, (name) => ({ ...first.TOOLS[name], url: `http://127.0.0.1:${PORT}/${name}` })),
       ...each("runbook", first.RUNBOOKS, first.documentOf),

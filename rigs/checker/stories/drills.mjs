@@ -1,18 +1,17 @@
-// Short stories that take turns, each for one rule: what people do, whether the rule held, and a forgery that breaks it.
-// `holds` gives undefined where a fault has kept the story from its point.
-import { canon, ended, now, sleep } from "../util.mjs";
-import { unsure } from "./play.mjs";
-import { cel, urlOf, write, writeTool } from "./workload.mjs";
+// Stories of groups, keys, resolves and late changes.
+import { cel, urlOf, write, writeTool } from "../ops/workload.mjs";
+import { now, sleep } from "../util.mjs";
+import { anthology } from "./story.mjs";
 
 const keyed = { idempotency_key: cel("input.key"), idempotency_window: "1h" };
-export const tools = (port) => ({
+const tools = (port) => ({
   keep: writeTool(port),
   gated: writeTool(port),
   plain: { effect: "write", url: urlOf(port, "/plain/0") },
   hides: { effect: "write", url: urlOf(port, "/raw/half_gzip") },
   redirects: { effect: "write", url: urlOf(port, "/raw/away") },
 });
-export const RUNBOOKS = {
+const runbooks = {
   members: { steps: [{ together: [write("held", "gated"), write("doubted", "plain"), write("free")] }] },
   pair: { steps: [{ together: [write("held", "gated"), write("free")] }] },
   reads: { steps: [write("w", "plain")], output: { n: cel("steps.w.n") } },
@@ -51,7 +50,7 @@ const unknown = (runbook) => ({
   forge: ({ calls, add }) => add(calls[0]),
 });
 
-const DRILLS = {
+const stories = {
   "no member waits for another's hold or doubt": {
     play: (p) =>
       holding(p, "/tools/gated", async () => {
@@ -157,48 +156,5 @@ const DRILLS = {
     forge: ({ answer }) => answer("after").json.holds.pop(),
   },
 };
-const RULES = Object.keys(DRILLS);
 
-export const SCENES = {
-  drills: {
-    every: 300,
-    ns: "drills",
-    async open(p) {
-      await p.ask("define", "PUT", "", { body: {} });
-      await p.define(tools(p.stage.options.port), RUNBOOKS);
-    },
-    async play(p) {
-      const rule = RULES[p.index % RULES.length];
-      await DRILLS[rule].play(p);
-      if (p.log.some(({ label }) => label === "submit")) await p.end(p.id);
-      if (!p.stopped) p.facts.rule = rule;
-    },
-  },
-};
-
-const answerIn = (play) => (label) => play.log.findLast((entry) => entry.label === label && !unsure(entry));
-
-export const JUDGES = {
-  drills({ rule, finals, callsOf, history }, play) {
-    const { id, facts, began } = play;
-    const [final, calls] = [finals.get(`drills/${id}`), callsOf.get(id) ?? []];
-    if (!facts.rule || (play.log.some(({ label }) => label === "submit") && !ended(final?.status))) return;
-    const calmUntil = (at) => history.calm(began, at);
-    const held = DRILLS[facts.rule].holds({ id, facts, final, calls, calmUntil, answer: answerIn(play) });
-    const answers = play.log.map(({ label, status }) => `${label} ${status}`);
-    if (held !== undefined)
-      rule(facts.rule, held, () => `${id}: ${canon({ facts, answers, calls, steps: final?.steps })}`);
-  },
-};
-
-const forgery = (rule) => (record) => {
-  const { plays, calls } = record.ops;
-  const play = plays.findLast(({ facts }) => facts.rule === rule);
-  DRILLS[rule].forge({
-    ...play,
-    calls: calls.filter(({ wf }) => wf === play.id),
-    answer: answerIn(play),
-    add: (call) => calls.push({ ...call, n: calls.length }),
-  });
-};
-export const FORGERIES = Object.fromEntries(RULES.map((rule) => [rule, forgery(rule)]));
+export const DRILLS = anthology("drills", { tools, runbooks, stories });
