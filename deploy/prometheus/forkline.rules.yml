@@ -17,6 +17,12 @@ groups:
         annotations:
           summary: "{{ $value }} workflows in {{ $labels.namespace }} have a write in doubt."
           action: "Check in the tool whether each write happened, then run `forkline resolve`."
+      - alert: ForklineApprovalWaiting
+        expr: max by (namespace) (max_over_time(forkline_approvals_longest_wait_seconds[1m])) > 900
+        labels: {severity: ticket}
+        annotations:
+          summary: "An approval in {{ $labels.namespace }} has waited for {{ $value | humanizeDuration }}."
+          action: "Find it under Needs approval in the console, and ask one of its approvers to decide."
       - alert: ForklineNoticeLost
         expr: |
           (forkline_notices_lost_total > 0

@@ -199,6 +199,9 @@ paths:
         "200":
           description: The state.
           content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "403":
+          description: The caller lacks the role, is in none of the step's `approvers`, or is barred by `not_starter`.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "409":
           description: That step is not waiting for approval.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -219,6 +222,9 @@ paths:
         "200":
           description: The state.
           content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "403":
+          description: The caller lacks the role, is in none of the step's `approvers`, or is barred by `not_starter`.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "409":
           description: That step is not waiting for approval.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -1922,6 +1928,8 @@ components:
         for: {enum: [approval, signal, timer, hold, lock]}
         step: {type: string}
         message: {type: string}
+        approvers: {type: array, items: {type: string}, description: Only a person in one of these groups may decide it.}
+        barred: {type: array, items: {type: string}, description: "Those who may not, since they started or resumed it."}
         tool: {$ref: "#/components/schemas/Name"}
         since: {$ref: "#/components/schemas/Time"}
         until: {$ref: "#/components/schemas/Time"}

@@ -200,7 +200,10 @@ function wait(visit, workflow, waiting) {
             ? ["If nobody decides, the workflow fails at its deadline, ", when(deadline), "."]
             : until && ["If nobody decides, the step fails ", when(until), `. ${UNLESS_IT_CARRIES_ON}`],
         ),
-        actions(visit, "approve", decisionButtons(visit, workflow, waiting)),
+        waiting.approvers && p(`Only a person in one of these groups may decide: ${waiting.approvers.join(", ")}.`),
+        waiting.barred?.includes(visit.caller.name)
+          ? p("You started or resumed this workflow, so somebody else must decide.")
+          : actions(visit, "approve", decisionButtons(visit, workflow, waiting)),
       );
     case "hold":
       return callout(

@@ -43,6 +43,8 @@ interface Waiting {
   for: "approval" | "signal" | "timer" | "hold" | "lock";
   step: string;
   message?: string;
+  approvers?: string[];
+  barred?: string[];
   tool?: string;
   since?: string;
   until?: string;

@@ -83,7 +83,7 @@ final class Rig implements AutoCloseable {
       int replication = FreePorts.one();
       NodeConfig config =
           config(
-              "role: coordinator\nid: c0\ndata: data\napi: %d\nlisten: %d\nreplication: %d\n%s"
+              "role: coordinator\nid: c0\ndata: data\napi: %d\nlisten: %d\nreplication: %d\npublic_url: https://ops.example/forkline/\n%s"
                   .formatted(port, link, replication, issuer.config()));
       var contact = new Contact("c0", "default", "127.0.0.1:" + link, "127.0.0.1:" + replication);
       Coordinator.found(config, new Founding("test", List.of(contact), 2, 1));

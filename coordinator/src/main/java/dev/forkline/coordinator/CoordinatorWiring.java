@@ -234,7 +234,8 @@ final class CoordinatorWiring {
                         limiter.guard(),
                         speculator,
                         sharingMail.sharedReads(),
-                        observer)));
+                        observer,
+                        duties.publicUrl())));
     shards.expectCoordinators(config.coordinators().size());
     pools =
         new Pools(

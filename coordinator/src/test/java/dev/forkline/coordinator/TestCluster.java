@@ -264,7 +264,8 @@ final class TestCluster implements AutoCloseable {
             replaceAfterMillis,
             witness,
             List.of(),
-            null);
+            null,
+            "");
     var config = new NodeConfig(id, region, "a", seeds, token, null, duties);
     configs.put(id, config);
     return config;

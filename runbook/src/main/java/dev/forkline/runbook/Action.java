@@ -169,7 +169,7 @@ sealed interface Action {
     }
   }
 
-  record Approval(Template message, long timeoutMillis) implements Action {
+  record Approval(Template message, long timeoutMillis, ApprovalTerms terms) implements Action {
     @Override
     public Demand demand(ScopeBindings bindings) {
       return new Demand.Approval(

@@ -96,7 +96,7 @@ public final class BareExpressions {
     String part = path.group("part");
     return switch (path.group("variable")) {
       case "steps" -> ids.contains(part);
-      case "workflow" -> part.equals("id") || part.equals("started_at");
+      case "workflow" -> part.equals("id") || part.equals("started_at") || part.equals("url");
       case "item" -> inLoop;
       default -> true;
     };

@@ -164,6 +164,13 @@ final class DryEvaluation {
       case Action.Fail fail -> fields.fill(fail.reason());
     }
     fields.demand(step);
+    Notice notice = Runbook.termsOf(step).notice();
+    if (notice != null) {
+      boolean reached = isReached;
+      isReached = false; // A lost notice ends no workflow.
+      site(NOTICE, step.index()).fill(notice.argsTemplate());
+      isReached = reached;
+    }
     Undo undo = step.undo();
     if (undo != null) {
       site("the undo of " + site.name, step.index()).fill(undo.step(), undo.call());

@@ -19,7 +19,7 @@ public final class KeyOrder {
           String.join(
               "|",
               "runbook/" + Includes.FIELD,
-              "runbook/(steps/\\d+(/steps/\\d+)?(/together/\\d+)?(/undo|/hint)?|on_failure|on_doubt|on_end)/args",
+              "runbook/(steps/\\d+(/steps/\\d+)?(/together/\\d+)?(/undo|/hint|/approval/notify)?|on_failure|on_doubt|on_end)/args",
               "runbook/((steps/\\d+/)+for_each|inputs/.*/default)",
               "route/input/[^/]*/value",
               "tool(/job/(poll|fetch|cancel))?/(body|query/.*|form/.*)",

@@ -50,6 +50,9 @@ public final class Limits {
   public static final int MAX_WRITES_AT_ONCE = 100;
   public static final int MAX_SIGNALS = 100;
 
+  /** The groups that one approval names. */
+  public static final int MAX_APPROVERS = 20;
+
   /** Of the signals that one workflow keeps ahead of their steps. */
   public static final int MAX_EARLY_SIGNAL_BYTES = 8 * MIB;
 

@@ -10,6 +10,9 @@ public final class Names {
   /** Whom a definition belongs to. It may be a repository's address, and has no space at an end. */
   public static final Pattern OWNER = Pattern.compile("(?! )(?:[^\\p{C}\\p{Z}]| ){1,200}+(?<! )");
 
+  /** A group of people, as their sign-in provider names it. */
+  public static final Pattern GROUP = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,256}");
+
   public static final Pattern STEP_ID = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,62}");
 
   /** A step's id with those of its blocks and rounds, such as {@code dig.0.think}. */

@@ -37,7 +37,16 @@ public final class NewerSyntax {
     JsonNode document = definition.tree();
     return (document.has("steps") ? inRunbook(document) : inTool(document))
         .findFirst()
-        .or(() -> Optional.of("hash.sha256").filter(_ -> callsHash(document)));
+        .or(() -> Optional.of("hash.sha256").filter(_ -> callsHash(document)))
+        .or(() -> Optional.of("workflow.url").filter(_ -> readsUrl(definition, document)));
+  }
+
+  private static boolean readsUrl(Json definition, JsonNode document) {
+    String text = definition.toString();
+    return document.has("steps")
+        && text.contains("workflow")
+        && text.contains("url")
+        && Runbook.of(definition).readsUrl();
   }
 
   private static boolean callsHash(JsonNode value) {

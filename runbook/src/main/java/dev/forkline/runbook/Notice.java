@@ -9,14 +9,20 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A write that tells someone that a workflow has failed, is in doubt or has ended. */
+/**
+ * A write that tells someone that a workflow waits for them, has failed, is in doubt or has ended.
+ */
 public final class Notice {
   private final Outline outline;
   private final String tool;
   private final Template args;
 
-  private Notice(Field field, Outline outline, TemplateReader reader) {
+  /** The step before which its expressions stand. */
+  private final int position;
+
+  private Notice(Field field, Outline outline, int position, TemplateReader reader) {
     this.outline = outline;
+    this.position = position;
     Field name = field.required("tool", "Name the write tool that sends the notice.");
     tool = outline.tool(name);
     ToolEffect effect = outline.effectOf(tool);
@@ -30,13 +36,23 @@ public final class Notice {
   static @Nullable Notice read(Field field, Outline outline) {
     return field.object(List.of("tool", "args"))
         ? new Notice(
-            field, outline, outline.reader(outline.ids().size(), new BitSet(), Variable.FAILURE))
+            field,
+            outline,
+            outline.ids().size(),
+            outline.reader(outline.ids().size(), new BitSet(), Variable.FAILURE))
         : null;
   }
 
   static @Nullable Notice readOfEnd(Field field, Outline outline) {
     return field.object(List.of("tool", "args"))
-        ? new Notice(field, outline, outline.endReader())
+        ? new Notice(field, outline, outline.ids().size(), outline.endReader())
+        : null;
+  }
+
+  /** It reads what its step can. */
+  static @Nullable Notice readOfApproval(Field field, Outline outline, int step, BitSet reads) {
+    return field.object(List.of("tool", "args"))
+        ? new Notice(field, outline, step, outline.reader(step, reads))
         : null;
   }
 
@@ -60,7 +76,8 @@ public final class Notice {
   }
 
   private Evaluated args(Scope scope, JsonNode failure) {
-    var bindings = new ScopeBindings(scope, outline, outline.ids().size()).forNotice(failure);
+    var there = new ScopeBindings(scope, outline, position);
+    ScopeBindings bindings = position < outline.ids().size() ? there : there.forNotice(failure);
     return Rendering.attempt(
         () -> Rendering.args(Rendering.argsTree(args, bindings), bindings.dialect()));
   }

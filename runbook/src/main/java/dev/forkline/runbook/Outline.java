@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * step.
  */
 final class Outline {
-  private static final List<String> WORKFLOW_MEMBERS = List.of("id", "started_at");
-  private static final List<String> ENDED_MEMBERS = List.of("id", "started_at", "status");
+  private static final List<String> WORKFLOW_MEMBERS = List.of("id", "started_at", "url");
+  private static final List<String> ENDED_MEMBERS = List.of("id", "started_at", "url", "status");
   private static final List<String> FAILURE_MEMBERS = List.of("step", "reason");
 
   private final List<String> ids;
@@ -60,7 +60,7 @@ final class Outline {
   private final NeededParts neededAtEnd = new NeededParts();
   private final BitSet readAtEnd = new BitSet();
   private List<String> workflowMembers = WORKFLOW_MEMBERS;
-  private boolean readsWorkflow;
+  private boolean readsUrl;
 
   Outline(WrittenSteps written, KnownTools catalog) {
     List<Field> steps = written.fields();
@@ -143,9 +143,9 @@ final class Outline {
     return Collections.unmodifiableSet(toolsUsed);
   }
 
-  /** Whether any field that has been read so far reads {@code workflow}. */
-  boolean readsWorkflow() {
-    return readsWorkflow;
+  /** Whether any field that has been read so far names {@code workflow.url}. */
+  boolean readsUrl() {
+    return readsUrl;
   }
 
   @Nullable Usage usage(int step) {
@@ -246,7 +246,7 @@ final class Outline {
                 }
                 case WORKFLOW -> {
                   checkMember(access, field, workflowMembers);
-                  readsWorkflow = true;
+                  readsUrl |= "url".equals(access.member());
                 }
                 case FAILURE -> checkMember(access, field, FAILURE_MEMBERS);
                 default -> {}
@@ -325,7 +325,10 @@ final class Outline {
     if (member != null && !members.contains(member)) {
       field.reject(
           access.variable().word() + " has no " + Wording.quote(member) + ".",
-          Wording.fix(member, members, "It has " + String.join(" and ", members) + "."));
+          Wording.fix(
+              member,
+              members,
+              "It has " + String.join(members.size() > 2 ? ", " : " and ", members) + "."));
     }
   }
 }

@@ -46,7 +46,7 @@ public final class Runbook extends ParsedDefinition {
 
   private final boolean preparesAll;
 
-  private final boolean readsWorkflow;
+  private final boolean barsStarters;
   private final Outline outline;
   private final Labels labels;
   private final List<Step> steps;
@@ -79,7 +79,7 @@ public final class Runbook extends ParsedDefinition {
     Undo.checkCount(written.fields());
     lock = RunbookLock.read(runbook, written.fields(), outline, inputs);
     output = outline.reader(steps.size(), new BitSet()).value(runbook.get("output"));
-    readsWorkflow = outline.readsWorkflow();
+    barsStarters = steps.stream().anyMatch(step -> termsOf(step).notStarter());
     onFailure = Notice.read(runbook.get("on_failure"), outline);
     onDoubt = Notice.read(runbook.get("on_doubt"), outline);
     onEnd = Notice.readOfEnd(runbook.get("on_end"), outline);
@@ -217,9 +217,21 @@ public final class Runbook extends ParsedDefinition {
     return inputs.names();
   }
 
-  /** Whether a step or the output reads {@code workflow}. Its notices do not count. */
-  public boolean readsWorkflow() {
-    return readsWorkflow;
+  /** Only then has {@code workflow} a {@code url}, so that the whole means what it always did. */
+  public boolean readsUrl() {
+    return outline.readsUrl();
+  }
+
+  /** Whether any of its approvals has {@code not_starter}. */
+  public boolean barsStarters() {
+    return barsStarters;
+  }
+
+  /** A step that is no approval has none. */
+  public static ApprovalTerms termsOf(Step step) {
+    return step.action() instanceof Action.Approval approval
+        ? approval.terms()
+        : ApprovalTerms.NONE;
   }
 
   /** 0 if it has none. */

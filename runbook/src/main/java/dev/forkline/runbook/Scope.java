@@ -56,7 +56,7 @@ public final class Scope {
   /** The same, with the input as a view. */
   public static Scope start(
       Runbook runbook, String workflowId, long startedAtMillis, JsonNode input) {
-    JsonNode workflow =
+    ObjectNode workflow =
         JsonNodeFactory.instance
             .objectNode()
             .put("id", workflowId)
@@ -64,10 +64,20 @@ public final class Scope {
     return new Scope(
         runbook,
         input,
-        workflow,
+        runbook.readsUrl() ? workflow.put("url", "") : workflow,
         new @Nullable JsonNode[runbook.steps().size()],
         0,
         Dialect.ORIGINAL);
+  }
+
+  /** The same values, for a workflow that has a page. Its address is this, and then the id. */
+  public Scope linkedUnder(@Nullable String pages) {
+    if (pages == null) {
+      return this;
+    }
+    ObjectNode linked = workflow.deepCopy();
+    linked.put("url", pages + workflow.path("id").asText());
+    return new Scope(runbook, input, linked, views, confirmed, dialect);
   }
 
   /** The same values, for a workflow of this dialect. */
@@ -78,11 +88,14 @@ public final class Scope {
   /** The same values, under a {@code workflow} that has no part in common with this one. */
   Scope ofAnotherRun() {
     Instant startedAt = ((TimeNode) workflow.path("started_at")).instant();
-    JsonNode other =
+    ObjectNode other =
         JsonNodeFactory.instance
             .objectNode()
             .put("id", "-" + workflow.path("id").asText() + "-")
             .set("started_at", new TimeNode(startedAt.minus(Duration.parse("P1DT1H1M1.001S"))));
+    if (workflow.has("url")) {
+      other.put("url", "-" + workflow.path("url").asText() + "-");
+    }
     return new Scope(runbook, input, other, views, confirmed, dialect);
   }
 

@@ -239,10 +239,12 @@ final class StepReader {
   }
 
   private Action approval(Field approval) {
-    approval.object(List.of("message", "timeout"));
+    approval.object(List.of("message", "timeout", "approvers", "not_starter", "notify"));
     Field message = approval.required("message", "Say what is to be approved.");
     return new Action.Approval(
-        text(message, outline.reader(index, reads)), approval.get("timeout").positiveMillis(0));
+        text(message, outline.reader(index, reads)),
+        approval.get("timeout").positiveMillis(0),
+        ApprovalTerms.read(approval, outline, index, reads));
   }
 
   private static Template text(Field field, TemplateReader reader) {

@@ -55,7 +55,7 @@ public final class UnusedArgs {
       Field step = written.fields().get(index);
       StepList list = written.listOf(index);
       if (list.outwards().allMatch(each -> each.round <= 0)) {
-        Stream.of(step, step.get("undo"), step.get("hint"))
+        Stream.of(step, step.get("undo"), step.get("hint"), step.get("approval").get("notify"))
             .forEach(call -> calls.add(new WrittenCall(call, list)));
       }
     }

@@ -173,6 +173,11 @@ class SchemaTest {
         "{kind: runbook, name: r, steps: [{id: a, end: failed, reason: x, on_error: continue}]}",
         "{kind: runbook, name: r, steps: [{id: a, tool: logs, on_item_error: continue}]}",
         "{kind: runbook, name: r, steps: [{id: a, approval: {}}]}",
+        "{kind: runbook, name: r, steps: [{id: a, approval: {message: m, approvers: []}}]}",
+        "{kind: runbook, name: r, steps: [{id: a, approval: {message: m, approvers: sre}}]}",
+        "{kind: runbook, name: r, steps: [{id: a, approval: {message: m, approvers: ['']}}]}",
+        "{kind: runbook, name: r, steps: [{id: a, approval: {message: m, not_starter: yes}}]}",
+        "{kind: runbook, name: r, steps: [{id: a, approval: {message: m, notify: {args: {}}}}]}",
         "{kind: runbook, name: r, inputs: {x: text}, steps: [{id: a, wait: 1s}]}"
       })
   void bothRefuse(String yaml) {

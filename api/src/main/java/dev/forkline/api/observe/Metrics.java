@@ -131,7 +131,7 @@ public final class Metrics implements Observer, Server.Listener {
     var gauges = new NodeGauges(coordinator, files == null ? null : NodeTls.following(files));
     registry.register(gauges);
     ofTheNode.register(gauges);
-    DoubtGauge.register(coordinator, registry);
+    registry.register(new WaitingGauges(coordinator));
     PoolGauges.register(coordinator, registry);
     RoomGauges.register(coordinator.intake(), registry);
     new GuardMetrics(coordinator, tallies, registry).register();

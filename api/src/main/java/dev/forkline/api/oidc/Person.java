@@ -2,6 +2,7 @@ package dev.forkline.api.oidc;
 
 import com.nimbusds.jwt.JWTClaimsSet;
 import dev.forkline.core.state.PersonNames;
+import dev.forkline.runbook.Names;
 import dev.forkline.transport.config.OidcConfig;
 import java.util.Date;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
  */
 public record Person(String name, Set<String> groups, long expiresAt) {
   /** Of a person, and of a group. */
-  public static final Pattern NAME = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,256}");
+  public static final Pattern NAME = Names.GROUP;
 
   @SuppressWarnings("JavaUtilDate") // The library's type.
   static Person of(JWTClaimsSet claims, OidcConfig config) throws SignInException {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.core.state.Phase;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a workflow with the status {@code waiting} waits for. */
@@ -15,7 +16,20 @@ record WaitingView(
     @Nullable Instant since,
     @Nullable Instant until,
     @Nullable Instant deadline,
-    @Nullable String key) {
+    @Nullable String key,
+    @Nullable List<String> approvers,
+    @Nullable List<String> barred) {
+  private WaitingView(
+      String cause,
+      @Nullable String step,
+      @Nullable String message,
+      @Nullable String tool,
+      @Nullable Instant since,
+      @Nullable Instant until,
+      @Nullable Instant deadline,
+      @Nullable String key) {
+    this(cause, step, message, tool, since, until, deadline, key, null, null);
+  }
 
   static @Nullable WaitingView of(@Nullable Phase phase, Lead lead) {
     return switch (phase) {
@@ -29,7 +43,13 @@ record WaitingView(
               time(until, lead),
               time(deadline, lead),
               null);
-      case Phase.Approving(var step, var message, var since, var until, var deadline) ->
+      case Phase.Approving(
+              var step,
+              var message,
+              var since,
+              var until,
+              var deadline,
+              var deciders) ->
           new WaitingView(
               "approval",
               step,
@@ -38,7 +58,9 @@ record WaitingView(
               time(since, lead),
               time(until, lead),
               time(deadline, lead),
-              null);
+              null,
+              deciders == null || deciders.groups().isEmpty() ? null : deciders.groups(),
+              deciders == null || deciders.barred().isEmpty() ? null : deciders.barred());
       case Phase.Listening(var step, var since, var until, var deadline) ->
           new WaitingView(
               "signal",

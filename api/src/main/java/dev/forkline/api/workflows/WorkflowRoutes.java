@@ -21,7 +21,9 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -199,13 +201,15 @@ public final class WorkflowRoutes {
 
   public static CompletableFuture<ApiAnswer> decide(ApiRequest apiRequest, boolean approved) {
     RequestFields body = apiRequest.body().only("step", "comment");
+    Set<String> groups = apiRequest.caller().groups();
     var decide =
         new Request.Decide(
             key(apiRequest),
             body.text("step", Names.FULL_STEP_ID),
             approved,
             body.comment("comment"),
-            apiRequest.caller().name());
+            apiRequest.caller().name(),
+            groups.isEmpty() ? null : List.copyOf(groups));
     return apiRequest
         .coordinator()
         .ask(decide)

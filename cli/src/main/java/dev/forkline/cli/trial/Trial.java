@@ -26,6 +26,9 @@ import java.util.List;
 final class Trial implements LoneLeader.Outside {
   private static final int MAX_CALLS = 100_000;
 
+  /** It is not who decides unless a test says so, so that an approval with not_starter passes. */
+  private static final String STARTER = "starter";
+
   private final Scenario scenario;
   private final WorkflowKey key;
   private final Cast cast;
@@ -51,7 +54,7 @@ final class Trial implements LoneLeader.Outside {
 
   private List<String> run(String runbook) {
     var submit =
-        new Request.Submit(key, runbook, scenario.input(), Mode.SERIAL, false, "test", null);
+        new Request.Submit(key, runbook, scenario.input(), Mode.SERIAL, false, STARTER, null);
     if (leader.ask(submit) instanceof Reply.Refused refused) {
       return List.of("it did not start: " + refused.message());
     }
@@ -91,7 +94,7 @@ final class Trial implements LoneLeader.Outside {
         : (answer != null && leader.skipAhead(Long.MAX_VALUE));
   }
 
-  /** Returns false if the workflow is left waiting. */
+  /** Returns false if the workflow is left waiting. Whoever decides is one of its approvers. */
   private boolean decide(Phase.Approving approval) {
     Cue.Answer answer = cast.decision(approval.step());
     if (!(answer instanceof Cue.Decision word)) {
@@ -101,7 +104,13 @@ final class Trial implements LoneLeader.Outside {
       return leader.skipAhead(word.at());
     }
     return leader.ask(
-            new Request.Decide(key, approval.step(), word.approved(), word.comment(), word.by()))
+            new Request.Decide(
+                key,
+                approval.step(),
+                word.approved(),
+                word.comment(),
+                word.by(),
+                approval.deciders() == null ? null : approval.deciders().groups()))
         instanceof Reply.Found;
   }
 

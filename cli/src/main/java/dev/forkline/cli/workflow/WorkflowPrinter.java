@@ -293,9 +293,17 @@ final class WorkflowPrinter {
     }
     JsonNode waiting = state.path("waiting");
     switch (text(waiting, "for")) {
-      case "approval" ->
+      case "approval" -> {
+        if (waiting.has("approvers")) {
           terminal.line(
-              "  forkline approve %s --step %s [--refuse]".formatted(id, text(waiting, "step")));
+              "  Only a person in one of these groups may decide: " + waiting.get("approvers"));
+        }
+        if (waiting.has("barred")) {
+          terminal.line("  Whoever started or resumed it may not: " + waiting.get("barred"));
+        }
+        terminal.line(
+            "  forkline approve %s --step %s [--refuse]".formatted(id, text(waiting, "step")));
+      }
       case "hold" ->
           terminal.line("  `forkline hold` lists the holds, and `forkline release` lifts one.");
       default -> {}

@@ -34,7 +34,7 @@ public final class Abridging {
     long room = MOST_CHARS / shards;
     for (Summary row : page) {
       rows.add(room < 0 ? abridged(row) : row);
-      room -= row.phase() instanceof Phase.Approving asks ? asks.message().length() : 0;
+      room -= row.phase() instanceof Phase.Approving asks ? charsOf(asks) : 0;
       for (var label : row.labels().entrySet()) {
         room -= CHARS_PER_LABEL + label.getKey().length() + label.getValue().length();
       }
@@ -42,11 +42,17 @@ public final class Abridging {
     return rows;
   }
 
+  private static int charsOf(Phase.Approving asks) {
+    return asks.message().length()
+        + (asks.deciders() == null ? 0 : asks.deciders().toString().length());
+  }
+
   private static Summary abridged(Summary whole) {
     Summary row = whole.labels().isEmpty() ? whole : whole.withLabels(Map.of(LEFT_OUT, ""));
     return row.phase() instanceof Phase.Approving asks
         ? row.withPhase(
-            new Phase.Approving(asks.step(), LEFT_OUT, asks.since(), asks.until(), asks.deadline()))
+            new Phase.Approving(
+                asks.step(), LEFT_OUT, asks.since(), asks.until(), asks.deadline(), null))
         : row;
   }
 }

@@ -307,7 +307,8 @@ final class LeaderShell {
             crashes.quarantine,
             definitions,
             node.clock()::leadOverWallsMillis,
-            node.clock().reachedBeforeStart());
+            node.clock().reachedBeforeStart(),
+            node.publicUrl());
     leader = Leader.askingFirst(seat, store, surroundings, tick(), this::perform);
     time.counted.onLoaded();
     takeCensus();

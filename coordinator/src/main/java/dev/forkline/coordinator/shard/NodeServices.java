@@ -23,4 +23,5 @@ public record NodeServices(
     CallGate gate,
     Planner planner,
     SharedReads sharedReads,
-    Observer observer) {}
+    Observer observer,
+    String publicUrl) {}

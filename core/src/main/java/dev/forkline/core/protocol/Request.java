@@ -2,9 +2,11 @@ package dev.forkline.core.protocol;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.Deciders;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.KeptSignal;
 import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
@@ -291,9 +293,29 @@ public sealed interface Request {
     }
   }
 
-  /** Approves or refuses an approval step. */
-  record Decide(WorkflowKey key, String step, boolean approved, String comment, String by)
-      implements Request {}
+  /**
+   * Approves or refuses an approval step.
+   *
+   * @param groups those that its sender is in; null if there are none
+   */
+  record Decide(
+      WorkflowKey key,
+      String step,
+      boolean approved,
+      String comment,
+      String by,
+      @Since(Formats.SIXTH) @Nullable List<String> groups)
+      implements Request {
+    public Decide(WorkflowKey key, String step, boolean approved, String comment, String by) {
+      this(key, step, approved, comment, by, null);
+    }
+
+    /** Why its sender may not decide this approval, or null if they may. */
+    public @Nullable String objectionAt(Phase.Approving approval) {
+      Deciders deciders = approval.deciders();
+      return deciders == null ? null : deciders.objection(by, groups == null ? List.of() : groups);
+    }
+  }
 
   /** Starts a failed workflow again at its failed step, under an id made from its own. */
   record Resume(WorkflowKey key, String by) implements Request {}

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param post queues an event for this leader, from any thread, and never delivers it re-entrantly
  * @param clockLeadMillis how far the cluster's time, which never goes back, is past the time of day
  * @param reachedBeforeStart a time that the cluster had reached before this node started, or 0
+ * @param publicUrl where people reach the console, with no slash at its end; or empty
  */
 public record NodePorts(
     Catalog catalog,
@@ -32,7 +33,8 @@ public record NodePorts(
     Quarantine quarantine,
     ProgramRoom programs,
     LongSupplier clockLeadMillis,
-    long reachedBeforeStart) {
+    long reachedBeforeStart,
+    String publicUrl) {
   /** A node with room for any definitions. */
   public NodePorts(
       Catalog catalog,
@@ -56,7 +58,8 @@ public record NodePorts(
         quarantine,
         ProgramRoom.BOUNDLESS,
         () -> 0,
-        0);
+        0,
+        "");
   }
 
   /** A node on which work takes no time. */
@@ -95,7 +98,8 @@ public record NodePorts(
         quarantine,
         programs,
         clockLeadMillis,
-        reachedBeforeStart);
+        reachedBeforeStart,
+        publicUrl);
   }
 
   /** A node that parks the workflows which make its leaders throw. */
@@ -112,7 +116,8 @@ public record NodePorts(
         known,
         programs,
         clockLeadMillis,
-        reachedBeforeStart);
+        reachedBeforeStart,
+        publicUrl);
   }
 
   public NodePorts leadingWallClocksBy(LongSupplier millis, long reached) {
@@ -128,6 +133,24 @@ public record NodePorts(
         quarantine,
         programs,
         millis,
-        reached);
+        reached,
+        publicUrl);
+  }
+
+  public NodePorts reachedAt(String url) {
+    return new NodePorts(
+        catalog,
+        workers,
+        admission,
+        gate,
+        planner,
+        timeshare,
+        sharedReads,
+        post,
+        quarantine,
+        programs,
+        clockLeadMillis,
+        reachedBeforeStart,
+        url);
   }
 }

@@ -30,16 +30,18 @@ public sealed interface Phase {
    * Waiting for a person. {@code until} is {@code Long.MAX_VALUE} without a time-out.
    *
    * @param deadline as for {@link Sleeping}
+   * @param deciders null if anyone with the role may decide
    */
   record Approving(
       String step,
       String message,
       long since,
       long until,
-      @Since(Formats.FOURTH) @Nullable Long deadline)
+      @Since(Formats.FOURTH) @Nullable Long deadline,
+      @Since(Formats.SIXTH) @Nullable Deciders deciders)
       implements Phase {
     public Approving(String step, String message, long since, long until) {
-      this(step, message, since, until, null);
+      this(step, message, since, until, null, null);
     }
   }
 

@@ -99,9 +99,10 @@ public record Progress(
   }
 
   /**
-   * @param ofFailure false if it tells of a doubt
+   * @param ofFailure false if it tells of a doubt or an approval
    * @param cleared false if the cluster of a backup may have sent it
    * @param ending set if it is {@code on_end}, and then nothing else is left to do
+   * @param asking set if it is an approval's {@code notify}
    */
   @Since(Formats.THIRD)
   public record OwedNotice(
@@ -109,14 +110,19 @@ public record Progress(
       String step,
       String reason,
       boolean cleared,
-      @Since(Formats.SIXTH) @Nullable Status ending) {
+      @Since(Formats.SIXTH) @Nullable Status ending,
+      @Since(Formats.SIXTH) @Nullable Boolean asking) {
     public OwedNotice(boolean ofFailure, String step, String reason, boolean cleared) {
-      this(ofFailure, step, reason, cleared, null);
+      this(ofFailure, step, reason, cleared, null, null);
+    }
+
+    public static OwedNotice ofApproval(String step, boolean cleared) {
+      return new OwedNotice(false, step, "", cleared, null, true);
     }
 
     public static OwedNotice ofEnd(
         Status status, String step, @Nullable String error, boolean cleared) {
-      return new OwedNotice(true, step, error == null ? "" : error, cleared, status);
+      return new OwedNotice(true, step, error == null ? "" : error, cleared, status, null);
     }
   }
 

@@ -3,7 +3,10 @@ package dev.forkline.core.state;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *     formats
  * @param labels its runbook's and its own; null if it has none
  * @param version of its runbook; null if it began before the sixth format
+ * @param pages what comes before an id in {@code workflow.url}; null if that is empty or not read
+ * @param earlierStarters of the runs that it resumes; null unless an approval bars them
  */
 public record Submission(
     WorkflowKey key,
@@ -40,7 +45,51 @@ public record Submission(
     @Since(Formats.THIRD) @Nullable Origin origin,
     @Since(Formats.THIRD) @Nullable Integer rules,
     @Since(Formats.SIXTH) @Nullable Map<String, String> labels,
-    @Since(Formats.SIXTH) @Nullable Integer version) {
+    @Since(Formats.SIXTH) @Nullable Integer version,
+    @Since(Formats.SIXTH) @Nullable String pages,
+    @Since(Formats.SIXTH) @Nullable List<String> earlierStarters) {
+  /** One that has no page and bars nobody. */
+  public Submission(
+      WorkflowKey key,
+      String nonce,
+      String runbook,
+      String program,
+      Json input,
+      Mode mode,
+      boolean dryRun,
+      long startedAt,
+      String by,
+      @Nullable String traceParent,
+      @Nullable String resumedFrom,
+      long ticket,
+      @Nullable Priority priority,
+      @Nullable Long preparedAt,
+      @Nullable Origin origin,
+      @Nullable Integer rules,
+      @Nullable Map<String, String> labels,
+      @Nullable Integer version) {
+    this(
+        key,
+        nonce,
+        runbook,
+        program,
+        input,
+        mode,
+        dryRun,
+        startedAt,
+        by,
+        traceParent,
+        resumedFrom,
+        ticket,
+        priority,
+        preparedAt,
+        origin,
+        rules,
+        labels,
+        version,
+        null,
+        null);
+  }
 
   /** The id and the time that expressions see. In a resumed workflow, they are its first run's. */
   @Since(Formats.THIRD)
@@ -96,6 +145,49 @@ public record Submission(
     return preparedAt != null && sentAt < startedAt;
   }
 
+  /** Whoever started or resumed any of its runs, as far as that is kept. */
+  public List<String> starters() {
+    return Stream.concat(Stream.ofNullable(earlierStarters).flatMap(List::stream), Stream.of(by))
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * With what its runbook needs to know of its page and of its earlier runs.
+   *
+   * @param publicUrl of the console; empty if it is not known
+   * @param resumed the run before it, whose steps saw the address that its own must see
+   */
+  public Submission completedFor(
+      Runbook definition, String publicUrl, @Nullable Submission resumed) {
+    if (!definition.readsUrl() && (resumed == null || !definition.barsStarters())) {
+      return this;
+    }
+    boolean linked = definition.readsUrl() && !publicUrl.isEmpty();
+    String own = linked ? publicUrl + "/#/" + key.namespace() + "/workflows/" : null;
+    return new Submission(
+        key,
+        nonce,
+        runbook,
+        program,
+        input,
+        mode,
+        dryRun,
+        startedAt,
+        by,
+        traceParent,
+        resumedFrom,
+        ticket,
+        priority,
+        preparedAt,
+        origin,
+        rules,
+        labels,
+        version,
+        resumed == null ? own : resumed.pages,
+        resumed != null && definition.barsStarters() ? resumed.starters() : null);
+  }
+
   public Submission withInput(Json value) {
     return new Submission(
         key,
@@ -115,7 +207,9 @@ public record Submission(
         origin,
         rules,
         labels,
-        version);
+        version,
+        pages,
+        earlierStarters);
   }
 
   private Submission withOrigin(Origin seen) {
@@ -137,7 +231,9 @@ public record Submission(
         seen,
         rules,
         labels,
-        version);
+        version,
+        pages,
+        earlierStarters);
   }
 
   public Submission withRules(@Nullable Integer meaning) {
@@ -159,6 +255,8 @@ public record Submission(
         origin,
         meaning,
         labels,
-        version);
+        version,
+        pages,
+        earlierStarters);
   }
 }

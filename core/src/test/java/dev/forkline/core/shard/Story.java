@@ -103,6 +103,9 @@ final class Story {
   /** The next leader's. */
   CallGate gate = permits;
 
+  /** The next leader's. */
+  String publicUrl = "";
+
   /** How far the cluster's time is past the time of day. */
   long clockLead;
 
@@ -190,6 +193,7 @@ final class Story {
     node =
         node.sharingThrough(sharedReads)
             .suspecting(quarantine)
+            .reachedAt(publicUrl)
             .leadingWallClocksBy(() -> clockLead, reachedBeforeStart);
     return new Leader(new ShardTerm(shard, shards, ++term, skewMillis), store, node, now);
   }

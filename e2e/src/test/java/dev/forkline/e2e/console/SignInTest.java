@@ -82,7 +82,8 @@ class SignInTest {
     root.ask("PUT", "/v1/grants/platform", json("{'role': 'admin'}")).isCreated();
     root.put(
             "/runbooks/ask",
-            json("{'steps': [{'id': 'ok', 'approval': {'message': 'Restart it?'}}]}"))
+            json(
+                "{'steps': [{'id': 'ok', 'approval': {'message': 'Restart it?', 'approvers': ['on-call'], 'not_starter': true}}]}"))
         .isCreated();
     root.put("/workflows/inc-1", json("{'runbook': 'ask'}")).isCreated();
     Node first = cluster.coordinators().getFirst();
@@ -96,7 +97,7 @@ class SignInTest {
     sees("no group of eve@example.com", "The JWT names sales");
     browser.shootWhole("sign-in");
     signInAtTheConsole(first, "ana");
-    sees("ana@example.com (approve)", "Restart it?");
+    sees("ana@example.com (approve)", "Restart it?", "these groups may decide: on-call");
     assertThat(browser.evaluate("location.search")).isEqualTo("");
     browser.click("Approve…");
     browser.confirm("Approve");

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -173,6 +174,15 @@ class MixedReleasesTest {
         .forEach((path, body) -> api.once(path, it -> it.POST(ofString(body))).is(503));
     api.once(Api.DEFAULT + "/workflows/one/cancel", it -> it.POST(ofString("why: because")))
         .is(200);
+    for (String approval :
+        List.of(
+            "a, approvers: [sre]",
+            "a, not_starter: true",
+            "a, notify: {tool: page}",
+            "'${{ workflow.url }}'")) {
+      String body = "steps: [{id: a, approval: {message: %s}}]".formatted(approval);
+      api.once(Api.DEFAULT + "/runbooks/asks", it -> it.PUT(ofString(body))).is(503);
+    }
     String part =
         "{documents: [{kind: 'runbook', name: 'part', steps: [{id: 'a', wait: '2s'}]}]%s}";
     api.once(

@@ -90,6 +90,29 @@ class ShippedRulesTest {
             .formatted(RULES, failing, overdue, current, firing));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "one has waited half an hour, 0+60x40,        1",
+    "each is decided in time,     0+60x14 0+60x14 0x10, 0",
+  })
+  void anApprovalThatWaitsLongIsAlerted(String story, String seconds, int firing)
+      throws IOException {
+    expectSuccess(
+        story,
+        """
+        rule_files: ['%s']
+        tests:
+          - interval: 1m
+            input_series:
+              - {series: 'forkline_approvals_longest_wait_seconds{namespace="shop"}', values: '%s'}
+            promql_expr_test:
+              - expr: count(ALERTS{alertstate="firing", namespace="shop"}) or vector(0)
+                eval_time: 29m
+                exp_samples: [{labels: '{}', value: %d}]
+        """
+            .formatted(RULES, seconds, firing));
+  }
+
   private void expectSuccess(String story, String test) throws IOException {
     Path file = Files.writeString(directory.resolve("story.yml"), test);
 

@@ -37,6 +37,7 @@ public final class YamlText {
           "include",
           "repeat",
           "while",
+          "message",
           "tool",
           "for_each",
           "args");
@@ -46,7 +47,16 @@ public final class YamlText {
 
   /** The fields that hold more of the definition. In any other, the order may be the author's. */
   private static final Set<String> STRUCTURE =
-      Set.of("steps", "together", "undo", "hint", "on_failure", "on_doubt", "on_end");
+      Set.of(
+          "steps",
+          "together",
+          "undo",
+          "hint",
+          "approval",
+          "notify",
+          "on_failure",
+          "on_doubt",
+          "on_end");
 
   /** Texts that no dialect of YAML takes for anything else. */
   private static final Pattern PLAIN =

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Durations;
 import dev.forkline.runbook.HostPattern;
+import dev.forkline.runbook.Names;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.SourceFile;
 import dev.forkline.transport.Address;
@@ -34,6 +35,9 @@ final class ConfigReader {
   private static final int MAX_WORKER_SECRETS = 64;
   private static final Address DEFAULT_API = Address.parse("7400");
   private static final Address DEFAULT_LISTEN = Address.parse("7401");
+
+  private static final Pattern PUBLIC_URL =
+      Pattern.compile("(?=.{1,1000}$)https?://[\\w.:\\[\\]-]+(/" + Names.PATH_TEXT + ")?");
 
   private final Path file;
   private final boolean local;
@@ -231,7 +235,18 @@ final class ConfigReader {
         duration("replace_after"),
         flag("witness"),
         workerSecrets(),
-        field("oidc").isMissingNode() ? null : OidcConfig.read(field("oidc"), this::mistake));
+        field("oidc").isMissingNode() ? null : OidcConfig.read(field("oidc"), this::mistake),
+        publicUrl());
+  }
+
+  private String publicUrl() {
+    String url = text("public_url", "");
+    if (!url.isEmpty() && !PUBLIC_URL.matcher(url).matches()) {
+      mistake(
+          "public_url",
+          "must be an http:// or https:// address of at most 1,000 characters, with no user, query or fragment");
+    }
+    return url.replaceFirst("/+$", "");
   }
 
   private List<String> workerSecrets() {

@@ -57,6 +57,7 @@ public record NodeConfig(
    * @param witness it keeps replicas and votes, but hands over any shard that it comes to lead
    * @param workerSecrets the lines of {@code worker_token_file}
    * @param oidc null if only Forkline's own tokens are taken
+   * @param publicUrl where people reach the console, with no slash at its end; empty if not given
    */
   public record Coordinator(
       Address listen,
@@ -71,7 +72,8 @@ public record NodeConfig(
       long replaceAfterMillis,
       boolean witness,
       List<String> workerSecrets,
-      @Nullable OidcConfig oidc)
+      @Nullable OidcConfig oidc,
+      String publicUrl)
       implements Duties {
     /** Leaves the secrets out. */
     @Override

@@ -70,6 +70,28 @@ class NodeConfigTest {
   }
 
   @Test
+  void thePublicUrlIsAnAddressThatAPathCanFollow() throws IOException {
+    String text = "{id: c0, role: coordinator, token: t0ken, data: d, public_url: '%s'}";
+
+    assertThat(
+            ((NodeConfig.Coordinator) read(text.formatted("http://[::1]:7400/")).duties())
+                .publicUrl())
+        .isEqualTo("http://[::1]:7400");
+    for (String url :
+        List.of(
+            "ops.example",
+            "https://",
+            "https://a/#/",
+            "https://a?b",
+            "https://u@a",
+            "https://a/b c",
+            "https://" + "a".repeat(1_000))) {
+      assertThatThrownBy(() -> read(text.formatted(url)))
+          .hasMessageContaining("\"public_url\" must be");
+    }
+  }
+
+  @Test
   void filesSavedOnWindowsReadLikeCleanOnes() throws IOException {
     Files.writeString(directory.resolve("token"), "\uFEFFt0ken\r\n");
 

@@ -105,6 +105,7 @@ public final class Preparations {
   private Submission unlogged(WorkflowKey key, String runbook, Program program, Json in, long at) {
     return Submission.unlogged(key, context.nextName(), runbook, program, in, Mode.PARALLEL, at)
         .withRules(SubmissionCheck.rulesFor(context, key, program))
+        .completedFor(Runbook.of(program.runbook()), context.node.publicUrl(), null)
         .ledBy(context.node.clockLeadMillis().getAsLong());
   }
 

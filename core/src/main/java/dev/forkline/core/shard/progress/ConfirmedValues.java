@@ -36,6 +36,7 @@ public final class ConfirmedValues {
   final StoredValues stored;
   private final Runbook runbook;
   private final Submission.Origin origin;
+  private final @Nullable String pages;
   private final Dialect dialect;
   private final int inputBytes;
 
@@ -57,6 +58,7 @@ public final class ConfirmedValues {
     runbook = Runbook.of(program.runbook());
     stored = new StoredValues(store, submission);
     origin = originOf(submission);
+    pages = submission.pages();
     dialect = Dialect.of(submission.rules());
     inputBytes = submission.input().size();
     outputBytes = new int[runbook.steps().size()];
@@ -152,7 +154,7 @@ public final class ConfirmedValues {
   }
 
   private Scope start(JsonNode input) {
-    return Scope.start(runbook, origin.id(), origin.at(), input).in(dialect);
+    return Scope.start(runbook, origin.id(), origin.at(), input).linkedUnder(pages).in(dialect);
   }
 
   /** What a workflow's steps see as {@code workflow}: the same in every resume of it. */
@@ -166,6 +168,7 @@ public final class ConfirmedValues {
   Scope scopeOfNotices() {
     Scope steps = scope();
     return Scope.start(runbook, stored.key().id(), origin.at(), steps.input())
+        .linkedUnder(pages)
         .in(dialect)
         .withFirst(length, step -> requireNonNull(steps.view(step)));
   }

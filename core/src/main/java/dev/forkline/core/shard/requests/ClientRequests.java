@@ -27,12 +27,14 @@ import dev.forkline.core.shard.workflow.Runs;
 import dev.forkline.core.shard.writes.Writes;
 import dev.forkline.core.state.Act;
 import dev.forkline.core.state.PersonNames;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Runbook;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -153,7 +155,15 @@ public final class ClientRequests {
 
   private @Nullable Reply decide(Request.Decide word, @Nullable Run run) {
     if (run == null || !run.take(word)) {
-      return undecided(word);
+      String objection =
+          run != null
+                  && run.progress().phase() instanceof Phase.Approving approval
+                  && approval.step().equals(word.step())
+              ? word.objectionAt(approval)
+              : null;
+      return objection == null
+          ? undecided(word)
+          : new Reply.Refused(Reply.Cause.FORBIDDEN, objection);
     }
     Acts.log(context, word.by(), word.approved() ? Act.Kind.APPROVE : Act.Kind.REFUSE, word.key());
     return null;
@@ -204,24 +214,30 @@ public final class ClientRequests {
     Preparation prepared = preparations.adopt(submit, program, inherit != null);
     var submission =
         new Submission(
-            key,
-            prepared == null ? context.nextName() : prepared.submission().nonce(),
-            submit.runbook(),
-            program.digest(),
-            submit.input(),
-            submit.mode(),
-            submit.dryRun(),
-            context.now(),
-            submit.by(),
-            submit.traceParent(),
-            inherit == null ? null : inherit.from().key().id(),
-            submit.ticket(),
-            submit.priority(),
-            prepared == null ? null : prepared.submission().startedAt(),
-            inherit == null ? null : ConfirmedValues.originOf(inherit.from()),
-            inherit == null ? SubmissionCheck.rulesFor(context, key, program) : commission.rules(),
-            commission.labels(),
-            commission.version());
+                key,
+                prepared == null ? context.nextName() : prepared.submission().nonce(),
+                submit.runbook(),
+                program.digest(),
+                submit.input(),
+                submit.mode(),
+                submit.dryRun(),
+                context.now(),
+                submit.by(),
+                submit.traceParent(),
+                inherit == null ? null : inherit.from().key().id(),
+                submit.ticket(),
+                submit.priority(),
+                prepared == null ? null : prepared.submission().startedAt(),
+                inherit == null ? null : ConfirmedValues.originOf(inherit.from()),
+                inherit == null
+                    ? SubmissionCheck.rulesFor(context, key, program)
+                    : commission.rules(),
+                commission.labels(),
+                commission.version())
+            .completedFor(
+                Runbook.of(program.runbook()),
+                context.node.publicUrl(),
+                inherit == null ? null : inherit.from());
     boolean cleared = submit.possibleRepeat() == null;
     String lock = submit.dryRun() ? null : SubmissionCheck.lockOf(program, submit.input());
     if (inherit == null) {

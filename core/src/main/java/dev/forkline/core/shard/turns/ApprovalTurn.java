@@ -3,10 +3,12 @@ package dev.forkline.core.shard.turns;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.term.Alarms;
+import dev.forkline.core.state.Deciders;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,8 @@ final class ApprovalTurn implements Turn {
                 demand.message(),
                 entry.turnAt(),
                 until,
-                host.prefix().deadlineBefore(until));
+                host.prefix().deadlineBefore(until),
+                Deciders.of(Runbook.termsOf(entry.step()), host.prefix().submission()));
     endsAt = entry.context().endOf(phase.since(), phase.until());
     this.entry = entry.since(phase.since());
   }
@@ -38,6 +41,7 @@ final class ApprovalTurn implements Turn {
   @Override
   public boolean take(Request request) {
     return request instanceof Request.Decide word
+        && word.objectionAt(phase) == null
         && decide(word.step(), word.approved(), word.by(), word.comment());
   }
 
@@ -88,6 +92,9 @@ final class ApprovalTurn implements Turn {
       return new Verdict.Confirmed(entry.failed(null, "nobody approved in time", entry.timing()));
     }
     host.wakeAt(endsAt);
-    return new Verdict.Pending(phase);
+    // Its notice is logged with the phase, so a leader that finds the phase sends none.
+    Phase shown = host.progress().phase();
+    return new Verdict.Pending(
+        shown instanceof Phase.Approving || host.noticeApproval(phase.step()) ? phase : shown);
   }
 }

@@ -39,6 +39,9 @@ public interface TurnHost {
    */
   boolean noticeDoubt(String step, Doubt doubt);
 
+  /** The same for an approval's {@code notify}, which is asked for once. */
+  boolean noticeApproval(String step);
+
   /** False if the cluster of a backup may have made any of its writes. */
   boolean isCleared();
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a live workflow does besides its steps, whether it runs or is parked: it is stopped, tells
- * of its doubts, and ends.
+ * of its doubts and approvals, and ends.
  *
  * <pre>
  * steps -> [undos] -> [on_failure] -> [on_end] -> ended
@@ -145,6 +145,19 @@ public final class Lifecycle {
     return true;
   }
 
+  /** Sends an approval's {@code notify}. Returns false if it must not be shown to wait yet. */
+  boolean noticeApproval(String step) {
+    var news = OwedNotice.ofApproval(step, log.isCleared());
+    if (!notices.isWanted(news)) {
+      return true;
+    }
+    if (progress().owedNotice() != null) {
+      return false;
+    }
+    sendOrOwe(news);
+    return true;
+  }
+
   void onTurnEnded() {
     while (noticed.size() > 1) {
       noticed.removeFirst();
@@ -211,7 +224,7 @@ public final class Lifecycle {
   }
 
   void failWithoutUndoing(String step, String error) {
-    payDoubtsNotice();
+    payEarlierNotice();
     if (sendOrOwe(newsOfFailure(step, error))) {
       endFailed(step, error);
     } else {
@@ -219,10 +232,10 @@ public final class Lifecycle {
     }
   }
 
-  private void payDoubtsNotice() {
-    OwedNotice doubt = progress().owedNotice();
-    if (doubt != null) {
-      pay(doubt);
+  private void payEarlierNotice() {
+    OwedNotice earlier = progress().owedNotice();
+    if (earlier != null) {
+      pay(earlier);
     }
   }
 
@@ -234,7 +247,7 @@ public final class Lifecycle {
 
   /** {@code shortfall} says why some writes were not undone. */
   void endUndone(@Nullable String shortfall) {
-    payDoubtsNotice();
+    payEarlierNotice();
     Undoing.Failure cause = requireNonNull(progress().undoing()).cause();
     if (cause == null) {
       end(Status.CANCELLED, null, shortfall, "");

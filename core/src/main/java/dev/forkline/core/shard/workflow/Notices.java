@@ -9,9 +9,11 @@ import dev.forkline.core.shard.turns.LogRoom;
 import dev.forkline.core.shard.writes.LostNotices;
 import dev.forkline.core.state.Progress.OwedNotice;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Notice;
+import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.Undo;
@@ -82,7 +84,11 @@ final class Notices implements Notifier {
       LostNotices.loseUnsent(context, prefix.writeId(name, 0), notice.tool(), misspelt);
       return;
     }
-    parts.writes().begin(prefix.order(name, 0, tool, args.value(), null), true, cleared);
+    Write.Order order = prefix.order(name, 0, tool, args.value(), null);
+    if (news.asking() != null) {
+      order = order.within(prefix.runbook().includedAround(news.step()));
+    }
+    parts.writes().begin(order, true, cleared);
   }
 
   @Override
@@ -93,6 +99,10 @@ final class Notices implements Notifier {
   private @Nullable Notice noticeOf(OwedNotice news) {
     if (prefix.submission().dryRun()) {
       return null;
+    }
+    if (news.asking() != null) {
+      Runbook runbook = prefix.runbook();
+      return Runbook.termsOf(runbook.steps().get(runbook.indexOf(news.step()))).notice();
     }
     if (news.ending() != null) {
       return prefix.runbook().onEnd();

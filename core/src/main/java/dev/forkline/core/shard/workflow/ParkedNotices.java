@@ -21,9 +21,13 @@ final class ParkedNotices implements Notifier {
   private enum Kind {
     ON_END,
     ON_FAILURE,
-    ON_DOUBT;
+    ON_DOUBT,
+    NOTIFY;
 
     static Kind of(OwedNotice news) {
+      if (news.asking() != null) {
+        return NOTIFY;
+      }
       if (news.ending() != null) {
         return ON_END;
       }

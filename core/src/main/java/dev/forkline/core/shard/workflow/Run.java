@@ -651,6 +651,11 @@ public final class Run implements ReadsOwner, TurnHost, Lifecycle.Stepper {
   }
 
   @Override
+  public boolean noticeApproval(String step) {
+    return lifecycle.noticeApproval(step);
+  }
+
+  @Override
   public boolean isCleared() {
     return progressLog.isCleared();
   }

@@ -22,6 +22,9 @@ record UnloadedProgram(
   }
 
   boolean wants(OwedNotice news) {
+    if (news.asking() != null) {
+      return true; // It is owed only if its approval has one.
+    }
     return news.ending() != null ? tellsOfEnd : news.ofFailure() ? tellsOfFailure : tellsOfDoubt;
   }
 }

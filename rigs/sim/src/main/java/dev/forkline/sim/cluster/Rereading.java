@@ -94,7 +94,9 @@ final class Rereading {
         old.origin(),
         old.rules(),
         old.labels(),
-        old.version());
+        old.version(),
+        old.pages(),
+        old.earlierStarters());
   }
 
   /** The store as the leader sees it. It gives the other readings until {@link #loaded}. */

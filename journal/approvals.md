@@ -1,0 +1,17 @@
+# Approvals that reach the right person
+
+## The problem
+
+In a platform team's trial an approval told nobody, so its runbook needed a write before it. That message had no link, the starter
+approved their own workflow, and nothing counted the approvals that waited.
+
+## How it meets the rest (written before the code)
+
+| Meets | Rule |
+| --- | --- |
+| A restore | An approval that waited in the backup is not announced again. One that a restored workflow comes to may have been announced by the old cluster, so its notice waits for a person, like `on_failure`. Who may decide is in the logged phase. The question that a restore itself asks has no approvers. |
+| A growth | The address and the earlier starters are in the submission, the deciders and an owed notice in the progress, and a sent notice is a write. All of those move already. |
+| An upgrade | A runbook that uses any of it gets 503 until format 6, and only such a runbook's workflows store the new components. `workflow` has a `url` only in a runbook that names it, so one that passes `workflow` whole means what it did. |
+| A hold | The notice is a write, and waits for the release. A hold on an included runbook covers its approval's notice. The approval itself can be decided meanwhile. |
+| A deleted namespace | A waiting workflow keeps its namespace from being deleted, as before. |
+| A step | Nothing is added. A runbook without these fields pays one test of a flag when it starts. |
