@@ -44,7 +44,10 @@ public final class Survey {
     }
     for (NodeStatus node : accounts.values()) {
       for (NodeStatus.Replica replica : replicas(node)) {
-        groups.computeIfAbsent(replica.log().group(), _ -> new TreeMap<>()).put(node.id(), replica);
+        int group = replica.log().group();
+        if (topology == null || topology.has(group)) { // This copy may be from before a growth.
+          groups.computeIfAbsent(group, _ -> new TreeMap<>()).put(node.id(), replica);
+        }
       }
     }
     var described = new TreeMap<Integer, ClusterStatus.Group>();

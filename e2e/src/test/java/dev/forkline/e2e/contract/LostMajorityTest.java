@@ -13,6 +13,7 @@ import dev.forkline.e2e.rig.Reply;
 import dev.forkline.e2e.rig.Tool;
 import dev.forkline.e2e.rig.ToolServer;
 import dev.forkline.e2e.rig.Workflow;
+import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -242,6 +243,38 @@ class LostMajorityTest {
     }
     assertThat(page.calls()).isEmpty();
     submitAll(api, "new", 20).forEach(workflow -> workflow.ends("completed"));
+  }
+
+  @Test
+  void statusAnswersThoughTheMetadataHasForgottenAGrowth() throws IOException {
+    LocalCluster cluster = start(4, 2);
+    forgetAGrowth(cluster);
+
+    cluster.coordinators().forEach(node -> status(cluster.api(node)));
+  }
+
+  @Test
+  @KnownBug("forgotten-growth")
+  void shardsGoOnThoughTheMetadataHasForgottenTheirGrowth() throws IOException {
+    LocalCluster cluster = start(4, 2);
+    forgetAGrowth(cluster);
+
+    assertThat(status(cluster.api()).path("shards")).hasSize(4);
+  }
+
+  /** The metadata's survivor is down for a growth, which the fourth coordinator sees. */
+  private static void forgetAGrowth(LocalCluster cluster) {
+    List<Node> members = membersOf(cluster, status(cluster.api()).path("metadata"));
+    Node survivor = members.getFirst();
+    survivor.kill();
+    Api api = cluster.api(members.getLast());
+    Patience.await("its absence").until(() -> status(api).toString().contains("unreachable"));
+    cluster.forkline("grow", "--shards", 4).exits(0);
+
+    replace(members.subList(1, 3));
+    survivor.start();
+    awaitConsent(cluster, survivor);
+    api.ask("POST", "/v1/cluster/go-on", json("{accept_loss: true}")).is(200);
   }
 
   private LocalCluster start(int coordinators, int shards) throws IOException {
