@@ -19,7 +19,10 @@ public record OwnersRules(@Nullable PoolConfig pool) {
     if ((pool == null) != (tool.pool() == null)) {
       return "this worker is not one of those that call " + tool;
     }
-    if (pool != null && tool.command() != null) {
+    if (pool == null) {
+      return null;
+    }
+    if (tool.command() != null) {
       return objection(tool, pool.commands().get(tool.command()));
     }
     if (pool != null) {

@@ -12,6 +12,8 @@ import dev.forkline.runbook.tool.ToolRequest;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.ArrayList;
+import com.google.common.collect.Sets;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -40,9 +42,10 @@ public final class Keyring {
 
   private final Function<String, @Nullable String> source;
 
-  private final Set<SecretEcho> spellings = new TreeSet<>(LONGEST_FIRST);
-  private final Set<SecretEcho> onlyInErrors = new TreeSet<>(LONGEST_FIRST);
-  private final Set<String> shortOnes = new HashSet<>();
+  // Most calls have no secret, and a worker holds thousands of them.
+  private Set<SecretEcho> spellings = Set.of();
+  private Set<SecretEcho> onlyInErrors = Set.of();
+  private Set<String> shortOnes = Set.of();
   private boolean standIns;
 
   Keyring(Function<String, @Nullable String> source) {
@@ -162,15 +165,21 @@ public final class Keyring {
   }
 
   public void remember(String value) {
-    spellings.addAll(SecretEcho.allOf(value));
+    spellings = with(spellings, SecretEcho.allOf(value));
     if (value.length() < MIN_SECRET_CHARS) {
-      shortOnes.add(value);
+      shortOnes = Sets.union(shortOnes, Set.of(value)).immutableCopy();
     }
   }
 
   /** For one that may be a common word, which would spoil every output that holds it. */
   public void rememberForErrors(String value) {
-    onlyInErrors.addAll(SecretEcho.allOf(value));
+    onlyInErrors = with(onlyInErrors, SecretEcho.allOf(value));
+  }
+
+  private static Set<SecretEcho> with(Set<SecretEcho> known, Collection<SecretEcho> more) {
+    Set<SecretEcho> all = known.isEmpty() ? new TreeSet<>(LONGEST_FIRST) : known;
+    all.addAll(more);
+    return all;
   }
 
   /**
