@@ -142,11 +142,19 @@ public final class RequestBuilder {
           (path.endsWith("/") ? path.substring(0, path.length() - 1) : path)
               + Escaping.path(endpoint.path(), endpoint.slashedArgs(), bindings);
     }
-    String query = Objects.toString(endpoint.url().getRawQuery(), "");
-    if (endpoint.query() != null) {
-      String more = parameters("query", endpoint.query(), bindings, keepsFilters, endpoint.method().equals("DELETE"));
-      query += query.isEmpty() || more.isEmpty() ? more : "&" + more;
-    }
+    String query =
+        Stream.of(
+                Objects.toString(endpoint.url().getRawQuery(), ""),
+                endpoint.query() == null
+                    ? ""
+                    : parameters(
+                        "query",
+                        endpoint.query(),
+                        bindings,
+                        keepsFilters,
+                        endpoint.method().equals("DELETE")))
+            .filter(part -> !part.isEmpty())
+            .collect(Collectors.joining("&"));
     return Escaping.bounded(
         "the path and query",
         (path.isEmpty() ? "/" : path) + (query.isEmpty() ? "" : "?" + query),

@@ -19,10 +19,7 @@ public record OwnersRules(@Nullable PoolConfig pool) {
     if ((pool == null) != (tool.pool() == null)) {
       return "this worker is not one of those that call " + tool;
     }
-    if (pool == null) {
-      return null;
-    }
-    if (tool.command() != null) {
+    if (pool != null && tool.command() != null) {
       return objection(tool, pool.commands().get(tool.command()));
     }
     if (pool != null) {

@@ -178,9 +178,6 @@ public final class ReplyRoom implements AutoCloseable {
   private void wakeAll() {
     List<Runnable> woken;
     synchronized (this) {
-      if (waiting.isEmpty()) {
-        return;
-      }
       woken = List.copyOf(waiting);
       waiting.clear();
       woken.forEach(_ -> endWait());

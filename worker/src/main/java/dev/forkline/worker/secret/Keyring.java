@@ -12,8 +12,6 @@ import dev.forkline.runbook.tool.ToolRequest;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.ArrayList;
-import com.google.common.collect.Sets;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -42,10 +40,9 @@ public final class Keyring {
 
   private final Function<String, @Nullable String> source;
 
-  // Most calls have no secret, and a worker holds thousands of them.
-  private Set<SecretEcho> spellings = Set.of();
-  private Set<SecretEcho> onlyInErrors = Set.of();
-  private Set<String> shortOnes = Set.of();
+  private final Set<SecretEcho> spellings = new TreeSet<>(LONGEST_FIRST);
+  private final Set<SecretEcho> onlyInErrors = new TreeSet<>(LONGEST_FIRST);
+  private final Set<String> shortOnes = new HashSet<>();
   private boolean standIns;
 
   Keyring(Function<String, @Nullable String> source) {
@@ -165,21 +162,15 @@ public final class Keyring {
   }
 
   public void remember(String value) {
-    spellings = with(spellings, SecretEcho.allOf(value));
+    spellings.addAll(SecretEcho.allOf(value));
     if (value.length() < MIN_SECRET_CHARS) {
-      shortOnes = Sets.union(shortOnes, Set.of(value)).immutableCopy();
+      shortOnes.add(value);
     }
   }
 
   /** For one that may be a common word, which would spoil every output that holds it. */
   public void rememberForErrors(String value) {
-    onlyInErrors = with(onlyInErrors, SecretEcho.allOf(value));
-  }
-
-  private static Set<SecretEcho> with(Set<SecretEcho> known, Collection<SecretEcho> more) {
-    Set<SecretEcho> all = known.isEmpty() ? new TreeSet<>(LONGEST_FIRST) : known;
-    all.addAll(more);
-    return all;
+    onlyInErrors.addAll(SecretEcho.allOf(value));
   }
 
   /**
