@@ -25,7 +25,8 @@ final class HeapKeeper implements Runnable {
   /** So that a heap that was large in a burst is given back afterwards. */
   private static final int MAX_PERIODS = 150;
 
-  private final YoungRoom young = new YoungRoom();
+  /** One for the young generation's sake waits until that has cost so many times its pause. */
+  private static final int YOUNG_PER_PAUSE = 2;
 
   @Override
   public void run() {
@@ -33,32 +34,35 @@ final class HeapKeeper implements Runnable {
       while (true) {
         long began = System.nanoTime();
         System.gc();
-        Duration pause = Duration.ofNanos(System.nanoTime() - began);
-        long live = usedBytes();
-        long youngBytes = Runtime.getRuntime().totalMemory() / HEAP_PER_YOUNG;
-        long limit = GROWTH * live + SLACK_BYTES;
-        long rest = Math.max(1, pause.multipliedBy(REST_PER_PAUSE).dividedBy(PERIOD));
-        long before = collectingMillis();
-        int periods = 0;
-        do {
-          Thread.sleep(PERIOD);
-          periods++;
-        } while (periods < MAX_PERIODS
-            && oldBytes() < limit + (periods < rest ? MAX_EXCESS_BYTES : 0)
-            && !isCramped(collectingMillis() - before, periods, pause, youngBytes));
-        leaveFree(
-            young.freePercentAfter(collectingMillis() - before, periods * PERIOD.toMillis(), live));
+        leaveFree(awaitNeed(Duration.ofNanos(System.nanoTime() - began)).freePercentOfOld());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private static boolean isCramped(
-      long collectingMillis, int periods, Duration pause, long youngBytes) {
-    return HEAP_PER_YOUNG * youngBytes < Runtime.getRuntime().maxMemory() / 2
-        && YoungRoom.isCramped(
-            collectingMillis, periods * PERIOD.toMillis(), pause.toMillis(), youngBytes);
+  /** Returns when the next full collection is due, after one that took this long. */
+  private static YoungRoom awaitNeed(Duration pause) throws InterruptedException {
+    long live = usedBytes();
+    long youngBytes = Runtime.getRuntime().totalMemory() / HEAP_PER_YOUNG;
+    long limit = GROWTH * live + SLACK_BYTES;
+    long rest = pause.multipliedBy(REST_PER_PAUSE).dividedBy(PERIOD);
+    long before = collectingMillis();
+    for (int periods = 1; ; periods++) {
+      Thread.sleep(PERIOD);
+      double spent = collectingMillis() - before;
+      var young =
+          new YoungRoom(
+              youngBytes,
+              spent / (periods * PERIOD.toMillis()),
+              Math.max(live, oldBytes() / GROWTH),
+              Runtime.getRuntime().maxMemory());
+      if (periods == MAX_PERIODS
+          || oldBytes() >= limit + (periods < rest ? MAX_EXCESS_BYTES : 0)
+          || (young.isCramped() && spent > YOUNG_PER_PAUSE * pause.toMillis())) {
+        return young;
+      }
+    }
   }
 
   private static long collectingMillis() {

@@ -2,32 +2,32 @@ package dev.forkline.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class YoungRoomTest {
-  private static final long MIB = 1 << 20;
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "idle,                        8,  0,     10, 4096, false, 40",
+    "quiet again,               200,  0.0001, 20, 4096, false, 40",
+    "busy,                       25,  0.02,  40, 4096, true,  80",
+    "busy and with room,        100,  0.005, 40, 4096, false, 80",
+    "as large as it may be,     250,  0.05, 128, 4096, false, 75",
+    "much is live,              500,  0.05, 999, 4096, false, 40",
+    "little is live,             60,  0.05,  10, 4096, false, 92",
+    "the heap's limit is small,  20,  0.05,  10,   60, false, 75"
+  })
+  void itGrowsOnlyWhereThatSavesTime(
+      String worker,
+      long youngMib,
+      double share,
+      long liveMib,
+      long limitMib,
+      boolean cramped,
+      int free) {
+    var room = new YoungRoom(youngMib << 20, share, liveMib << 20, limitMib << 20);
 
-  private final YoungRoom room = new YoungRoom();
-
-  @Test
-  void itGrowsWithTheCollectorsShareAndShrinksOnceTheWorkerIsQuiet() {
-    assertThat(room.freePercentAfter(5, 10_000, 20 * MIB)).isEqualTo(40);
-    assertThat(room.freePercentAfter(150, 10_000, 20 * MIB)).isEqualTo(80);
-    assertThat(room.freePercentAfter(50, 10_000, 20 * MIB)).isEqualTo(80);
-    assertThat(room.freePercentAfter(5, 10_000, 20 * MIB)).isEqualTo(40);
-  }
-
-  @Test
-  void muchLiveDataDoesNotMultiplyIntoAHugeHeap() {
-    assertThat(room.freePercentAfter(5_000, 10_000, 128 * MIB)).isEqualTo(75);
-    assertThat(room.freePercentAfter(5_000, 10_000, 1_000 * MIB)).isEqualTo(40);
-  }
-
-  @Test
-  void aFullCollectionIsAskedForOnlyIfItPaysAndCanMakeRoom() {
-    assertThat(YoungRoom.isCramped(600, 10_000, 200, 30 * MIB)).isTrue();
-    assertThat(YoungRoom.isCramped(600, 100_000, 200, 30 * MIB)).isFalse();
-    assertThat(YoungRoom.isCramped(600, 10_000, 400, 30 * MIB)).isFalse();
-    assertThat(YoungRoom.isCramped(600, 10_000, 200, 200 * MIB)).isFalse();
+    assertThat(room.isCramped()).isEqualTo(cramped);
+    assertThat(room.freePercentOfOld()).isEqualTo(free);
   }
 }
