@@ -33,9 +33,8 @@ Tools says what each reply means, and where secrets are found.
 
 - `timeout` covers the connection and the whole reply. A write that has used half of it to connect is
   not sent, and is retried. `Retry-After` may be seconds or a date.
-- Reads reuse connections. Each write gets a new one, since a server may close a used one just as
-  the write leaves.
-- A read's connection is kept for 15 s after its reply.
+- A write takes a used connection only if it is not a resend, has a body of at most 32 KiB, is not sent in plain HTTP through a proxy, and its tool
+  deduplicates, is not MCP, and has a `retry_for` above 0. [More](../tool-connections.md#writes-on-used-connections).
 - A worker has at most 32 unanswered connections to a server, plus one for each that was answered in the last second, so that it does not keep down a server that drops packets.
   Further calls wait, writes first, and one more dials every 250 ms. After 10 s they fail unsent, and are retried.
 - A tool that is out of files leaves new connections unread, and a write on one would time out in doubt. So when a write has
