@@ -19,6 +19,9 @@ issuer: {}
 # Lets people sign in, as docs/guides/sign-in.md says, such as {issuer: https://id.example.com, audience: forkline, client_id: forkline}.
 oidc: {}
 
+# Where people reach the console, such as https://forkline.example.com. Links to workflows start with it.
+publicUrl: ""
+
 clusterDomain: cluster.local
 region: ""
 zone: "" # Each pod's label topology.kubernetes.io/zone, if it has one.

@@ -39,6 +39,9 @@ replication: 0.0.0.0:7402
 advertise: ${env:POD_NAME}.{{ include "forkline.peers" . }}:7401
 token_file: /etc/forkline/token/token
 worker_token_file: /etc/forkline/worker-token/token
+{{- with .Values.publicUrl }}
+public_url: {{ toJson . }}
+{{- end }}
 {{- with .Values.oidc }}
 oidc: {{ toJson . }}
 {{- end }}

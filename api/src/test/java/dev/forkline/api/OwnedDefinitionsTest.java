@@ -57,10 +57,10 @@ class OwnedDefinitionsTest {
 
   /** The workflow that an alert with these labels starts. */
   private JsonNode fire(String labels) {
-    String alert =
-        "{'alerts': [{'status': 'firing', 'fingerprint': 'f%d', 'startsAt': '%s', 'labels': {%s}}]}";
-    JsonNode answer =
-        in.post("/alertmanager", alert.formatted(alerts++, Instant.now(), labels)).expect(200);
+    String body =
+        "{'alerts': [{'status': 'firing', 'fingerprint': 'f%d', 'startsAt': '%s', 'labels': {%s}}]}"
+            .formatted(alerts++, Instant.now(), labels);
+    JsonNode answer = in.post("/alertmanager", body).expect(200);
     return in.get("/workflows/" + answer.at("/alerts/0/workflow").asText()).expect(200);
   }
 

@@ -112,9 +112,10 @@ public sealed interface Change {
     public List<DefinitionId> differing(Namespace from) {
       return sources().entrySet().stream()
           .filter(
-              it ->
-                  !(from.current(it.getKey()) instanceof Definition old
-                      && old.source().equals(it.getValue())))
+              it -> {
+                Definition old = from.current(it.getKey());
+                return old == null || !old.source().equals(it.getValue());
+              })
           .map(Map.Entry::getKey)
           .toList();
     }

@@ -5,6 +5,7 @@ import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.file.DefinitionId;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ public record Claim(String owner, @Nullable String takeFrom, String holdings) {
   Namespace applyTo(Namespace in, Set<DefinitionId> applied) {
     List<String> foreign =
         adopted(in, applied).stream()
-            .filter(id -> in.ownerOf(id) != null && !in.ownerOf(id).equals(takeFrom))
+            .filter(id -> in.ownerOf(id) != null && !Objects.equals(in.ownerOf(id), takeFrom))
             .map(id -> id + " belongs to " + in.ownerOf(id))
             .toList();
     if (!foreign.isEmpty()) {

@@ -441,7 +441,9 @@ final class Edit {
                 entry ->
                     level.namespace().equals(entry.namespace()) && entry.action().equals(deletion));
     if (!deleted && command.follows(Formats.SIXTH)) { // A prune has one entry for all it deletes.
-      deleted = namespaces.get(level.namespace()) instanceof Namespace in && in.remembers(level);
+      deleted =
+          namespaces.containsKey(level.namespace())
+              && namespace(level.namespace()).remembers(level);
     }
     if ((!deleted || !namespaces.containsKey(level.namespace())) && !isHeld(level)) {
       requireExists(level);

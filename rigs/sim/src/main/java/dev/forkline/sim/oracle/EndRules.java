@@ -150,7 +150,7 @@ record EndRules(World world) {
   private static boolean endedAtItsLock(Course course) {
     return course.states.getLast().lock() != null
         && (course.states.getLast().awaitsLock()
-            || course.committedAt.stream().allMatch(at -> at < course.lockedAt)
-                && course.states.stream().allMatch(state -> state.members() == null));
+            || (course.committedAt.stream().allMatch(at -> at < course.lockedAt)
+                && course.states.stream().allMatch(state -> state.members() == null)));
   }
 }
