@@ -37,3 +37,10 @@ Nothing here is on a step's path, and nothing was timed. The options were weighe
 - EdDSA keys, for which Nimbus needs another library.
 - A page of the console for the trail or for grants.
 - The trail has no entry for a refused request.
+
+## What was run
+
+- `SignInTest` signs in at `oidc-provider` in Chromium, for the console and for `forkline login`. No other issuer was tried, and none over TLS.
+  An access token as the bearer was tried only against a stand-in.
+- The checker's rule V240 held in 199 cases, in one run with kills, a pause, a wiped disk, a growth and a restart of all coordinators.
+- Once, by hand: an upgrade from 0.3 node by node, a worker whose token expired, and a restore with a grant and an act.

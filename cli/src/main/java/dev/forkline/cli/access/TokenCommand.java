@@ -103,7 +103,7 @@ public final class TokenCommand {
   @Command(
       name = "keep",
       description = {
-        "After a restore, let the backup's tokens work again.",
+        "After a restore, let the backup's tokens and grants work again.",
         "First revoke those that were revoked after the backup."
       })
   static final class Keep extends OnRestored {
@@ -113,7 +113,9 @@ public final class TokenCommand {
     }
   }
 
-  @Command(name = "drop", description = "After a restore, revoke all the backup's tokens.")
+  @Command(
+      name = "drop",
+      description = "After a restore, revoke all the backup's tokens and grants.")
   static final class Drop extends OnRestored {
     @Override
     protected int run(Cluster cluster) throws InterruptedException {

@@ -94,7 +94,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     terminal.line(Founder.NEXT);
     terminal.line(
-        "Revoke any token that was revoked after the backup, and run `forkline token keep`. Or run `forkline token drop`.");
+        "Revoke any token or grant that was revoked after the backup, and run `forkline token keep`. Or run `forkline token drop`.");
     terminal.line("Then `forkline release cluster` lets new work through.");
     terminal.line(
         "Ids and shared keys that were first used after the backup are free again, so submitting one again repeats its writes.");

@@ -42,7 +42,7 @@ public final class Restoration {
     }
     return (catalog.tokenTable().awaitingKeeping().isEmpty()
             ? ""
-            : "Revoke again any token that was revoked lately, and run `forkline token keep`. ")
+            : "Revoke again any token or grant that was revoked lately, and run `forkline token keep`. ")
         + "Hold again what was held lately, and run `forkline release cluster`. `forkline list --status in_doubt` then shows what you must decide.";
   }
 
