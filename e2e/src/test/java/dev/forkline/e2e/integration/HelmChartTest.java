@@ -1,6 +1,5 @@
 package dev.forkline.e2e.integration;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -334,17 +332,7 @@ class HelmChartTest {
     }
   }
 
-  /** Those under this heading, up to the next of any level. */
   private static String blocks(String heading, String language) throws IOException {
-    String page = Files.readString(Machine.ROOT.resolve("docs/guides/kubernetes.md"));
-    String section = page.split("(?m)^##+ " + heading + "$", -1)[1].split("(?m)^##", -1)[0];
-    String commands =
-        Pattern.compile("(?ms)^```" + language + "\n(.*?)^```$")
-            .matcher(section)
-            .results()
-            .map(block -> block.group(1))
-            .collect(joining());
-    assertThat(commands).as(heading).isNotEmpty();
-    return commands;
+    return Page.at("docs/guides/kubernetes.md").section(heading).blocks(language);
   }
 }
