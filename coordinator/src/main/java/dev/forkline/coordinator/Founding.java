@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param replicas of each shard; while there are fewer coordinators, each holds one
  */
 public record Founding(String clusterId, List<Contact> coordinators, int shards, int replicas) {
-  public static final int DEFAULT_SHARDS = 24;
+  /** Each costs rounds of the log, and a cluster can add more. See journal/default-shards.md. */
+  public static final int DEFAULT_SHARDS = 12;
+
   public static final int DEFAULT_REPLICAS = 3;
   public static final List<Integer> REPLICAS = List.of(1, 3, 5);
 

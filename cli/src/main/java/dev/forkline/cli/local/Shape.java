@@ -31,7 +31,10 @@ final class Shape {
       description = "The first API port. Each coordinator takes three ports. Default: 7400.")
   @Nullable Integer port;
 
-  @Option(names = "--shards", paramLabel = "N", description = "For a new cluster. Default: 24.")
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "For a new cluster. Default: ${DEFAULT-VALUE}.")
   int shards = Founding.DEFAULT_SHARDS;
 
   @Option(
