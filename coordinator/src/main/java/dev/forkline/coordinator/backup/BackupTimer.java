@@ -43,20 +43,21 @@ public final class BackupTimer implements AutoCloseable {
   /** It waits for no bucket. */
   @Override
   public void close() {
-    thread.shutdownNow();
+    thread.shutdown();
   }
 
   private void check() {
-    BucketBackups standing = standingIfLeading();
+    Metadata copy = node.metadata().get();
+    BucketBackups standing = copy != null && isLeading() ? copy.backups() : null;
     BackupSchedule schedule = standing == null ? null : standing.schedule();
     if (standing == null || schedule == null || !isDue(standing, schedule)) {
       return;
     }
-    var round = new BucketRound(node, standing, () -> isStill(standing));
+    var round = new BucketRound(node, standing, this::isLeading);
     String failure = failureOf(round);
     retry = failure == null ? null : nextRetry(schedule);
     BucketBackups ended = round.standing();
-    if (isStill(ended) && !Objects.equals(failure, ended.failure())) {
+    if (round.isWanted() && !Objects.equals(failure, ended.failure())) {
       node.metadata().propose(new Proposal.AdvanceBackups(ended, ended.failing(failure)));
     }
   }
@@ -67,7 +68,7 @@ public final class BackupTimer implements AutoCloseable {
       return null;
     } catch (IOException | RuntimeException e) {
       String why = UnavailableException.reason(e);
-      if (!thread.isShutdown()) {
+      if (round.isWanted()) {
         LOG.warn("A backup to the bucket failed, and will be tried again. {}", why);
       }
       return why.substring(0, Math.min(why.length(), FAILURE_CHARS));
@@ -97,14 +98,8 @@ public final class BackupTimer implements AutoCloseable {
     return new Retry(schedule, after, ClusterClock.monotonicMillis() + after);
   }
 
-  private boolean isStill(BucketBackups then) {
-    BucketBackups now = standingIfLeading();
-    return now != null && now.isAs(then);
-  }
-
-  private @Nullable BucketBackups standingIfLeading() {
-    Metadata copy = node.metadata().get();
-    boolean leads = node.peers().self().equals(node.peers().leader(Topology.METADATA));
-    return copy != null && leads && !thread.isShutdown() ? copy.backups() : null;
+  private boolean isLeading() {
+    return node.peers().self().equals(node.peers().leader(Topology.METADATA))
+        && !thread.isShutdown();
   }
 }

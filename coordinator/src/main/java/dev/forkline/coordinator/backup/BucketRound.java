@@ -14,6 +14,7 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.BackupSchedule;
 import dev.forkline.coordinator.metadata.BucketBackups;
 import dev.forkline.coordinator.metadata.BucketBackups.LastBackup;
+import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.MetadataSnapshot;
 import dev.forkline.coordinator.metadata.Proposal;
@@ -42,15 +43,15 @@ final class BucketRound {
 
   private final Node node;
   private final BackupSchedule schedule;
-  private final BooleanSupplier isWanted;
+  private final BooleanSupplier isLeading;
 
   /** As it was at the start, or since this round's backup was accepted. */
-  private BucketBackups standing;
+  private volatile BucketBackups standing;
 
-  BucketRound(Node node, BucketBackups standing, BooleanSupplier isWanted) {
+  BucketRound(Node node, BucketBackups standing, BooleanSupplier isLeading) {
     this.node = node;
     this.standing = standing;
-    this.isWanted = isWanted;
+    this.isLeading = isLeading;
     schedule = requireNonNull(standing.schedule());
   }
 
@@ -58,9 +59,17 @@ final class BucketRound {
     return standing;
   }
 
-  /** Blocks. It ends quietly if it is no longer wanted, or another has been accepted first. */
+  /** False once this node leads no more, the schedule has changed, or a rival has been accepted. */
+  boolean isWanted() {
+    Metadata copy = node.metadata.get();
+    BucketBackups now = copy == null ? null : copy.backups();
+    return isLeading.getAsBoolean() && now != null && now.isAs(standing);
+  }
+
+  /** Blocks. It soon ends once it is no longer wanted. */
   void run() throws IOException {
-    Repository repository = Uploads.open(schedule, node.metadata.requireTopology().clusterId());
+    Repository repository =
+        Uploads.open(schedule, node.metadata.requireTopology().clusterId(), this::isWanted);
     repository.claim();
     LastBackup last = standing.last();
     NextBackup next = NextBackup.after(last == null ? null : last.id(), repository);
@@ -97,7 +106,7 @@ final class BucketRound {
     var done = new ArrayList<GroupCopy>();
     var left = new ArrayList<>(cut.checkpoints());
     while (!left.isEmpty()) {
-      if (!isWanted.getAsBoolean()) {
+      if (!isWanted()) {
         return null;
       }
       cut.isStillWanted();

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A shard leader's part in a backup to a bucket: it uploads its own checkpoint. */
@@ -61,6 +62,9 @@ public final class Uploads implements AutoCloseable {
   private final Map<String, CompletableFuture<Uploaded>> byCheckpoint = new ConcurrentHashMap<>();
   private @Nullable Client latest;
 
+  /** The uploads of any earlier try give way to it. */
+  private volatile @Nullable Target wanted;
+
   public Uploads(Peers peers, Checkpoints checkpoints) {
     this.checkpoints = checkpoints;
     self = peers.self();
@@ -73,13 +77,15 @@ public final class Uploads implements AutoCloseable {
                 .completeOnTimeout(new Uploaded(null), ANSWER_MILLIS, MILLISECONDS));
   }
 
-  /** It waits for no bucket. */
+  /** It waits for no bucket. An interrupt could pass for a file's damage, so there is none. */
   @Override
   public void close() {
-    threads.shutdownNow();
+    wanted = null;
+    threads.shutdown();
   }
 
   private CompletableFuture<Uploaded> start(Upload upload) {
+    wanted = upload.target();
     return CompletableFuture.supplyAsync(
         () -> {
           try {
@@ -110,13 +116,16 @@ public final class Uploads implements AutoCloseable {
   /** Each try finds the credentials anew, so that changed ones count. */
   private synchronized Repository repositoryOf(Target target) throws IOException {
     if (latest == null || !latest.target().equals(target)) {
-      latest = new Client(target, open(target.schedule(), target.cluster()));
+      latest =
+          new Client(
+              target, open(target.schedule(), target.cluster(), () -> target.equals(wanted)));
     }
     return latest.repository();
   }
 
-  static Repository open(BackupSchedule schedule, String cluster) throws IOException {
-    var bucket = new S3Bucket(BucketAddress.parse(schedule.to()), schedule.endpoint());
+  static Repository open(BackupSchedule schedule, String cluster, BooleanSupplier isWanted)
+      throws IOException {
+    var bucket = new S3Bucket(BucketAddress.parse(schedule.to()), schedule.endpoint(), isWanted);
     return new Repository(bucket, cluster);
   }
 

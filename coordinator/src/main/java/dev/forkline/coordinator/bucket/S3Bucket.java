@@ -6,14 +6,19 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.NonRetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
@@ -43,11 +48,27 @@ public final class S3Bucket implements Bucket {
 
   /** With no {@code endpoint}, it is the one in the environment, or else AWS. */
   public S3Bucket(BucketAddress address, @Nullable String endpoint) throws IOException {
-    this.address = address;
-    s3 = call("be reached", () -> client(endpoint));
+    this(address, endpoint, () -> true);
   }
 
-  private static S3Client client(@Nullable String endpoint) {
+  /** Every attempt fails at once unless it {@code isWanted}, so a silent server keeps no thread. */
+  public S3Bucket(BucketAddress address, @Nullable String endpoint, BooleanSupplier isWanted)
+      throws IOException {
+    this.address = address;
+    var guard =
+        new ExecutionInterceptor() {
+          @Override
+          public void beforeTransmission(
+              Context.BeforeTransmission request, ExecutionAttributes its) {
+            if (!isWanted.getAsBoolean()) {
+              throw NonRetryableException.create("this try has been given up");
+            }
+          }
+        };
+    s3 = call("be reached", () -> client(endpoint, guard));
+  }
+
+  private static S3Client client(@Nullable String endpoint, ExecutionInterceptor guard) {
     boolean elsewhere =
         endpoint != null
             || System.getenv("AWS_ENDPOINT_URL") != null
@@ -67,7 +88,11 @@ public final class S3Bucket implements Bucket {
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .serviceConfiguration(its -> its.chunkedEncodingEnabled(false))
-            .overrideConfiguration(its -> its.retryStrategy(retries).apiCallTimeout(SMALL_CALL));
+            .overrideConfiguration(
+                its ->
+                    its.retryStrategy(retries)
+                        .apiCallTimeout(SMALL_CALL)
+                        .addExecutionInterceptor(guard));
     return (endpoint == null ? builder : builder.endpointOverride(URI.create(endpoint))).build();
   }
 
