@@ -58,6 +58,16 @@ spec:
               value: https://$(POD_NAME).{{ include "forkline.peers" . }}:7400
             - name: FORKLINE_CA
               value: /etc/forkline/tls/ca.crt
+            {{- with .Values.bucket.region }}
+            - {name: AWS_REGION, value: {{ quote . }}}
+            {{- end }}
+            {{- with .Values.bucket.endpoint }}
+            - {name: AWS_ENDPOINT_URL, value: {{ quote . }}}
+            {{- end }}
+          {{- with .Values.bucket.secret }}
+          envFrom:
+            - secretRef: {name: {{ quote . }}}
+          {{- end }}
           {{- if $own.idle }}
           command: [sleep, infinity]
           {{- else }}

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.client.Request;
 import dev.forkline.coordinator.bucket.BucketAddress;
 import dev.forkline.coordinator.bucket.S3Bucket;
-import dev.forkline.runbook.Json;
 import dev.forkline.testkit.FreePorts;
 import dev.forkline.testkit.S3Server;
 import java.io.IOException;
@@ -101,15 +100,7 @@ class BucketTest {
     run(FIRST_RUNS / 20);
     machine.until("an upload stalls", line::isStalled);
     run(FIRST_RUNS / 20);
-    String leader = site.cluster.send(Request.to("cluster")).at("/metadata/leader").asText();
-    JsonNode nodes = Json.parse(Files.readString(site.directory.resolve("cluster.json"))).tree();
-    for (JsonNode node : nodes.path("nodes")) {
-      if (node.path("id").asText().equals(leader)) {
-        ProcessHandle process = ProcessHandle.of(node.path("pid").asLong()).orElseThrow();
-        process.destroyForcibly();
-        process.onExit().join();
-      }
-    }
+    site.kill(site.cluster.send(Request.to("cluster")).at("/metadata/leader").asText());
     line.resume();
     nextBackup(site);
   }

@@ -104,6 +104,18 @@ class HelmChartTest {
             "oidc: {\"audience\":\"a\",\"client_id\":\"c\",\"issuer\":\"https://id.example.com\"}",
             "image: \"%s\"".formatted(shell("forkline --version").out().strip().replace(' ', ':')))
         .doesNotContain("Deployment");
+
+    String bucket = "bucket.secret=s3,bucket.region=eu-west-1,bucket.endpoint=http://127.0.0.1:1";
+    JsonNode pods =
+        shell(
+                render.replace("-n ops", "-s templates/coordinators.yaml")
+                    + bucket
+                    + " | kubectl create --dry-run=server -o json -f - | jq -s 'map(.spec.template // empty)'")
+            .exits(0)
+            .json();
+    assertThat(pods.at("/0/spec/containers/0/envFrom/0/secretRef/name").asText()).isEqualTo("s3");
+    assertThat(pods.at("/0/spec/containers/0/env").toString())
+        .contains("\"AWS_REGION\",\"value\":\"eu-west-1", "\"AWS_ENDPOINT_URL\",\"value\":\"http");
   }
 
   @Test

@@ -49,6 +49,17 @@ final class Site {
     up.exits(0);
   }
 
+  void kill(String id) throws IOException {
+    for (JsonNode node :
+        Json.parse(Files.readString(directory.resolve("cluster.json"))).tree().path("nodes")) {
+      if (node.path("id").asText().equals(id)) {
+        ProcessHandle process = ProcessHandle.of(node.path("pid").asLong()).orElseThrow();
+        process.destroyForcibly();
+        process.onExit().join();
+      }
+    }
+  }
+
   Machine.Result forkline(Object... words) throws IOException, InterruptedException {
     var all = new ArrayList<Object>(List.of(Machine.ROOT.resolve("bin/forkline")));
     all.addAll(List.of(words));
