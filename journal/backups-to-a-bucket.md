@@ -13,7 +13,7 @@ The index, which names the recipes, goes last. Then one entry in the metadata ma
 
 **A chunk's name has the number of the backup that brought it, beside its hash. A backup uses only chunks of its own number, or those that the `last` names.**
 So a chunk that one backup has stopped naming is never named again, and a decision to delete it is right for ever, however late it arrives.
-The cleaner needs one rule: delete each chunk that is no younger than the oldest kept backup, unless that one names it.
+The cleaner needs one rule: delete each chunk that is no younger than the oldest kept backup, unless a kept backup whose base is not kept names it. That is usually just the oldest, so it reads one backup's recipes however many are kept.
 
 | Event | What happens |
 | --- | --- |
@@ -34,3 +34,23 @@ The cleaner needs one rule: delete each chunk that is no younger than the oldest
 | One object for each file, by its hash | RocksDB's manifest grows, and `Thinning` joins small history files and cuts the oldest. Each replica ends its files elsewhere, so a change of leader would send the shard again. |
 | Chunks cut by content | Small ones cost a request each. With large ones, every shard sends its last chunk again in each backup. Packs of small ones would keep deleted data. |
 | Look for the last backup's chunks in the new bytes, as rsync does | Chosen. A shard's history files are joined in the order of their addresses, which gives the same bytes on every replica. Files that have not changed are not read. |
+
+A quiet shard would gain a tiny chunk with each backup, so 64 small ones at a series' end are sent again as one.
+
+## What failed
+
+The first version had each index list the backups that it kept. `RivalsTest`, which interleaves uploaders and cleaners with late DELETEs, lost a kept backup in six seeds of eight.
+A cluster that returned to a prefix took that list from the newest index, which could be a stale rival's. Now a backup's name has its base's tag, and the cleaner follows those from the one that it has just had accepted.
+
+Reading the store showed that a backup's checkpoint counted as a Raft snapshot, and so wiped the record of what the real one still kept on the disk. With a backup every few minutes, the room for copies had no bound.
+
+An interrupt would end a hung upload sooner, but one that lands in a file's check could be reported as damage. So each attempt asks whether its try is still wanted.
+
+## Measured
+
+[The benchmarks](../docs/benchmarks.md#backups-to-a-bucket) have the method. About 10 MB of new data cost 1.02 to 1.05 times that, and backups every 10 s cost 1.26 times in all. We take RocksDB's compactions and each shard's small files for the rest, and did not split it.
+An idle backup of 24 shards was 0.2 to 0.4 MB. On overloaded cores, at eight times the rate, backups of 10 to 26 MB cost 1.02 to 1.05 times their growth.
+
+The goal that p99 grows by under 2% is not shown: the runs without backups differ by 16% among themselves. The median was 11.1, 11.3 and 12.2 s without, and 11.5, 12.3 and 11.1 s with.
+
+**Not done.** RocksDB's tables differ between replicas, so a new leader sends its shard's ids and keys again. A chunk that is damaged in the bucket is found only by a restore. Nothing has run against AWS itself, or with a role's credentials.
