@@ -14,7 +14,7 @@ The README's known issues and [the testers' leads](testing-0.4.md) are not repea
 ## Stalls
 
 - On equal disks of 2.2 s a sync, shards [still change leaders](syncs-of-an-election.md#hand-overs), for up to 12.5 s, in four runs of six. A failover beside spinning processes takes up to 11.6 s with no CPU reserved. `copy-restarts` and a long runbook's first use on starved cores stay.
-- A region that is lost while a shard has four or six members can stop that shard until it returns. It has no test.
+- A region that is lost while a shard has four or six members [can stop that shard](bugs/even-members.md) until it returns.
 - After a tool's outage of 20 s, guessing stayed off for as long as it was watched. After a restart of all coordinators the wait took 90 s to recover. [Both](where-the-time-goes.md#what-to-do-next-in-order) are untouched, and so is the search for a port past 14,000 connections.
 - One `IllegalStateException: available = -1 < 0` showed at 256 MiB. Its log was not kept.
 
@@ -29,7 +29,7 @@ The README's known issues and [the testers' leads](testing-0.4.md) are not repea
 
 ## Not built
 
-- Backups to a bucket; a pool's workers in both regions by themselves; a pace for backlogs.
+- A pool's workers in both regions by themselves; a pace for backlogs.
 - [Parts of sign-in](sign-in-and-audit.md#left-out); definitions from git, approvers, schedules and hooks.
 - Every redesign for cost. [The table](where-the-time-goes.md) ranks them.
 - The split of `runbook` into packages. 51 of its classes form one cycle, since `Runbook` and `Tool` call their readers, and steps evaluate themselves. Most lint classes and those of keys lie outside it. `resolve`'s reasoning has not moved.

@@ -58,7 +58,7 @@ So recovery needed no change. Reboots as states of their own did not finish eith
 
 Shrinking to three members in the regions that are left would need no spare machine. It was not built, since a commit would then need fewer disks.
 
-**Still open.** A move within a region has six members between two commits, three of them in that region. Dropping the old one first leaves four for much longer. Only a true joint change would close that, and Ratis's is [not safe](replacing-a-replica.md) for two members at once.
+**[Still open](bugs/even-members.md).** A move within a region has six members between two commits, three of them in that region. Dropping the old one first leaves four for much longer. Only a true joint change would close that, and Ratis's is [not safe](replacing-a-replica.md) for two members at once.
 
 ## Checks for the shipped writes
 
