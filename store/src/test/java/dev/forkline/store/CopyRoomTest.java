@@ -65,6 +65,21 @@ class CopyRoomTest extends StoreFixture {
   }
 
   @Test
+  void aBackupFreesNoneOfTheRoomThatTheLastSnapshotTakes() throws Exception {
+    fillTheBudget();
+    Path last = snapshot("0");
+
+    for (int round = 1; round <= 6; round++) {
+      expireAt(8 * DAY);
+      store.checkpoint(directory.resolve("backup"));
+      StoreSnapshots.delete(directory.resolve("backup"));
+    }
+
+    assertThat(bytesOfHistoryFiles(last)).isLessThan(BUDGET_BYTES * 5 / 4);
+    assertThat(stores.awaitsSnapshotOf(0)).isTrue();
+  }
+
+  @Test
   void receiptsAreCopiedOutOfTheirFilesOnlyAsRoomAllowsAndNoHistoryPaysForTheWait()
       throws Exception {
     Facts ended = Facts.of("ended", 0);

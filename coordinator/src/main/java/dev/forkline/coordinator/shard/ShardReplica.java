@@ -156,8 +156,15 @@ final class ShardReplica implements Machine {
 
   @Override
   public void snapshot(Path directory) throws IOException {
-    synchronized (applying) { // A backup's checkpoint, too, must fall between two batches.
+    synchronized (applying) {
       store.snapshot(directory);
+    }
+  }
+
+  /** A backup's copy, too, must fall between two batches. */
+  void checkpoint(Path directory) throws IOException {
+    synchronized (applying) {
+      store.checkpoint(directory);
     }
   }
 

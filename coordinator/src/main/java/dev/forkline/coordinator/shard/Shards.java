@@ -224,7 +224,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     if (replica == null) {
       throw LeaderShell.deposed();
     }
-    replica.snapshot(directory);
+    replica.checkpoint(directory);
   }
 
   public List<NodeStatus.Replica> status() {

@@ -33,17 +33,6 @@ class BucketTest {
   private static final int OUTPUT_BYTES = 150_000;
   private static final int FIRST_RUNS = 100;
 
-  private static final String DEFINITIONS =
-      """
-      {kind: tool, name: look, effect: read, url: "%1$s/look"}
-      ---
-      {kind: tool, name: page, effect: write, url: "%1$s/page"}
-      ---
-      {kind: runbook, name: look, steps: [{id: look, tool: look}]}
-      ---
-      {kind: runbook, name: ask, steps: [{id: ok, approval: {message: "Page?"}}, {id: page, tool: page}]}
-      """;
-
   @TempDir Path directory;
   @AutoClose private Machine machine;
   private S3Server server;
@@ -62,7 +51,18 @@ class BucketTest {
     machine.variables.put("AWS_ENDPOINT_URL", server.endpoint());
     tool = machine.own(new Stub(_ -> new Stub.Answer(200, noise())));
     site = new Site(machine);
-    machine.write("definitions/all.yaml", DEFINITIONS.formatted(tool.url()));
+    machine.write(
+        "definitions/all.yaml",
+        """
+      {kind: tool, name: look, effect: read, url: "%1$s/look"}
+      ---
+      {kind: tool, name: page, effect: write, url: "%1$s/page"}
+      ---
+      {kind: runbook, name: look, steps: [{id: look, tool: look}]}
+      ---
+      {kind: runbook, name: ask, steps: [{id: ok, approval: {message: "Page?"}}, {id: page, tool: page}]}
+      """
+            .formatted(tool.url()));
     site.apply("default");
   }
 

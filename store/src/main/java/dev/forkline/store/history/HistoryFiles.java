@@ -222,7 +222,8 @@ public final class HistoryFiles {
     files = next;
   }
 
-  public synchronized void linkInto(Path snapshot) {
+  /** {@code replacesLast} is false for a backup, beside which the last snapshot stays. */
+  public synchronized void linkInto(Path snapshot, boolean replacesLast) {
     if (nextAddress == 0) {
       return;
     }
@@ -235,9 +236,11 @@ public final class HistoryFiles {
         Files.createLink(HistoryFile.in(snapshot, file.number), path(file));
       }
       new Inventory(nextAddress, nextNumber, List.copyOf(files.values())).writeTo(snapshot);
-      firstUnlinked = nextNumber;
-      copiedBytes.set(0);
-      erasedBytes.set(0);
+      if (replacesLast) {
+        firstUnlinked = nextNumber;
+        copiedBytes.set(0);
+        erasedBytes.set(0);
+      }
     } catch (IOException e) {
       throw new FileFailedException(snapshot.resolve(Inventory.NAME), e);
     }

@@ -118,7 +118,7 @@ public final class Tables {
     remit = changed == null ? Remit.Serving.FIRST : changed.remit();
   }
 
-  public void checkpoint(Path directory) throws RocksDBException {
+  public void checkpoint(Path directory, boolean replacesLast) throws RocksDBException {
     writer.lock();
     try (Database.Change change = database.change()) {
       for (Live each : live.values()) {
@@ -139,7 +139,7 @@ public final class Tables {
       live.values().forEach(each -> each.stored = true);
       writes.storeAll();
       database.checkpoint(directory);
-      files.linkInto(directory);
+      files.linkInto(directory, replacesLast);
     } finally {
       writer.unlock();
     }
