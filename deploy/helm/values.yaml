@@ -22,8 +22,6 @@ oidc: {}
 # Where people reach the console, such as https://forkline.example.com. Links to workflows start with it.
 publicUrl: ""
 
-||||||| parent of ed3b82f8 (Give the chart's coordinators a bucket's credentials)
-
 # What the coordinators need to back up to a bucket, and to restore from it. `forkline backups --to` then turns backups on.
 bucket:
   # A Secret with the keys AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. For a role instead, set coordinators.serviceAccountName.
