@@ -14,9 +14,9 @@ record YoungRoom(long bytes, double share, long liveBytes, long heapLimitBytes) 
   /**
    * In an overload, a larger one would stop the worker for much of the time that it may be silent.
    */
-  private static final long MOST_BYTES = 256 << 20;
+  private static final double MOST_BYTES = 256 << 20;
 
-  private static final int MOST_TIMES_LIVE = 6;
+  private static final double MOST_TIMES_LIVE = 6;
   private static final int OLD_PER_YOUNG = 2;
   private static final int DEFAULT_FREE_PERCENT = 40;
 
@@ -32,7 +32,7 @@ record YoungRoom(long bytes, double share, long liveBytes, long heapLimitBytes) 
   }
 
   private double wantedBytes() {
-    long most = Math.min(MOST_BYTES, heapLimitBytes / (OLD_PER_YOUNG + 1));
+    double most = Math.min(MOST_BYTES, heapLimitBytes / (OLD_PER_YOUNG + 1.0));
     return Math.min(bytes * share / WANTED_SHARE, Math.min(most, MOST_TIMES_LIVE * liveBytes));
   }
 }
