@@ -29,7 +29,7 @@ The README's known issues and [the testers' leads](testing-0.4.md) are not repea
 
 ## Not built
 
-- A pool's workers in both regions by themselves; a pace for backlogs.
+- A pace for backlogs.
 - [Parts of sign-in](sign-in-and-audit.md#left-out); definitions from git, approvers, schedules and hooks.
 - Every redesign for cost. [The table](where-the-time-goes.md) ranks them.
 - The split of `runbook` into packages. 51 of its classes form one cycle, since `Runbook` and `Tool` call their readers, and steps evaluate themselves. Most lint classes and those of keys lie outside it. `resolve`'s reasoning has not moved.

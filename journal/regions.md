@@ -41,7 +41,9 @@ A coordinator has a rank: preferred, fallback or witness. It orders the topology
 up to two turns of 0.3 s after a region's loss. The witness still gets a turn, since it may have the only complete log. The gains of these parts were not measured one by one.
 
 Workers were ordered by round trip, with 20 ms as the line, which is just where two near regions lie. The configs' regions now come first, and round trips decide among the rest.
-A pool's worker has one link and knows only addresses, so it has no subset to spread.
+A pool's worker has one link and knows only addresses. After an outage all of a pool's are in one region, and stayed there. Now the gateway of its first worker closes that link while it is idle, and the worker dials its next address (`PoolSpread`).
+That needs no new message, and works through a load balancer. A pool that knows one region is tried ever more seldom, down to once an hour at each gateway. A first worker that is never idle is not moved.
+We did not tell workers the other region's addresses: the cluster could then make a worker dial hosts in its owner's network, and a worker that restarts during the outage would have forgotten them.
 
 ## The rebuild, and its model
 

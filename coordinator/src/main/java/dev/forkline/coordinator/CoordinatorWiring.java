@@ -240,6 +240,7 @@ final class CoordinatorWiring {
     pools =
         new Pools(
             mesh,
+            mesh::contacts,
             metadata.catalog(),
             new ClusterTokens(config.token()),
             shards,

@@ -39,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -135,6 +136,18 @@ final class Gateway implements Link.Handler {
           .ifPresent(worker -> close(worker, "has fallen too far behind"));
     }
     roll.publish(shed);
+  }
+
+  /** Has those of its idle workers dial again that {@code choice} names. */
+  synchronized void sendAway(UnaryOperator<List<WorkerId>> choice) {
+    var idle = byId.values().stream().filter(PoolLink::isIdle).map(worker -> worker.id).toList();
+    for (WorkerId id : choice.apply(idle)) {
+      PoolLink worker = byId.get(id);
+      if (worker != null) {
+        close(worker, "is sent to another region");
+        roll.publish(true);
+      }
+    }
   }
 
   @Override

@@ -107,6 +107,16 @@ final class PoolLink {
     }
   }
 
+  /** Whether it is known to have no call. */
+  boolean isIdle() {
+    if (owed == null) {
+      return false;
+    }
+    synchronized (owed) {
+      return owed.isEmpty();
+    }
+  }
+
   void send(Downlink message) {
     link.send(link.encode(message));
   }

@@ -6,6 +6,7 @@ import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.memory.MemoryPlan;
 import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.workers.PoolReach;
 import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.core.state.PoolId;
@@ -13,7 +14,9 @@ import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.PoolSocket;
 import dev.forkline.transport.TokenStanding;
 import io.netty.channel.Channel;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** One coordinator's part in pools: as a gateway, and for its leaders. */
 public final class Pools {
@@ -36,10 +39,12 @@ public final class Pools {
   private final GatewaySeats seats;
   private final Gateway gateway;
   private final GatewayRelay relay;
+  private final PoolSpread spread;
 
-  /** {@code clock} is monotonic. */
+  /** {@code live} gives the coordinators that are heard from, and {@code clock} is monotonic. */
   public Pools(
       Peers peers,
+      Supplier<List<Contact>> live,
       LocalCatalog catalog,
       ClusterTokens tokens,
       WorkerPool.Listener leaders,
@@ -50,6 +55,7 @@ public final class Pools {
     seats = new GatewaySeats(MemoryPlan.OF_PROCESS.share(MemoryPlan.Budget.POOL_LINKS), clock);
     gateway = new Gateway(peers, trust, tokens, seats, leaders::clusterId, clock);
     relay = new GatewayRelay(peers, trust, roster, leaders);
+    spread = new PoolSpread(peers.self(), live, roster::workersOf, clock);
   }
 
   public PoolReach reach() {
@@ -63,6 +69,7 @@ public final class Pools {
   public void schedule(Pulse pulse) {
     pulse.every(Pulse.MILLIS, this::check);
     pulse.every(SWEEP_MILLIS, seats::sweep);
+    pulse.every(PoolSpread.EVERY_MILLIS, () -> gateway.sendAway(spread::toSendAway));
   }
 
   void check() {

@@ -54,7 +54,7 @@ class GatewayRelayTest {
   private final ClusterTokens tokens = new ClusterTokens("a-token-for-tests");
   private final Leaders leaders = new Leaders();
   private final Pools leader =
-      new Pools(patient(trio.mesh("a")), catalog, tokens, leaders, () -> 0);
+      new Pools(patient(trio.mesh("a")), List::of, catalog, tokens, leaders, () -> 0);
   private final GatewaySeats seats = new GatewaySeats(MemoryShare.fixed(1 << 30), () -> 0);
   private final Gateway gateway =
       new Gateway(trio.mesh("b"), new PoolTrust(catalog), tokens, seats, () -> "test", () -> 0);
