@@ -372,7 +372,7 @@ final class Edit {
     requireExpected(level);
     if (level.equals(Level.CLUSTER) && !tokens.awaitingKeeping().isEmpty()) {
       throw Refusal.conflict(
-          "Some of the backup's tokens may have been revoked since. See them with `forkline token list --cluster`, and first run `forkline token keep` or `forkline token drop`.");
+          "Some of the backup's tokens or grants may have been revoked since. See them with `forkline token list --cluster` and `forkline grant list --cluster`, and first run `forkline token keep` or `forkline token drop`.");
     }
     holds = Copies.replaced(holds, old -> old.level().equals(level), null);
     // Logged even if nothing was held, so that a late retry cannot lift a later hold.
