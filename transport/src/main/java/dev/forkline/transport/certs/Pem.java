@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -101,6 +102,12 @@ final class Pem {
   private static void write(Path file, PemObject object) throws IOException {
     try (var writer = new PemWriter(Files.newBufferedWriter(file))) {
       writer.writeObject(object);
+    }
+    // A node cannot start without its files, and nothing can make a lost authority's key again.
+    for (Path each : List.of(file, file.toAbsolutePath().resolveSibling("."))) {
+      try (var channel = FileChannel.open(each)) {
+        channel.force(true);
+      }
     }
   }
 }
