@@ -15,7 +15,7 @@ final class Latencies {
   private static final double SLOPE = 0.65;
 
   /**
-   * How far one call was from the means.
+   * How far one call was from the means. It holds only until the next call is added.
    *
    * @param excess for each rung, by how much more than usual its load passed that rung
    */
@@ -30,16 +30,18 @@ final class Latencies {
   private double count;
   private double level;
   private double[] excess = {};
+  private double[] deviations = {};
 
   /** {@code kept} is the share of its weight that the past keeps. */
   Deviation add(int load, long millis, double kept) {
-    if (LogScale.rung(load) >= excess.length) {
-      excess = Arrays.copyOf(excess, LogScale.rung(load) + 1);
+    int rungs = LogScale.rung(load) + 1;
+    if (rungs > excess.length) {
+      excess = Arrays.copyOf(excess, rungs);
+      deviations = new double[rungs];
     }
     count = count * kept + 1;
     double weight = Math.sqrt((count - 1) / count);
     double height = StrictMath.log(load);
-    double[] deviations = new double[excess.length];
     for (int rung = 0; rung < excess.length; rung++) {
       double off = Math.max(0, height - rung * LogScale.RUNG) - excess[rung];
       excess[rung] += off / count;

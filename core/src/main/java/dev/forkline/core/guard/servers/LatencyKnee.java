@@ -48,8 +48,9 @@ final class LatencyKnee {
     calls = Math.min(calls + 1, VARIANCE_CALLS);
     variance += (call.error(best) - variance) / calls;
     double least = misfit[best];
+    double firmest = FIRMEST * variance();
     for (int rung = 0; rung < misfit.length; rung++) {
-      misfit[rung] = Math.min(misfit[rung] - least, FIRMEST * variance());
+      misfit[rung] = Math.min(misfit[rung] - least, firmest);
     }
   }
 
@@ -93,7 +94,8 @@ final class LatencyKnee {
 
   private double smallest(double refuted) {
     int rung = 0;
-    while (misfit[rung] > refuted * variance()) {
+    double bound = refuted * variance();
+    while (misfit[rung] > bound) {
       rung++;
     }
     return LogScale.load(rung);

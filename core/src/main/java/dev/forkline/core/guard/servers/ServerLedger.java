@@ -6,13 +6,11 @@ import dev.forkline.core.guard.servers.ServerMail.Calls;
 import dev.forkline.core.guard.servers.ServerMail.Census;
 import dev.forkline.core.guard.servers.ServerMail.Load;
 import dev.forkline.core.guard.servers.ServerMail.PathView;
-import dev.forkline.core.guard.servers.ServerMail.Queued;
 import dev.forkline.core.guard.servers.ServerMail.Report;
 import dev.forkline.core.guard.servers.ServerMail.Timed;
 import dev.forkline.core.guard.servers.ServerMail.View;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +33,6 @@ final class ServerLedger {
 
   private static final int CYCLE_ROUNDS = 8;
   private static final int EASED_ROUNDS = 2;
-
-  private record Heard(Report report, int open, long at) {}
 
   private static final class Path {
     final LoadMeasurements own = new LoadMeasurements();
@@ -61,7 +57,7 @@ final class ServerLedger {
   private final long openedAt;
   private final LoadMeasurements whole = new LoadMeasurements();
   private final SequencedMap<String, Path> paths = new LinkedHashMap<>(2, 0.75f, true);
-  private final Map<String, Heard> nodes = new TreeMap<>();
+  private final LatestReports nodes = new LatestReports();
   private final RoundClock clock = new RoundClock();
   private final ProvedLoad proved = new ProvedLoad();
   private final LatestGuess guessed = new LatestGuess();
@@ -98,10 +94,9 @@ final class ServerLedger {
     }
     rounds += clock.rounds(roundMillis, now);
     nodes.remove(node);
-    nodes.values().removeIf(heard -> now - heard.at > ReportInterval.SILENT_MILLIS);
+    nodes.removeSilent(now);
     View view = view(report, now);
-    nodes.put(
-        node, new Heard(report, report.paths().values().stream().mapToInt(Calls::open).sum(), now));
+    nodes.add(node, report, now);
     return view;
   }
 
@@ -189,7 +184,7 @@ final class ServerLedger {
       views.put(
           name,
           new PathView(
-              elsewhere(name),
+              nodes.openAt(name),
               overdueMillis(path),
               path.own.capacity(now),
               concerning(path, server),
@@ -199,9 +194,9 @@ final class ServerLedger {
         report.server(),
         now,
         nodes.size() + 1,
-        nodes.values().stream().mapToInt(Heard::open).sum(),
-        nodes.values().stream().mapToInt(heard -> heard.report.guesses()).sum(),
-        nodes.values().stream().anyMatch(heard -> heard.report.writeWaits()),
+        nodes.open(),
+        nodes.guesses(),
+        nodes.hasAWaitingWrite(),
         easing(),
         answered,
         onlyFailing == null ? server : server.withoutBrim(),
@@ -209,20 +204,8 @@ final class ServerLedger {
         census == null ? null : proved.most(),
         census == null ? null : census.at(),
         census == null ? null : guessed.agoMillis(now),
-        report.early() == null ? null : earlyElsewhere(),
-        report.queued() == null ? null : queuedElsewhere());
-  }
-
-  private Queued queuedElsewhere() {
-    return nodes.values().stream()
-        .map(heard -> requireNonNullElse(heard.report.queued(), Queued.NONE))
-        .reduce(Queued.NONE, Queued::plus);
-  }
-
-  private int earlyElsewhere() {
-    return nodes.values().stream()
-        .mapToInt(heard -> requireNonNullElse(heard.report.early(), 0))
-        .sum();
+        report.early() == null ? null : nodes.early(),
+        report.queued() == null ? null : nodes.queued());
   }
 
   /** At one steady load, a queue looks like a server's usual time. So the window is varied. */
@@ -235,15 +218,6 @@ final class ServerLedger {
     LatencyKnee own = path.amongAll.bend;
     Capacity shown = own.firmSize() > server.size() ? server.withBend(own) : server;
     return blamed && !path.refutes(server.brim()) ? shown : shown.withoutBrim();
-  }
-
-  private int elsewhere(String path) {
-    int open = 0;
-    for (Heard heard : nodes.values()) {
-      Calls calls = heard.report.paths().get(path);
-      open += calls == null ? 0 : calls.open();
-    }
-    return open;
   }
 
   private long overdueMillis(Path path) {
