@@ -30,6 +30,8 @@ paths:
         that holds half a surrogate pair.
       parameters:
         - {$ref: "#/components/parameters/traceparent"}
+        - {name: Prefer, in: header, description: "`wait=30` holds the answer for up to so many seconds, while the workflow is `running`. It can come sooner.", schema: {type: string}}
+        - {name: digests, in: query, description: "Give each of `steps` an `output_digest` in place of its `output`.", schema: {type: boolean, default: false}}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Submission"}}}
       responses:

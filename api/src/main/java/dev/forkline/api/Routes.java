@@ -90,7 +90,7 @@ record Routes(
     return List.of(
         Route.of(GET, WORKFLOW, READ, WorkflowRoutes::get)
             .withQuery("wait", "while", "after", "from", "digests"),
-        Route.of(PUT, WORKFLOW, RUN, workflows::submit).withLargeBody(),
+        Route.of(PUT, WORKFLOW, RUN, workflows::submit).withLargeBody().withQuery("digests"),
         Route.of(PUT, WORKFLOW + "/preparation", RUN, WorkflowRoutes::prepare).withLargeBody(),
         Route.of(GET, WORKFLOW + "/events", READ, WorkflowEvents::follow).withQuery("statuses"),
         Route.of(GET, WORKFLOW + "/timeline", READ, WorkflowRoutes::timeline).takingTurns(),

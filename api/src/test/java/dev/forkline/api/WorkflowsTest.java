@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
@@ -82,6 +83,35 @@ class WorkflowsTest {
             "{'runbook': 'r', 'input': '%s'}".formatted("x".repeat(Limits.MAX_INPUT_BYTES)))
         .expect(413);
     RIG.root.get("/v1/namespaces/unmade/workflows/w").expect(404);
+  }
+
+  @Test
+  void aSubmissionCanWaitForItsEnd() {
+    team.put("/tools/slow", "effect: read\nurl: %s".formatted(RIG.tools.url("/slow"))).expect(201);
+    team.put("/runbooks/r", "steps: [{id: a, tool: slow}]").expect(201);
+
+    for (int status : List.of(201, 200)) {
+      JsonNode state =
+          team.put("/workflows/w", "{'runbook': 'r'}", "Prefer", "return=minimal, wait=60")
+              .expect(status);
+      assertThat(state.get("status").asText()).isEqualTo("completed");
+      assertThat(state.get("steps")).hasSize(1);
+    }
+  }
+
+  @Test
+  void aRefusedWaitHidesNoSubmission() {
+    team.put("/tools/slow", "effect: read\nurl: %s".formatted(RIG.tools.url("/slow"))).expect(201);
+    team.put("/runbooks/s", "steps: [{id: a, tool: slow}]").expect(201);
+    RIG.leader =
+        request ->
+            request instanceof Request.Get
+                ? new Reply.Refused(Reply.Cause.OVERLOADED, "Too many.")
+                : null;
+
+    JsonNode state = team.put("/workflows/w", "{'runbook': 's'}", "Prefer", "wait=60").expect(201);
+
+    assertThat(state.get("status").asText()).isEqualTo("running");
   }
 
   @Test

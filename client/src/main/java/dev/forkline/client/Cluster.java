@@ -333,6 +333,9 @@ public final class Cluster implements AutoCloseable {
                 body == null ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(text(body)));
     if (!request.method().equals("GET")) {
       message.header("Forkline-Request", errand.id + (errand.inDoubt ? "; again" : ""));
+      if (request.held().isPositive()) {
+        message.header("Prefer", "wait=" + request.held().toSeconds());
+      }
     }
     return message.build();
   }

@@ -53,6 +53,17 @@ public final class Workflows {
     return cluster.send(all.under(id).put(submission));
   }
 
+  /** Submits it and {@link #await}s it, which for a short workflow takes one request. */
+  public JsonNode run(String id, String runbook, JsonNode input) throws InterruptedException {
+    return run(id, object().put("runbook", runbook).set("input", input));
+  }
+
+  /** The same with a whole submission. */
+  public JsonNode run(String id, ObjectNode submission) throws InterruptedException {
+    JsonNode state = cluster.send(all.under(id).put(submission).heldFor(POLL));
+    return state.path("status").asText().equals("running") ? await(id) : state;
+  }
+
   /**
    * Says that this submission may follow within a minute, so that its first reads can start. The
    * runbook must have {@code prepare: true}. There is no workflow yet, and so no state.

@@ -122,6 +122,28 @@ class ClusterTest {
   }
 
   @Test
+  void runAsksToWaitAndPollsOnlyIfTheWorkflowStillRuns() throws Exception {
+    try (var cluster = cluster(node("a", 200))) {
+      servers
+          .getLast()
+          .createContext(
+              "/v1/namespaces/ops",
+              exchange -> {
+                String wish = exchange.getRequestHeaders().getFirst("Prefer");
+                seen.add(exchange.getRequestMethod() + " " + wish);
+                boolean runs = wish != null && exchange.getRequestURI().getPath().endsWith("slow");
+                String state = "{\"status\":\"%s\"}".formatted(runs ? "running" : "completed");
+                HttpHandlers.of(200, new Headers(), state).handle(exchange);
+              });
+
+      for (String id : List.of("quick", "slow")) {
+        assertThat(Workflows.hasEnded(cluster.workflows("ops").run(id, "triage", empty))).isTrue();
+      }
+    }
+    assertThat(seen).containsExactly("PUT wait=10", "PUT wait=10", "GET null");
+  }
+
+  @Test
   void refusalIsFinal() throws Exception {
     try (var cluster = cluster(node("a", 409), node("b", 200))) {
       assertThatThrownBy(() -> cluster.workflows("ops").cancel("inc-1"))

@@ -38,6 +38,12 @@ public final class ApiRequest {
   /** A usual submission is smaller, and every request is counted for that much. */
   private static final int MAX_UNCOUNTED_TREE_SIZE = 160;
 
+  /** As it came, as it was passed on, and as the leader's first answer has it. */
+  private static final int COPIES_OF_A_BODY = 3;
+
+  private static final Pattern PREFERRED_WAIT =
+      Pattern.compile("(?i)(?:^|,) *wait *= *\"?(\\d{1,9})\"? *(?:[,;]|$)");
+
   private final Coordinator coordinator;
   private final RoutingContext routing;
   private final Runnable admission;
@@ -100,6 +106,17 @@ public final class ApiRequest {
 
   public @Nullable String header(String name) {
     return routing.request().getHeader(name);
+  }
+
+  /** From RFC 7240's {@code Prefer: wait=SECONDS}, within the API's limit; or else 0. */
+  public long preferredWaitMillis() {
+    for (String preferences : routing.request().headers().getAll("Prefer")) {
+      var wait = PREFERRED_WAIT.matcher(preferences);
+      if (wait.find()) {
+        return Math.min(1000 * Long.parseLong(wait.group(1)), ApiLimits.MAX_WAIT_MILLIS);
+      }
+    }
+    return 0;
   }
 
   /** Whether its sender says that an earlier try of it got no clear answer. */
@@ -218,7 +235,7 @@ public final class ApiRequest {
    */
   public <T> CompletableFuture<T> park(Supplier<CompletableFuture<T>> wait) {
     if (seat != null) {
-      seat.beginToWait();
+      seat.beginToWait((long) COPIES_OF_A_BODY * body.length);
     }
     return responder.park(wait.get());
   }

@@ -90,7 +90,7 @@ final class Dispatcher {
       CompletableFuture<byte[]> whole =
           upload != null || seat == null
               ? CompletableFuture.completedFuture(BodyReader.NOTHING)
-              : bodies.read(request, route.maxBodyBytes(), answered);
+              : bodies.read(request, route.maxBodyBytes(), seat.worked());
       // Whoever gave up on a change may have made a later one, which this must not undo.
       if (route.isAdminsChange() || request.getHeader(RequestMark.HEADER) != null) {
         whole = whole.thenCompose(body -> responder.whileAwaited().thenApply(_ -> body));

@@ -2,6 +2,7 @@ package dev.forkline.api.http;
 
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The requests that a node has admitted and not answered. Those that wait on purpose are counted
@@ -36,6 +37,7 @@ final class OpenRequests {
   final class Seat {
     private final String holder;
     private final long bytes;
+    private final CompletableFuture<Boolean> worked = new CompletableFuture<>();
     private Runnable giveBack;
     private long grown;
     private boolean mayMove = true;
@@ -80,10 +82,15 @@ final class OpenRequests {
       }
     }
 
-    /** Counts it as waiting from now on, or throws a 503. */
-    synchronized void beginToWait() {
+    /** Completes once it waits, or has left. */
+    CompletableFuture<?> worked() {
+      return worked;
+    }
+
+    /** Counts it, and what it keeps, as waiting from now on, or throws a 503. */
+    synchronized void beginToWait(long keptBytes) {
       if (mayMove) {
-        Runnable next = waiting.take(holder, bytes);
+        Runnable next = waiting.take(holder, bytes + keptBytes);
         leave();
         giveBack = next;
       }
@@ -93,6 +100,7 @@ final class OpenRequests {
       giveBack.run();
       giveBack = () -> {};
       mayMove = false;
+      worked.complete(true);
     }
   }
 

@@ -40,8 +40,31 @@ public final class WorkflowRoutes {
 
   public CompletableFuture<ApiAnswer> submit(ApiRequest apiRequest) {
     WorkflowKey key = key(apiRequest);
-    return ask(
-        apiRequest, submission(apiRequest, tracing.begin(key, apiRequest.header("traceparent"))));
+    boolean digests = apiRequest.query().flag("digests", false);
+    Request.Get end = Request.Get.now(key).waiting(apiRequest.preferredWaitMillis());
+    return apiRequest
+        .coordinator()
+        .ask(submission(apiRequest, tracing.begin(key, apiRequest.header("traceparent"))))
+        .thenApply(RefusalProblems::found)
+        .thenCompose(
+            accepted ->
+                end.waitMillis() == 0 || end.isMetBy(accepted.progress())
+                    ? show(apiRequest, accepted, digests)
+                    : showAfterWaiting(apiRequest, accepted, end, digests));
+  }
+
+  /** The workflow exists, which no refusal of the wait may hide. It is then shown as it began. */
+  private static CompletableFuture<ApiAnswer> showAfterWaiting(
+      ApiRequest apiRequest, Reply.Found accepted, Request.Get end, boolean digests) {
+    return CompletableFuture.completedFuture(end)
+        .thenCompose(get -> apiRequest.park(() -> apiRequest.coordinator().ask(get)))
+        .handle((reply, _) -> reply instanceof Reply.Found later ? later : accepted)
+        .thenCompose(
+            found -> {
+              apiRequest.readmit();
+              return show(apiRequest, accepted.created(), found, digests)
+                  .whenComplete((_, _) -> letGoOfSteps(found));
+            });
   }
 
   public static CompletableFuture<ApiAnswer> prepare(ApiRequest apiRequest) {
@@ -237,11 +260,16 @@ public final class WorkflowRoutes {
   private static CompletableFuture<ApiAnswer> show(
       ApiRequest apiRequest, Reply reply, boolean digests) {
     Reply.Found found = RefusalProblems.found(reply);
+    return show(apiRequest, found.created(), found, digests);
+  }
+
+  private static CompletableFuture<ApiAnswer> show(
+      ApiRequest apiRequest, boolean created, Reply.Found found, boolean digests) {
     var source = new PieceSource(apiRequest.coordinator(), found.submission());
     var shown =
         digests
             ? WorkflowView.withDigests(found, source, apiRequest)
             : WorkflowView.of(found, apiRequest);
-    return shown.thenCompose(view -> apiRequest.show(found.created() ? 201 : 200, view, source));
+    return shown.thenCompose(view -> apiRequest.show(created ? 201 : 200, view, source));
   }
 }

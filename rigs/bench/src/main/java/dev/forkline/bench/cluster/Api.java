@@ -6,6 +6,7 @@ import dev.forkline.bench.http.Http;
 import dev.forkline.bench.tools.Micros;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -69,8 +70,26 @@ public final class Api {
   /** The first 2xx answer to a request below {@code /v1/namespaces/}; any refusal is thrown. */
   public Http.Answer ask(HttpMethod method, String path, @Nullable Object body, long deadline)
       throws IOException {
+    return ask(method, path, headers, body, deadline);
+  }
+
+  /** A PUT whose answer may be held for so long. */
+  public Http.Answer putAndWait(String path, Object body, long seconds, long deadline)
+      throws IOException {
+    var all = new HashMap<>(headers);
+    all.put("Prefer", "wait=" + seconds);
+    return ask(HttpMethod.PUT, path, all, body, deadline);
+  }
+
+  private Http.Answer ask(
+      HttpMethod method,
+      String path,
+      Map<String, String> sent,
+      @Nullable Object body,
+      long deadline)
+      throws IOException {
     for (int tries = 1; ; tries++) {
-      var answer = send(method, path, body);
+      var answer = send(method, path, sent, body);
       if (answer.ok()) {
         return answer;
       }
@@ -97,8 +116,13 @@ public final class Api {
 
   /** One try. A node that cannot be reached counts as one that answers 503. */
   public Http.Answer send(HttpMethod method, String path, @Nullable Object body) {
+    return send(method, path, headers, body);
+  }
+
+  private Http.Answer send(
+      HttpMethod method, String path, Map<String, String> sent, @Nullable Object body) {
     try {
-      return nodes.send(method, "/v1/namespaces/" + path, headers, body);
+      return nodes.send(method, "/v1/namespaces/" + path, sent, body);
     } catch (IOException e) {
       return new Http.Answer(503, null, false, ("no answer: " + e.getMessage()).getBytes(UTF_8));
     }

@@ -70,6 +70,19 @@ record Lane(Api api, String namespace, Suffix suffix, RemoteTools tools, Auditor
     return api.ask(HttpMethod.PUT, path(arrival), body(arrival, mode), deadline).status() == 201;
   }
 
+  /** Submits it and awaits it, mostly in one request. */
+  WorkflowState run(Arrival arrival, String mode, boolean digests, long deadline)
+      throws IOException {
+    String path = path(arrival) + (digests ? "?digests=true" : "");
+    var answer = api.putAndWait(path, body(arrival, mode), secondsToWait(deadline), deadline);
+    var state = Documents.JSON.readValue(answer.body(), WorkflowState.class);
+    return state.open() ? await(arrival, digests, deadline) : state;
+  }
+
+  private static long secondsToWait(long deadline) {
+    return Math.clamp((deadline - Micros.now()) / 1_000_000, 1, 60);
+  }
+
   /** Tells the cluster that this submission may come. */
   void announce(Arrival arrival, String mode, long deadline) throws IOException {
     api.ask(HttpMethod.PUT, path(arrival) + "/preparation", body(arrival, mode), deadline);
@@ -98,7 +111,7 @@ record Lane(Api api, String namespace, Suffix suffix, RemoteTools tools, Auditor
 
   WorkflowState await(Arrival arrival, boolean digests, long deadline) throws IOException {
     while (true) {
-      long seconds = Math.clamp((deadline - Micros.now()) / 1_000_000, 1, 60);
+      long seconds = secondsToWait(deadline);
       var state =
           get(path(arrival) + "?wait=" + seconds + (digests ? "s&digests=true" : "s"), deadline);
       if (!state.open() || Micros.now() > deadline) {

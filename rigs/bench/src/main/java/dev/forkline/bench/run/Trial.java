@@ -30,6 +30,9 @@ public final class Trial {
   /** A cluster keeps an ended workflow's history for a minute, however small its disk budget. */
   private static final int MAX_SECONDS_BETWEEN_LOOKS = 30;
 
+  /** Only a submission that does not wait can be timed. A prime, so that each lane has some. */
+  private static final int TIMED_ONE_IN = 17;
+
   private final Plan plan;
   private final String mode;
   private final List<Lane> lanes;
@@ -148,12 +151,12 @@ public final class Trial {
     long began = Micros.now();
     WorkflowState state;
     try {
-      submit(arrival, deadline(due));
-      tally.submitted(arrival, Micros.now() - began);
+      boolean apart =
+          arrival.twice() || plan.recheckSeconds() > 0 || arrival.index() % TIMED_ONE_IN == 0;
       state =
-          plan.recheckSeconds() > 0
-              ? awaitAndRecheck(arrival, deadline(due), tally)
-              : lane(arrival).await(arrival, plan.readsDigests(arrival), deadline(due));
+          apart
+              ? submitAndThenAwait(arrival, deadline(due), tally)
+              : lane(arrival).run(arrival, mode, plan.readsDigests(arrival), deadline(due));
     } catch (OutOfPatience e) {
       state = WorkflowState.UNANSWERED;
     }
@@ -164,6 +167,16 @@ public final class Trial {
     } else {
       audit(seen, state, false, tally);
     }
+  }
+
+  private WorkflowState submitAndThenAwait(Arrival arrival, long deadline, Tally tally)
+      throws IOException, ExecutionException, InterruptedException {
+    long began = Micros.now();
+    submit(arrival, deadline);
+    tally.submitted(arrival, Micros.now() - began);
+    return plan.recheckSeconds() > 0
+        ? awaitAndRecheck(arrival, deadline, tally)
+        : lane(arrival).await(arrival, plan.readsDigests(arrival), deadline);
   }
 
   /** A cluster that lost a confirmed step could make it again, and end with a right answer. */
