@@ -157,6 +157,8 @@ leaves out, and [set-aside/](set-aside/README.md) work that is not in the produc
 
 - [When to cut a batch](batching.md)
 - [What a round costs](rounds.md)
+- [How many shards a new cluster has](default-shards.md)
+- [Requests, gossip, the guard's mail, ids and expiry](small-costs.md)
 - [Threads that wake for batches](ticks.md)
 - [A planner of arrays and integers, and the leader's own CPU](compiled-planner.md)
 - [A leaner worker](lean-worker.md)

@@ -41,6 +41,18 @@ So the command's start is the worst gap by far, and **it is only a little smalle
 It now sets up no TLS for plain HTTP, and picocli no longer opens every jar in search of Groovy. The JDK's HTTP client still does so, in search of a logger, but on another thread.
 An ahead-of-time cache again gained next to nothing (574 against 584), and the interpreter alone lost (822). The rest is the first run of picocli, Jackson and that client.
 
+## picocli in a newer format
+
+A class archive leaves out classes of Java 5's format, as picocli's are, so each command loaded and verified them. The build now rewrites them (`JarModernizer`).
+These are the median and the least of 11 alternating runs of `list`, in milliseconds, on four cores of a busy machine.
+
+| | The class archive | An ahead-of-time cache |
+| --- | --- | --- |
+| picocli as it comes | 512; 441 | 472; 393 |
+| Rewritten | **382; 337** | 336; 272 |
+
+The cache gains 46 ms more, but takes over 10 s to make. The first command after each build would wait for that, which some 200 commands would only just earn back. So the archive stays.
+
 ## A long workflow
 
 A chain of 2,000 reads took 2 ms a step against an instant tool, and we suspected work that grows with the length. There is none to
