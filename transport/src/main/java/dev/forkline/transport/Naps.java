@@ -14,6 +14,9 @@ final class Naps implements SelectStrategy {
   private volatile @Nullable Thread thread;
   private int idleNaps;
   private long blockedAt;
+  private boolean isBlocked;
+  private long blockedSince;
+  private long idleNanos;
 
   Naps(Cadence cadence, Cadence.Slot slot) {
     this.cadence = cadence;
@@ -22,19 +25,25 @@ final class Naps implements SelectStrategy {
 
   @Override
   public int calculateStrategy(IntSupplier selectNow, boolean hasTasks) throws Exception {
-    if (hasTasks) {
-      return selectNow.get();
-    }
-    long tick = cadence.tickNanos();
-    if (tick == 0 || isQuiet(tick)) {
-      return SELECT;
+    if (isBlocked) {
+      isBlocked = false;
+      idleNanos += System.nanoTime() - blockedSince;
     }
     int ready = selectNow.get();
-    if (ready > 0) {
+    if (hasTasks || ready > 0) {
       return ready;
     }
+    long tick = cadence.tickNanos();
+    long now = System.nanoTime();
+    if (tick == 0 || isQuiet(tick)) {
+      isBlocked = true;
+      blockedSince = now;
+      return SELECT;
+    }
     thread = Thread.currentThread();
-    LockSupport.parkNanos(cadence.nanosUntil(slot));
+    long nap = cadence.nanosUntil(slot);
+    LockSupport.parkNanos(nap);
+    idleNanos += Math.min(nap, System.nanoTime() - now);
     ready = selectNow.get();
     idleNaps = ready > 0 ? 0 : idleNaps + 1;
     return ready;
@@ -50,6 +59,14 @@ final class Naps implements SelectStrategy {
     long before = blockedAt;
     blockedAt = System.nanoTime();
     return blockedAt - before > 2 * tickNanos;
+  }
+
+  /**
+   * For how long it has had nothing to do, which leaves out a wait for a core after a nap. Where it
+   * has blocked instead, the work that woke it is included. For its own thread.
+   */
+  long idleNanos() {
+    return idleNanos + (isBlocked ? System.nanoTime() - blockedSince : 0);
   }
 
   void rouse() {

@@ -11,6 +11,13 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Strain {
   private static final double CORE_SHARE = 0.5;
+
+  /**
+   * On a starved machine its thread never gets that share. This is well above it, since where all
+   * workers are on one full machine, to wake more of them makes each call dearer.
+   */
+  private static final double AWAKE_SHARE = 0.75;
+
   private static final double CALLS_SHARE = 1.0 / 3;
 
   private static final long BYTES_A_CALL = 64 << 10;
@@ -28,6 +35,8 @@ final class Strain {
   private int open;
   private long lookedAt = -1;
   private long usedNanos;
+  private long idleNanos;
+  private double lastAwake;
   private float strain;
 
   Strain() {
@@ -38,8 +47,8 @@ final class Strain {
     roomInProcess = CALLS_SHARE * fitting;
   }
 
-  /** Call it at each heartbeat. */
-  void measure(int openCalls, long now) {
+  /** Call it at each heartbeat. {@code idle} is for how long its thread has ever had no work. */
+  void measure(int openCalls, long idle, long now) {
     long used = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     long millis = Math.max(now - lookedAt, Uplink.HEARTBEAT_MILLIS);
     int inProcess = OPEN_IN_PROCESS.addAndGet(openCalls - open);
@@ -47,10 +56,14 @@ final class Strain {
     if (lookedAt >= 0) {
       double busy = (used - usedNanos) / 1e6 / millis / CORE_SHARE;
       double full = Math.max(inProcess / roomInProcess, openCalls / (CALLS_SHARE * MOST_CALLS));
-      strain = (float) Math.max(full, busy);
+      double awake = (now - lookedAt - (idle - idleNanos) / 1e6) / millis / AWAKE_SHARE;
+      // Once may be a collection's pause, which is over by now.
+      strain = (float) Math.max(Math.max(full, busy), Math.min(awake, lastAwake));
+      lastAwake = awake;
     }
     lookedAt = now;
     usedNanos = used;
+    idleNanos = idle;
   }
 
   float get() {
