@@ -25,8 +25,10 @@ class PoolInRegionsTest {
       site.kill("c2");
       String connect = site.apis.stream().map(URI::toString).collect(joining("', '"));
       for (String id : List.of("p0", "p1")) {
-        String config = "{id: %s, role: worker, token_file: pool-token, connect: ['%s']}";
-        Path file = machine.write(id + ".yaml", config.formatted(id, connect));
+        String config =
+            "{id: %s, role: worker, token_file: pool-token, connect: ['%s']}"
+                .formatted(id, connect);
+        Path file = machine.write(id + ".yaml", config);
         machine.serve(machine.command(Machine.ROOT.resolve("bin/forkline"), "node", file));
       }
       machine.until("both are linked", () -> gateways(site).size() == 2);
