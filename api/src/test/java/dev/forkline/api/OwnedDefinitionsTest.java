@@ -3,6 +3,7 @@ package dev.forkline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.protocol.Request;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +83,30 @@ class OwnedDefinitionsTest {
     in.delete("/routes/Z").expect(204);
     in.delete("/routes/Z").expect(404);
     assertThat(fire("'alertname': 'KubePod'").get("runbook").asText()).isEqualTo("lower");
+  }
+
+  @Test
+  void anAlertThatMeetsARenameIsAskedForAgainAndNotRefused() {
+    apply(PRUNE, runbook("old", "page"), route("x", "old")).expect(200);
+    String alert =
+        "{'alerts': [{'status': 'firing', 'fingerprint': 'f', 'startsAt': '%s'}]}"
+            .formatted(Instant.now());
+    rig.leader =
+        request -> {
+          if (request instanceof Request.Submit) {
+            apply(PRUNE, runbook("new", "page"), route("x", "new")).expect(200);
+          }
+          return null;
+        };
+    try {
+      in.post("/alertmanager", alert).expect(503); // Alertmanager never repeats after a 400.
+    } finally {
+      rig.leader = _ -> null;
+    }
+
+    String id = in.post("/alertmanager", alert).expect(200).at("/alerts/0/workflow").asText();
+
+    assertThat(in.settled(id).get("runbook").asText()).isEqualTo("new");
   }
 
   @Test

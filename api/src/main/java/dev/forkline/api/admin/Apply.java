@@ -99,8 +99,7 @@ public final class Apply {
             byKind,
             changes(change, before),
             adopted(change, before),
-            AlertRoutes.warnings(
-                change.newTriggers().stream().map(Change.PutTrigger::runbook), after),
+            AlertRoutes.warnings(newlyRouted(change, before), after),
             olderRequests(reshaped(documents, before), after),
             notEarly(documents, after, new NotEarlyReads(apiRequest.coordinator(), namespace))));
   }
@@ -114,6 +113,19 @@ public final class Apply {
     return fates.entrySet().stream()
         .map(it -> new Difference(it.getKey().kind(), it.getKey().name(), it.getValue()))
         .toList();
+  }
+
+  /**
+   * The runbooks of its triggers, where either differs, so that no warning comes with each apply.
+   */
+  private static Stream<String> newlyRouted(Change.Define change, Namespace before) {
+    Set<DefinitionId> differing = Set.copyOf(change.differing(before));
+    return change.newTriggers().stream()
+        .filter(
+            put ->
+                differing.contains(DefinitionId.parse(put.id()))
+                    || differing.contains(new DefinitionId(Document.Kind.RUNBOOK, put.runbook())))
+        .map(Change.PutTrigger::runbook);
   }
 
   private static List<Adoption> adopted(Change.Define change, Namespace before) {

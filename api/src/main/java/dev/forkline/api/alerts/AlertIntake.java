@@ -166,7 +166,8 @@ record AlertIntake(
   private Json input(Route route, Alert alert) {
     var catalog = coordinator.catalog();
     Program program = catalog.program(namespace, route.runbook());
-    if (program == null) {
+    // Otherwise the route could be judged with a runbook that was applied with its successor.
+    if (program == null || !route.equals(route(alert))) {
       throw new ProblemException(503, "The alert routes have just changed. Ask again.");
     }
     Runbook runbook = Runbook.of(program.runbook());
@@ -174,13 +175,10 @@ record AlertIntake(
     try {
       runbook.admit(input, Dialect.REVISED);
     } catch (InvalidInputException unfit) {
-      throw unfit(route, String.valueOf(unfit.getMessage()));
+      throw new IllegalArgumentException(
+          "runbook " + route.runbook() + ": " + unfit.getMessage(), unfit);
     }
     return input;
-  }
-
-  private static IllegalArgumentException unfit(Route route, String reason) {
-    return new IllegalArgumentException("runbook " + route.runbook() + ": " + reason);
   }
 
   /** Returns whether the workflow is new. */
@@ -205,8 +203,7 @@ record AlertIntake(
       case Reply.Found found -> found.created();
       // The same firing with other annotations is a different request under the same id.
       case Reply.Refused(var cause, _) when cause == Reply.Cause.CONFLICT -> false;
-      case Reply.Refused(var cause, var message) when cause == Reply.Cause.INVALID ->
-          throw unfit(route, message);
+      // This node has found the input fit, so a leader that does not has other definitions.
       case Reply.Refused(_, var message) -> throw new ProblemException(503, message);
       default -> false;
     };
