@@ -93,4 +93,4 @@ const open = (p) =>
     route("a-pods", ['alertname=~"KubePod.*"', 'severity!="info"'], { value: "pods" }),
   ]);
 
-export const GIT = anthology("git", { tools, runbooks, open, stories });
+export const GIT = anthology("git", { every: 2000, tools, runbooks, open, stories });

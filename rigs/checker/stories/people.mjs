@@ -1,5 +1,5 @@
 // People who sign in, their groups' roles, approvals that only some may give, and the audit of what they did.
-import { urlOf, write, writeTool } from "../ops/workload.mjs";
+import { cel, urlOf, write, writeTool } from "../ops/workload.mjs";
 import { now, same, sleep } from "../util.mjs";
 import { newKey } from "./issuer.mjs";
 import { anthology } from "./story.mjs";
@@ -10,6 +10,16 @@ const runbooks = {
   quick: { steps: [{ id: "z", wait: "1ms" }] },
   // It is refused, resumed, approved, resolved and cancelled.
   eventful: { steps: [approval(), write("w", "plain"), { id: "z", wait: "1h" }] },
+  guarded: {
+    steps: [
+      approval({
+        approvers: ["leads"],
+        not_starter: true,
+        notify: { tool: "plain", args: { op: `${cel("workflow.id")}/asked` } },
+      }),
+      write("w"),
+    ],
+  },
 };
 
 const nameOf = (p, who = "ada") => `${who}-${p.id}@example.com`;
@@ -100,6 +110,25 @@ const stories = {
       answer("stale").status === 401 &&
       (answer("fresh").status === 200 || answer("fresh").answered > answer("token").asked + 3000),
     forge: ({ answer }) => Object.assign(answer("stale") ?? {}, { status: 200 }),
+  },
+
+  "only an approver who did not start it decides": {
+    async play(p) {
+      const starter = as(p, "starter", "staff", "leads");
+      await p.submit(p.id, "guarded", {}, starter);
+      await p.until(p.id, ({ waiting }) => waiting?.for === "approval");
+      await p.stage.moment(1000);
+      const barred = [starter, as(p, "outsider", "staff"), as(p, "roleless", "leads"), {}];
+      for (const person of barred) await p.post(p.draw.pick(["approve", "refuse"]), p.id, { step: "ok" }, person);
+      p.facts.barred = p.log.filter(({ label }) => ["approve", "refuse"].includes(label)).map(({ status }) => status);
+      await p.post("approve", p.id, { step: "ok" }, as(p, "lead", "staff", "leads"));
+    },
+    holds: ({ id, facts, final, calls }) =>
+      facts.barred.every((status) => [0, 403, 429, 503].includes(status)) &&
+      final.started_by === nameOf({ id }, "starter") &&
+      final.steps[0].output?.by === nameOf({ id }, "lead") &&
+      calls.filter(({ args }) => args.op.endsWith("/asked")).length <= 1,
+    forge: ({ facts }) => facts.barred.push(200),
   },
 
   "each act has one entry in the audit": {
