@@ -120,6 +120,20 @@ class UploadTest {
   }
 
   @Test
+  void aClusterThatHasForgottenItsLatestBackupsGoesOnAfterThem() throws IOException {
+    var files = new TestFiles(directory).add(bytes(KIB));
+    backUp(files, 9);
+    BackupIndex remembered = last;
+    backUp(files.add(bytes(KIB)), 9);
+    backUp(files.add(bytes(KIB)), 9);
+    last = remembered;
+
+    backUp(files.add(bytes(KIB)), 9);
+
+    assertThat(repository.backups()).extracting(BackupId::number).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
   void theLossOfTheOldestRecipeCostsNoLaterBackup() throws IOException {
     var files = new TestFiles(directory).add(bytes(MIB));
     backUp(files, 3);
