@@ -23,8 +23,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Those on call. They approve, refuse and resolve, slowly and more than once. They never lie about
- * what a tool has done, but they do not wait for a write's sender to stop.
+ * Those on call. They approve, refuse, resolve and stop undoings, slowly and more than once. They
+ * never lie about what a tool has done, but they do not wait for a write's sender to stop.
  */
 final class People {
   static final String NAME = "oncall";
@@ -48,10 +48,19 @@ final class People {
     for (Fact fact : batch.facts()) {
       if (fact instanceof Fact.Advanced advanced && needsPerson(advanced.progress().phase())) {
         attend(advanced.key(), () -> lookAt(advanced.key()));
+      } else if (fact instanceof Fact.Advanced advanced && isUndoing(advanced.progress())) {
+        if (dice.chance(0.2)) {
+          var cancel = new Request.Cancel(advanced.key(), NAME);
+          world.after(dice.millis(30, 2_000), () -> desk.ask(cancel, _ -> {}));
+        }
       } else if (fact instanceof Fact.WriteChanged(var write) && write.state().detached()) {
         attend(write.order().id(), () -> lookAt(write.order().id()));
       }
     }
+  }
+
+  private static boolean isUndoing(Progress progress) {
+    return progress.undoing() != null && !progress.status().isEnded();
   }
 
   private static boolean needsPerson(Phase phase) {
