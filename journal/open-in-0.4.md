@@ -1,6 +1,6 @@
 # What is open in 0.4
 
-The README's known issues and [the testers' leads](testing-0.4.md) are not repeated here, but for those with a fix left to try.
+[The known issues](../docs/known-issues.md) and [the testers' leads](testing-0.4.md) are not repeated here, but for those with a fix left to try.
 
 ## Wrong answers
 
@@ -33,7 +33,7 @@ The README's known issues and [the testers' leads](testing-0.4.md) are not repea
 - [Parts of sign-in](sign-in-and-audit.md#left-out); definitions from git, approvers, schedules and hooks.
 - Every redesign for cost. [The table](where-the-time-goes.md) ranks them.
 - The split of `runbook` into packages. 51 of its classes form one cycle, since `Runbook` and `Tool` call their readers, and steps evaluate themselves. Most lint classes and those of keys lie outside it. `resolve`'s reasoning has not moved.
-- [What reads older formats](older-releases.md) is not yet gathered in one place. The manual's rewrite and the journal's index are not begun.
+- [What reads older formats](older-releases.md) is not yet gathered in one place.
 
 ## Checks that are due
 
