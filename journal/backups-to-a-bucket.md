@@ -53,4 +53,7 @@ An idle backup of 24 shards was 0.2 to 0.4 MB. On overloaded cores, at eight tim
 
 The goal that p99 grows by under 2% is not shown: the runs without backups differ by 16% among themselves. The median was 11.1, 11.3 and 12.2 s without, and 11.5, 12.3 and 11.1 s with.
 
+One trial by hand had a proxy that answered 15% of requests with 503. No backup failed, through a growth from 4 shards to 8, and the last was restored with 8.
+In a second, with `history: 30s` and `keep: 2`, a deleted namespace's output was gone from the bucket 25 s after the deletion. With the default history it stays as long as on the disks. Neither trial is a test.
+
 **Not done.** RocksDB's tables differ between replicas, so a new leader sends its shard's ids and keys again. A chunk that is damaged in the bucket is found only by a restore. Nothing has run against AWS itself, or with a role's credentials.
