@@ -3,10 +3,12 @@
 FROM maven:3-eclipse-temurin-25 AS build
 WORKDIR /src
 COPY . .
-RUN mkdir /opt/forkline && tar -xzf "$(bin/release)" -C /opt/forkline --strip-components=1
+RUN mkdir /opt/forkline && tar -xzf "$(bin/release --untrained)" -C /opt/forkline --strip-components=1
 
 FROM eclipse-temurin:25-jre
 COPY --from=build /opt/forkline /opt/forkline
+# The nodes' caches suit only the JRE that made them. Nodes also run without.
+RUN /opt/forkline/bin/forkline train || true
 RUN /opt/forkline/bin/forkline --version && useradd --system --uid 10001 forkline && install -d -o forkline /var/lib/forkline
 ENV PATH=/opt/forkline/bin:$PATH
 USER 10001

@@ -171,6 +171,7 @@ leaves out, and [set-aside/](set-aside/README.md) work that is not in the produc
 - [The API and the catalog](api.md)
 - [Answers whose bodies never came](stalled-answers.md)
 - [The console: exact values, a live page, and a million rows](console.md)
+- [An ahead-of-time cache for nodes](ahead-of-time-cache.md)
 - [How soon a command starts](command-start.md)
 - [Deploying on Kubernetes](kubernetes.md)
 - [Sign-in, grants and the audit of acts](sign-in-and-audit.md)

@@ -29,6 +29,7 @@ import dev.forkline.cli.definition.McpToolsCommand;
 import dev.forkline.cli.definition.ValidateCommand;
 import dev.forkline.cli.explain.ExplainCommand;
 import dev.forkline.cli.local.DownCommand;
+import dev.forkline.cli.local.TrainCommand;
 import dev.forkline.cli.local.UpCommand;
 import dev.forkline.cli.node.CertsCommand;
 import dev.forkline.cli.node.NodeCommand;
@@ -140,6 +141,7 @@ public final class Forkline {
               CertsCommand.class,
               InitCommand.class,
               NodeCommand.class,
+              TrainCommand.class,
               MembersCommand.class,
               GrowCommand.class,
               PlacementCommand.class,

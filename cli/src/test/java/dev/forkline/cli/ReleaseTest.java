@@ -41,6 +41,7 @@ class ReleaseTest {
         echo '{kind: runbook, name: nap, steps: [{id: a, wait: 1ms}], output: "${{ input.x }}"}' |
           forkline apply - --retry-for 2m
         ps -o args= -ww -p $!
+        grep -q 'an install/lib/aot/coordinator' /proc/$!/maps && echo "It has its cache."
         forkline run nap x=grüße
         "an install/examples/clients/run.sh" by-curl '{"runbook": "nap", "input": {"x": 1}}'
         "an install/examples/clients/run.py" by-curl nap '{"x": 1}'
@@ -67,7 +68,7 @@ class ReleaseTest {
 
     assertThat(Files.readString(output))
         .contains("CoordinatorMain", "\"grüße\"", "event: end", "completed 1")
-        .contains("run.sh exits 3", "run.py exits 3");
+        .contains("run.sh exits 3", "run.py exits 3", "It has its cache.");
     assertThat(exit).isZero();
   }
 }

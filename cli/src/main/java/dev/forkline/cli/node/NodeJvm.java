@@ -18,6 +18,7 @@ public final class NodeJvm {
       List.of(
           "-Xms128m",
           "-XX:MaxRAMPercentage=50",
+          "-XX:+UseCompressedOops", // That share stops near 31 GiB, as the cache needs.
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=40",
           // Or a twentieth of a large heap would be young, however long it took to collect.
@@ -74,6 +75,7 @@ public final class NodeJvm {
     command.addAll(LINUX_FLAGS);
     command.addAll(role == NodeRole.WORKER ? List.of() : ROOMY_FLAGS);
     command.add("-Djava.library.path=" + libraries());
+    command.addAll(cache().flags(role));
     command.addAll(flags);
     Arrays.stream(System.getenv().getOrDefault("FORKLINE_JAVA_OPTS", "").split("\\s+"))
         .filter(flag -> !flag.isEmpty())
@@ -94,6 +96,10 @@ public final class NodeJvm {
   /** The argument by which a node's process is found. It comes first: systems cut long lists. */
   public static String mark(Path config) {
     return "-Dforkline.node=" + config;
+  }
+
+  public static AotCache cache() {
+    return new AotCache(libraries());
   }
 
   /** The native libraries lie beside the jars. */

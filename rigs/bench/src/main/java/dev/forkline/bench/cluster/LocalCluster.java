@@ -102,8 +102,8 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  // Below the range that the kernel gives to outgoing connections.
-  private static int freePorts(int count) throws IOException {
+  /** The first of so many, below the range that the kernel gives to outgoing connections. */
+  public static int freePorts(int count) throws IOException {
     return ThreadLocalRandom.current()
         .ints(100, 20_000, 30_000)
         .filter(first -> IntStream.range(first, first + count).allMatch(LocalCluster::isFree))
