@@ -114,6 +114,7 @@ public final class Lessons implements AutoCloseable {
   }
 
   private void gossip() {
+    speculator.shareGossipAmong(peers.live().size());
     byte[] news = speculator.gossip();
     if (news != null) {
       unsaved = true;

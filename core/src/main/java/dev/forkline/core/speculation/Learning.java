@@ -39,6 +39,9 @@ final class Learning {
    */
   private static final int MAX_ROUTINE_NEWS = 16;
 
+  /** A node's peers share so many, or learning would cost the square of the cluster's size. */
+  private static final int MAX_ROUTINE_NEWS_HEARD = 2 * MAX_ROUTINE_NEWS;
+
   private static final int MAX_TIMES_TOLD = 50;
 
   /** Nobody could guess more than this, and the predictor would drop it. */
@@ -66,6 +69,7 @@ final class Learning {
   private final BlockingQueue<PutOff> putOff = new ArrayBlockingQueue<>(MAX_PUT_OFF);
 
   private volatile boolean gossips;
+  private volatile int routineShare = MAX_ROUTINE_NEWS;
   private final AtomicInteger routineCount = new AtomicInteger();
 
   Learning(Predictor predictor, LessonArchive archive) {
@@ -104,7 +108,7 @@ final class Learning {
     }
     if (!wanted
         && (routineCount.get() >= MAX_ROUTINE_NEWS
-            || routineCount.incrementAndGet() > MAX_ROUTINE_NEWS)) {
+            || routineCount.incrementAndGet() > routineShare)) {
       return;
     }
     synchronized (news) {
@@ -148,6 +152,10 @@ final class Learning {
       }
     }
     return true;
+  }
+
+  void shareGossipAmong(int nodes) {
+    routineShare = Math.clamp(MAX_ROUTINE_NEWS_HEARD / Math.max(1, nodes - 1), 1, MAX_ROUTINE_NEWS);
   }
 
   byte @Nullable [] gossip(int format) {

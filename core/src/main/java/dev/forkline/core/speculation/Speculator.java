@@ -75,6 +75,11 @@ public final class Speculator implements Planner {
     return learning.gossip(catalog.format());
   }
 
+  /** The more coordinators gossip, this one included, the fewer routine lessons each tells. */
+  public void shareGossipAmong(int nodes) {
+    learning.shareGossipAmong(nodes);
+  }
+
   /** Learns from another coordinator's {@link #gossip}. */
   public void absorb(byte[] gossip, long now) {
     learning.absorb(gossip, now);

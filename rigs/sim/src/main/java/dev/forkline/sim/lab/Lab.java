@@ -131,6 +131,7 @@ public final class Lab {
 
   private void gossip() {
     for (LabNode from : nodes) {
+      from.planner.shareGossipAmong(setup.coordinators());
       byte[] news = from.planner.gossip();
       for (LabNode to : nodes) {
         if (news != null && !to.equals(from)) {
