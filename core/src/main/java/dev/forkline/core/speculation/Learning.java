@@ -39,7 +39,10 @@ final class Learning {
    */
   private static final int MAX_ROUTINE_NEWS = 16;
 
-  /** A node's peers share so many, or learning would cost the square of the cluster's size. */
+  /**
+   * A busy node's peers share so many, or learning would cost the square of the cluster's size.
+   * Quiet ones see too little for themselves. See journal/small-costs.md.
+   */
   private static final int MAX_ROUTINE_NEWS_HEARD = 2 * MAX_ROUTINE_NEWS;
 
   private static final int MAX_TIMES_TOLD = 50;
@@ -69,6 +72,7 @@ final class Learning {
   private final BlockingQueue<PutOff> putOff = new ArrayBlockingQueue<>(MAX_PUT_OFF);
 
   private volatile boolean gossips;
+  private volatile int busyShare = MAX_ROUTINE_NEWS;
   private volatile int routineShare = MAX_ROUTINE_NEWS;
   private final AtomicInteger routineCount = new AtomicInteger();
 
@@ -155,7 +159,7 @@ final class Learning {
   }
 
   void shareGossipAmong(int nodes) {
-    routineShare = Math.clamp(MAX_ROUTINE_NEWS_HEARD / Math.max(1, nodes - 1), 1, MAX_ROUTINE_NEWS);
+    busyShare = Math.clamp(MAX_ROUTINE_NEWS_HEARD / Math.max(1, nodes - 1), 1, MAX_ROUTINE_NEWS);
   }
 
   byte @Nullable [] gossip(int format) {
@@ -168,7 +172,7 @@ final class Learning {
       news.values().forEach(lessons::addAll);
       news.clear();
       newsCount = 0;
-      routineCount.set(0);
+      routineShare = routineCount.getAndSet(0) >= MAX_ROUTINE_NEWS ? busyShare : MAX_ROUTINE_NEWS;
     }
     List<Finding> findings = caches.takeNews();
     return lessons.isEmpty() && findings.isEmpty() ? null : News.encode(lessons, findings, format);

@@ -75,7 +75,9 @@ public final class Speculator implements Planner {
     return learning.gossip(catalog.format());
   }
 
-  /** The more coordinators gossip, this one included, the fewer routine lessons each tells. */
+  /**
+   * The more coordinators gossip, this one included, the fewer routine lessons a busy one tells.
+   */
   public void shareGossipAmong(int nodes) {
     learning.shareGossipAmong(nodes);
   }

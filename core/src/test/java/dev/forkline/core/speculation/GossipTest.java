@@ -38,11 +38,13 @@ class GossipTest {
   }
 
   @Test
-  void inALargeClusterEachTellsLessOfTheRest() {
+  void inALargeClusterEachBusyNodeTellsLessOfTheRest() {
     drill.planner.shareGossipAmong(17);
     toldAfter(600, "old", 10);
 
     assertThat(toldAfter(100, "old", 10)).as("busy").isEqualTo(2);
+    toldAfter(5, "old", 10);
+    assertThat(toldAfter(5, "old", 10)).as("quiet").isEqualTo(5);
     assertThat(toldAfter(40, "new", 20)).as("new services").isEqualTo(40);
   }
 }
