@@ -8,6 +8,18 @@ Shares below are from two profiles. One is of three coordinators on four shared 
 | --- | --- | --- |
 | A submission can wait for its workflow. | The API's threads took 13% of a step, and over half of that was the same for any request. | One request and one answer for each workflow, of two. Its CPU has not been timed. |
 | A ledger keeps running sums of the nodes' reports, and a path reuses one array. | Building the answer was a quarter of the mail's thread on 18 nodes. The arrays were 2.2 KB of a step's garbage. | An answer no longer grows with the cluster. 2,000 seeds have the same 8,573,526 events before and after, and the same count of each race. Its CPU has not been timed. |
+| A busy node's peers share 32 routine lessons in each round of gossip. Each told 16. | Absorbing was 70% of the lessons' thread on 18 nodes. | By arithmetic, a node of 18 hears 17 of them in a round, and not 272. New lessons are all told as before, and three nodes do not change. Its CPU has not been timed. |
+
+## What less gossip costs
+
+`forkline lab incident`, one seed for each row, before and after.
+
+| Rule | Coordinators; workflows a second | p50, s | p99, s |
+| --- | --- | --- | --- |
+| The smaller share always | 18; 68 | 8.14 to 8.30 | 17.04 to 17.27 |
+| **Only after a round in which the node itself had 16** | 9; 225 | 8.01 to 8.04 | 16.52 to 16.62 |
+
+We had expected the first to be free. But a quiet node sees too little for itself, and has no CPU to save either.
 
 ## How a submission asks to wait
 
