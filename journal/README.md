@@ -190,6 +190,7 @@ leaves out, and [set-aside/](set-aside/README.md) work that is not in the produc
 - [CI in one build and a few queues](ci.md)
 - [A benchmark rig that does not limit what it measures](benchmark-rig.md)
 - [A rig for many machines](scale-rig.md)
+- [The climb to ten times the peak](climb.md)
 - [Workloads like the runbooks that people write](realistic-workloads.md)
 - [Workloads whose reads can be shared](shareable-workloads.md)
 - [Rewriting the manual for 0.4](manual.md)

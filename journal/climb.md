@@ -9,3 +9,35 @@ One machine of 32 cores carries about 2,000 workflows a second with its rig, and
 3. At the peak, what does the loss of a region cost, and a loss of power on every coordinator? One machine cannot lose unsynced writes on some nodes alone.
 
 A run at 4,500 left its machines over 40% idle. So 10,000 gets twice its 18 machines, and the third question gets 10.
+
+## Method
+
+`bench incident --modes speculative` through [the rig](scale-rig.md), on virtual machines of 8 cores with TLS, every output read whole. Each row is one run, with new namespaces, so guessing starts cold.
+Workers are logical: 14 or 25 share a process. The hosts stole up to half of some machines' time. That makes the waits of those runs upper bounds, and voids them as a test of a 5% goal. Answers are checked all the same.
+
+## 18 coordinators, 54 shards and 1,008 workers on 36 machines (c86d944e)
+
+| Workflows a second; seed | p50 / p99, s | Checked; wrong; late | Retried | Nodes' cores; µs a step | Most stolen from a coordinator |
+| --- | --- | --- | --- | --- | --- |
+| 1,700; 107101 | 8.67 / 17.38 | 208,067; 0; 0 | 0 | 25; 1,428 | 30% |
+| **6,600**, 62,754 open; 107103 | **9.07 / 18.22**, or 1.046 / 1.048 times the first row | 792,645; 0; 0 | 438 | 61; 885 | 45% |
+| 8,335, meant to be 10,000; 107102 | **Failed:** 14.4 / 85 at four generators, and 122 / 166 at the fifth | 1,985,629; 0; 251,105, and 14,279 whose history had gone | 3.6 million | 85 | 43% |
+
+**1,000 nodes delay nothing at the peak, and 6,600 a second is the most that has held.** What the failed run showed:
+
+- One of its six generators missed its start. Another had one event loop, fell behind its own pings, closed its connections and never recovered. It has two loops now.
+- Three coordinators lost over a third of their time to their hosts, and the others were three quarters busy. Commits slowed, nodes gave shards away and took them back, and guessing was shed. The coordinator that was killed at 215 s was lost in that noise.
+- Two costs grow with the cluster. Lessons took 55 µs a step and the guard's mail 39, against 21 for both on three coordinators.
+- The busiest machine of workers had four times the load of the idlest. A worker measured its strain by its CPU time, which a starved thread does not get. It now counts its waking time (46df6be9).
+
+## Faults at the peak, on 13 machines
+
+| Run | Answers | Time |
+| --- | --- | --- |
+| Three regions of 3, 3 and 1 coordinators, 20 and 80 ms apart, with `settle` (f38b8e14, seed 107104). A big region is cut off for 30 s, returns, and later loses power with its workers. | 513,987 checked, none wrong or late, and no write repeated. 175 doubts, none of a write that had taken effect. | Submissions were answered within 3.3 s of the cut and of the loss. Some were then refused for up to 20 s, as overload. **The waits are void:** p50 was 12 s before any fault, with 55% stolen from a machine of workers. |
+| Three coordinators all lose power (f38b8e14, seed 107105) | **Failed.** None started again, for [an empty certificate](bugs/certificates-not-synced.md). | |
+| The same with synced certificates, and 12 shards (538322fe, seed 107106) | 459,411 checked, none wrong or late | Serves 14 to 19 s after the restart; goal 8. The usual wait is back after 90 s; goal 30. |
+| Then one of the three is killed | The same run | 8.57 / 17.42 s on two, with guessing in full. They took 5.8 cores, and the workers about 4.5; goal 8 in all. |
+| Then 4,000 a second on those two, about 1.3 times what they carry with no guesses (seed 107107) | 260,535 checked, none wrong; 1,402 not done within 60 s | No change of leader. Accepted work took about 20 s at p50, or 2.3 times the usual; goal 1.25. With guesses shed, its reads alone take 10.4 s, and not 6.2. |
+
+After the loss of power, 4 s went on starting the process, 5 to 8 s on replaying logs and electing, and 5 s or more on loading open workflows. Then the leaders were cold, and each carried 15,000 to 27,000 workflows.
