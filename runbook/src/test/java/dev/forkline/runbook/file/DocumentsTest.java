@@ -105,7 +105,7 @@ class DocumentsTest {
       {id: a, tool: logs, if: 'hits > 1'} -> undeclared reference to 'hits'
       {id: a, tool: logs, if: 'secrets.TOKEN == ""'} -> does not exist here
       {id: a, tool: logs, if: 'input.servce == ""'} -> Change it to "service"
-      {id: a, tool: logs, if: 'workflow.now > 1'} -> It has id and started_at
+      {id: a, tool: logs, if: 'workflow.now > 1'} -> It has id, started_at, url
       {id: a, tool: logs, if: 'input.service == “x”'} -> curly quotes
       {id: a, tool: logs, if: '${{ 1 }} > ${{ 2 }}'} -> must be one expression
       {id: a, tool: logs, args: {x: '${{ input.service }'}} -> no closing }}
