@@ -59,6 +59,15 @@ An eighth of the calls still went to the three cold workers, in one run. We clos
 - Its number of calls followed the last half second. Now what it does not use fades by a tenth at each heartbeat.
 - A fourth worker was woken as soon as one of the three was full, and as the least loaded it then got half of the calls.
 
+## A starved machine
+
+On separate machines, one with 55% of its time stolen kept its share while others idled. Strain counted the thread's CPU time, which a starved thread never gets.
+Now a worker is also full when its thread has been awake for three quarters of two beats in a row. A wait for a core after a nap counts as awake.
+Beside six spinning processes on its core, a worker at 1,000 steps a second reported 0.44 before, and 1.24 after. Without them, both reported 0.4 to 0.5. It has not run on separate machines.
+
+A bound of a half would wake cold workers whenever all share a full machine, which [did harm](#a-cold-peak-on-too-few-cores). The kernel's count of waiting for a core leaves out stolen time.
+An order that deals workers out by machine was not built: coordinators with different workers would no longer agree on it, and each worker that joins would shift it.
+
 ## What is left
 
 A worker that stands by still beats to every coordinator, for about 0.5% of a core with three of them. That is 3 cores for 600 workers.

@@ -69,3 +69,63 @@ By reading, the worker would prolong such a collapse at a real tool. It has no c
 A cap was not built: reads that wait for a turn have their time-outs stopped, so a host that never answers would hold them without end. A tool's `max_concurrency` bounds its handshakes.
 
 Handshakes are about 100 of a worker's 355 µs a step there. Looking for secrets in replies takes 9, and looking at their files 11.
+
+## The third pass
+
+The aim was to save 55 µs of about 190. **About 30 were saved, and the search for ports is gone.** A worker still takes about twice its floor.
+
+### The floor
+
+One worker took 1,570 steps a second of `incident`, on a core of its own, with 3,900 calls open. These are µs a step from async-profiler, on a busy virtual machine, one run each.
+A step is 1.05 reads and 0.22 writes. On loopback the kernel's time includes the tool's end of each packet.
+
+| Part | Before | After | Floor |
+| --- | --- | --- | --- |
+| Kernel: a send, a receive and a poll for each call, the link, and waking | 46 | 49 | About that: it is one of each |
+| Kernel: new connections | 25 | 17 | 17, while other writes need new ones |
+| Netty and the JDK's sockets | 46 | 35 | |
+| Our own code, in which no method has over 2.5 | 49 | 50 | About 15 with Netty's, by [the skeleton](where-the-time-goes.md#the-limit-of-the-cpu), which is an estimate |
+| The collector | 20 | 7 | 0 |
+| **Together** | **186** | **158** | **About 80** |
+
+We take the rest for missed caches, since a call returns seconds later to dozens of objects, and its connection has dozens more. The machine has no counters to show that.
+
+### Each change by itself
+
+The machine's speed moved by a quarter within a minute. So one driver gave up to four builds the same calls at the same time, with `incident`'s mix, times and sizes, at 1,100 or 1,500 steps a second.
+Figures are µs a step, in windows of 15 s from the 45th second on, without the compiler. Like builds differed by up to 7 in one window.
+
+| Change | Commit | Without; with | Verdict |
+| --- | --- | --- | --- |
+| [Writes on used connections](tool-connections.md#writes-on-used-connections) | `5636e9d1` | 144, 129, 115, 131; 132, 124, 115, 128 | Kept: about 5 |
+| `RequestText`, Netty's decoder alone, a timer for each connection, no promise for a known name, and one array for a small body | `5174dd18`, `baa609bc` | 143, 145, 146; 135, 139, 139 | Kept: about 7. The two were not timed apart. |
+| Both rows together, in another run | | 156, 156, 148, 153; 141, 140, 132, 134 | About 16 |
+| [A young generation that follows the load](worker-size.md#a-young-generation-that-stayed-small) | `01bdc4ef`, `170063da` | The collector: 21, 32, 17, 17; 7, 8, 7, 7 | Kept: 10 or more, and over 20 in the first 45 s |
+| [The whole range of ports](tool-connections.md#the-search-for-a-port) | `df4c68ce` | A connection past the 14,116th: 650 to 875; 39 | Kept |
+| No sets for a call without secrets, and no streams for its rules and target | `c5c73dbe` | 141, 138, 141; 139, 139, 148 | Reverted |
+| A tick's reads flushed together, after all its orders are read. It was two lines. | | 139, 142, 140; 138, 156, 138 | No |
+| BoringSSL on the links. It was one word in `NodeTls`. | | 150, 145, 148; 148, 146, 146 | No. The JDK's TLS adds only about 8. |
+
+`CommonReply` stays out, since it is a second parser. `RareTimers` would keep each cancelled timer for the collector to copy.
+Netty's own epoll was not tried again. As we recall its source, it reads all that a closed socket holds even while reading is paused, which would get round a reply's room.
+
+### At the peak
+
+`2cdf9170`, and the same with the kept changes alone, ran alternately on one 32-core machine: `forkline bench incident --modes speculative --rate 1700 --workers 12 --warmup 45 --measure 20 --seed 140611`.
+That has five tool servers, so the search for ports can show. Each run checked 110,478 workflows, with no mismatch, and each had the same 134 doubts.
+
+| Run | Workers, µs a step | All nodes | p50, s | p99, s | Requests retried | Cores waited for the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, before | 215 | 779 | 29.80 | 54.36 | 206,399 | 1,111 |
+| 1, after | 180 | 674 | 18.51 | 35.82 | 158,527 | 648 |
+| 2, before | 198 | 705 | 12.80 | 24.53 | 67,935 | 332 |
+| 2, after | 142 | 522 | 8.41 | 17.19 | 5,513 | 1 |
+| 3, before | 415 | 929 | 10.25 | 20.50 | 29,221 | 55 |
+| 3, after | 169 | 639 | 8.63 | 17.63 | 16,529 | 65 |
+
+Only the third pair had a like host. Its 415 looks like the search for ports, but it was not profiled. In the other two the host was short of CPU, and more so for the older build, so they are void as comparisons.
+
+### The links
+
+They are not the next bottleneck. With ticks, a worker switched threads 0.06 times a step, and its link took about 10 µs to flush and 2 to decode. A lone coordinator's network thread took 25, of which 8 were sleeping and waking.
+A call is one order and one report, a write has an acknowledgement too, and each tick's messages leave in one write. Nothing was changed. What is left there is the reply's bytes, and the length of a tick, which the wait bounds.

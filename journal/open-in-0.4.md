@@ -15,7 +15,7 @@
 
 - On equal disks of 2.2 s a sync, shards [still change leaders](syncs-of-an-election.md#hand-overs), for up to 12.5 s, in four runs of six. A failover beside spinning processes takes up to 11.6 s with no CPU reserved. `copy-restarts` and a long runbook's first use on starved cores stay.
 - A region that is lost while a shard has four or six members [can stop that shard](bugs/even-members.md) until it returns.
-- After a tool's outage of 20 s, guessing stayed off for as long as it was watched. After a restart of all coordinators the wait took 90 s to recover. [Both](where-the-time-goes.md#what-to-do-next-in-order) are untouched, and so is the search for a port past 14,000 connections.
+- After a tool's outage of 20 s, guessing stayed off for as long as it was watched. After a restart of all coordinators the wait took 90 s to recover. [Both](where-the-time-goes.md#what-to-do-next-in-order) are untouched.
 - One `IllegalStateException: available = -1 < 0` showed at 256 MiB. Its log was not kept.
 
 ## Goals for the wait

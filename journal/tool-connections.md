@@ -24,6 +24,36 @@ worker keeps one unused connection, and replaces it each second, before a server
 That gain is not measured. Writes say `Connection: close` and let the tool close first, so that the
 worker's ports are not held in `TIME_WAIT`.
 
+## Writes on used connections
+
+A new connection cost a worker about 200 µs, a good deal more than a read. If a tool deduplicates, a close that crosses a write costs only a resend. But it is not free even there:
+once one attempt is unknown, the write can no longer fail, so a later refusal or a cancel ends in a doubt.
+
+| Option | Verdict |
+| --- | --- |
+| Any idle connection | No. A server's time-out for idle connections would cross writes now and then. |
+| Send again at once on a new one, as browsers do | No. One attempt would leave twice, behind its leader's back. |
+| Only one that was answered in the last second, at a server that has dropped none so soon for 10 s | Chosen. It [saves about 5 µs a step](lean-worker.md#each-change-by-itself) of `incident`, where two writes in five deduplicate, and with TLS a handshake for each. |
+
+A resend takes a new one, and so does a write whose tool has no `retry_for`. A write's connection goes back only once the write has succeeded, since until then it must be able to cut it.
+The rule for whether a byte has left is unchanged: a break on a used connection is unknown.
+
+What is left: a server that shuts down can close a connection just as a write takes it. That write is resent, unless its step has set `retry_for: 0s`, which a worker does not know. It is then in doubt.
+
+## The search for a port
+
+[Past 14,116 connections to one address](where-the-time-goes.md#workers-that-took-16-times-the-cpu), Linux walks half of its ports for each new one. A script dialled one listener 17,000 times.
+
+| Option | µs a connection: up to 14,000; past that | Verdict |
+| --- | --- | --- |
+| As it was | 30 to 41; 654 to 875 | |
+| Set `IP_LOCAL_PORT_RANGE` to all ports, with which Linux 6.8 takes odd and even ones alike | 33 to 40; 38 to 40 | Chosen. Java has no name for it, so it needs the socket's file, and `--add-exports`. |
+| Bind to a port first | | Reasoned only. That port is then lost to every other address. |
+| Keep fewer idle connections | | Chosen too, but not timed. It only puts the wall off. |
+
+One worker under a steady load kept just 7% more connections than it had calls. So the surplus comes when calls move to other workers. To close it sooner would have bursts dial and shake hands again,
+and an ordinary close holds the port for a minute, longer than keeping it would. So both measures begin only once the machine has a quarter as many sockets as ports, and the surplus is reset.
+
 ## A tool that runs out of files
 
 A cold `incident` cluster had 392 doubts where the tools lost 64 replies. We starved one, lowered the tool server's file limit, and counted its sockets every 3 s.

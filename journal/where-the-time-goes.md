@@ -101,7 +101,7 @@ It is the kernel's search for a free port. Linux first tries half of its range, 
 | Up to 14,700 to 15,800 | 4 | 316 to 340 | 3.4 to 3.7; 2.0 to 2.1 | 40% to 60% | 9.3 to 10.3 |
 
 It may feed itself: a strained worker's calls go to others, which dial, while its own connections idle for 15 s. About 8,500 of each server's connections held a call, by the counts of the runs on separate machines.
-So that benchmark's five servers put it right at the edge. **To compare builds, give it `--tool-processes 8`,** which we have not run. A user meets the same wall with 14,000 connections from one machine to one tool. It is not mended.
+So that benchmark's five servers put it right at the edge. **To compare builds, give it `--tool-processes 8`,** which we have not run. A user meets the same wall with 14,000 connections from one machine to one tool. It was [mended later](tool-connections.md#the-search-for-a-port).
 
 ### Tens of thousands of retries from cold
 

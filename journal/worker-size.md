@@ -34,6 +34,21 @@ pauses: at 3,000 calls a second on that crowded machine there were three in the 
 511 ms. That is inside the second of slack that heartbeats have, but it will show in a p99. A few very
 busy workers may do better on G1; its pauses were not measured.
 
+## A young generation that stayed small
+
+The serial collector resizes its young generation only in a full collection, and `HeapKeeper` rests long after each. So a worker whose load had risen kept an eden of 28 MiB for 40 s, and promoted every open call.
+That cost 45 to 60 µs a step. Afterwards its size was an accident of how far the old generation had grown.
+
+| Option | The collector, µs a step: from 15 to 60 s; later | Verdict |
+| --- | --- | --- |
+| As it was | 32 to 57; 6 to 11, and in other runs 17 to 32 | |
+| `-XX:NewRatio=1` | 29 to 37; 6 to 18 | No |
+| A fixed 512 MiB | 7 to 20; 4 to 10 | No. Every quiet worker would come to fill it. |
+| Grow it once it takes 3% of the time, with no bound but the heap's | | No. In an overload, one pause took 0.7 s, and the heap 2 GB. With a bound (`01bdc4ef`) it settled at 9 to 15. |
+| Aim at 0.5% of the time, up to 256 MiB and six times what is live | 7 to 24; 7 to 8 | Chosen, as `YoungRoom`. It sets the share of the old generation that a full collection leaves free. |
+
+A quiet worker's flags stay the JVM's own. A busy one's young generation is now about 200 MiB, which some runs reached before by accident.
+
 ## The compiler
 
 A quiet worker spends more on C2 than C2 saves, at least in its first minute: C1 alone halves its CPU

@@ -7,7 +7,7 @@ These parts stay out, and their code is in 59afbeb3. Figures are that work's own
 
 | Part | What it gained | Why it stays out | Entry |
 | --- | --- | --- | --- |
-| The worker's own HTTP: `RequestText`, `CommonReply`, `RareTimers` | About 13 µs of a step's 510, by a comparison that flatters it | 0.3 rewrote the same code, and it would undo [CA1](../bugs/CA1.md). | [lean-worker](../lean-worker.md#the-second-pass) |
+| The worker's own HTTP: `RequestText`, `CommonReply`, `RareTimers` | About 13 µs of a step's 510, by a comparison that flatters it | 0.3 rewrote the same code, and it would undo [CA1](../bugs/CA1.md). `RequestText` was later [written anew](../lean-worker.md#the-third-pass). | [lean-worker](../lean-worker.md#the-second-pass) |
 | `ToolCall.noCache` and `aheadOfBarrier` | Scouts passed caches. | CA1 and [KN4](../bugs/KN4.md) do that for every early read, and a pool's older worker cannot read the two. | [scout-through-nginx](../bugs/scout-through-nginx.md) |
 | Cheaper seals | Not timed alone | By reading, a call would get another seal, so in an upgrade a new leader would disown an old one's open calls. | [one-shard](../one-shard.md) |
 | Heartbeats that groups share | Up to 0.2 of a core when idle | They name a group without its generation, so by reading one that was founded anew could pass for the old one. | [rounds](../rounds.md) |
