@@ -1,6 +1,7 @@
 package dev.forkline.replication;
 
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * A node that holds a replica.
@@ -8,8 +9,10 @@ import java.util.List;
  * @param address where other nodes reach its replication port, as {@code host:port}
  */
 public record Member(String id, String address) {
+  private static final Pattern ADDRESS = Pattern.compile(".+:\\d{1,5}");
+
   public Member {
-    if (!address.matches(".+:\\d{1,5}")) {
+    if (!ADDRESS.matcher(address).matches()) {
       throw new IllegalArgumentException(id + "'s address is not host:port: " + address);
     }
   }

@@ -2,21 +2,26 @@ package dev.forkline.core.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.forkline.runbook.json.Scratch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 
-/** Builds one encoding. A long value is only noted, and is copied once, into the result. */
+/**
+ * Builds one encoding. A long value is only noted, and is copied once, into the result. A thread
+ * must finish one before it begins the next, since they share a buffer.
+ */
 public final class ByteWriter {
   private static final int LONG_VALUE_BYTES = 128;
   private static final int MAX_NUMBER_BYTES = 10;
+
+  private static final Scratch BUFFER = new Scratch();
 
   private record Insert(int at, byte[] array, int offset, int length) {}
 
   private final List<Insert> inserts = new ArrayList<>();
   private int insertedBytes;
-  private byte[] buffer = new byte[256];
+  private byte[] buffer = BUFFER.atLeast(256);
   private int size;
 
   /** The format that its reader has reached. */
@@ -126,7 +131,9 @@ public final class ByteWriter {
 
   private void reserve(int bytes) {
     if (bytes > buffer.length - size) {
-      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, bytes), 2 * buffer.length));
+      byte[] larger = BUFFER.atLeast(Math.max(Math.addExact(size, bytes), 2 * buffer.length));
+      System.arraycopy(buffer, 0, larger, 0, size);
+      buffer = larger;
     }
   }
 }

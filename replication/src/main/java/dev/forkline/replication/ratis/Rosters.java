@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class Rosters {
   private record Finding(TermIndex last, long committed, Roster roster) {}
 
+  private record Named(RaftConfiguration conf, Roster roster) {}
+
   private final RaftServer.Division division;
+  private volatile @Nullable Named named;
   private volatile @Nullable Finding found;
 
   Rosters(RaftServer.Division division) {
@@ -31,10 +34,18 @@ final class Rosters {
   }
 
   /** The members by which Ratis counts. */
+  @SuppressWarnings("ReferenceEquality") // It is asked several times a round.
   Roster named() {
     RaftConfiguration conf = division.getRaftConf();
-    return new Roster(
-        Protos.members(conf.getCurrentPeers()), Protos.members(conf.getPreviousPeers()));
+    Named last = named;
+    if (last == null || last.conf() != conf) {
+      var roster =
+          new Roster(
+              Protos.members(conf.getCurrentPeers()), Protos.members(conf.getPreviousPeers()));
+      last = new Named(conf, roster);
+      named = last;
+    }
+    return last.roster();
   }
 
   /** These alone then elect this replica, and its term's first entry names them. */
