@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * the machine's must {@link #read} it here.
  */
 final class EntryCache {
-  /** The slower follower is seldom further behind. */
+  /** By a leader, whose slower follower is seldom further behind. */
   private static final int KEPT_ENTRIES = 4;
 
   private static final Method SEGMENT = methodOf(SegmentedRaftLogCache.class, "getSegment", 1);
@@ -55,8 +55,8 @@ final class EntryCache {
   }
 
   /** One thread calls this. */
-  void dropApplied(long applied) {
-    long through = Math.min(applied - KEPT_ENTRIES, log.getFlushIndex());
+  void dropApplied(long applied, boolean leads) {
+    long through = Math.min(leads ? applied - KEPT_ENTRIES : applied, log.getFlushIndex());
     for (droppedThrough = Math.min(droppedThrough, applied); droppedThrough < through; ) {
       Place place = find(++droppedThrough);
       if (place != null && place.cached != null && place.cached.hasStateMachineLogEntry()) {

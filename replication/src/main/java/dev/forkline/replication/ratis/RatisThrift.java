@@ -118,7 +118,8 @@ final class RatisThrift implements AutoCloseable {
 
           @Override
           public boolean await(long time, TimeUnit unit) throws InterruptedException {
-            cache.dropApplied(division.getInfo().getLastAppliedIndex());
+            cache.dropApplied(
+                division.getInfo().getLastAppliedIndex(), division.getInfo().isLeader());
             commits.acquire();
             commits.drainPermits();
             return true;
