@@ -88,6 +88,20 @@ class HttpCallsTest extends Rig {
   }
 
   @ParameterizedTest
+  @CsvSource({"5, false", "6, true"})
+  void anOutputLeavesCompressedOnceItsLinkCanCarryThat(int format, boolean compressed)
+      throws Exception {
+    String text = "[" + "1.50,".repeat(200) + "0]";
+    leader.format = format;
+    server.script = request -> request.reply(200, text);
+
+    var success = (Outcome.Succeeded) leader.read(tool("read"), "{}");
+
+    assertThat(success.output()).hasToString(text);
+    assertThat(success.output().blocks() != null).isEqualTo(compressed);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "202, '', x-amzn-waf-action: challenge",
     "200, {}, CF-Mitigated: Challenge",
