@@ -162,6 +162,7 @@ leaves out, and [set-aside/](set-aside/README.md) work that is not in the produc
 - [Threads that wake for batches](ticks.md)
 - [A planner of arrays and integers, and the leader's own CPU](compiled-planner.md)
 - [A leaner worker](lean-worker.md)
+- [Opaque outputs](opaque-outputs.md)
 - [Garbage, and the collectors' flags](garbage.md)
 - [What a light load costs](light-load.md)
 - [Applying an entry](set-aside/applying.md)
