@@ -16,16 +16,25 @@ final class Swamping {
   /** A call that fails sooner has been turned away, and leaves no work behind. */
   private static final long SLOW_MILLIS = 1_000;
 
+  /**
+   * A server that has answered this many calls since has worked off its backlog, and its latency
+   * has been measured afresh. A small one gets fewer in all that time.
+   */
+  private static final int CLEARING_ANSWERS = 5_000;
+
   private double share;
   private long until;
+  private long answersSince;
 
   void ended(@Nullable Outcome outcome, long tookMillis, long now) {
     if (outcome instanceof Outcome.Succeeded) {
       share -= share / RECENT_CALLS;
+      answersSince++;
     } else if (mayLeaveWork(outcome, tookMillis)) {
       share += (1 - share) / RECENT_CALLS;
       if (share > SHARE) {
-        begin(now);
+        until = now + LASTS_MILLIS;
+        answersSince = 0;
       }
     }
   }
@@ -34,11 +43,7 @@ final class Swamping {
     return outcome instanceof Outcome.Unknown && tookMillis >= SLOW_MILLIS;
   }
 
-  void begin(long now) {
-    until = now + LASTS_MILLIS;
-  }
-
   boolean lasts(long now) {
-    return now < until;
+    return now < until && answersSince < CLEARING_ANSWERS;
   }
 }
