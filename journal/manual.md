@@ -42,3 +42,19 @@ The manual then had 37,000 words before this release's new guides, the README 70
   it cannot safely be repeated, and the shell left an empty token file. The page now says to repeat it.
 
 The test of commands cannot see an argument that is wrong, and no test reads the prose.
+
+## A newcomer's trial
+
+A model that had not seen Forkline used only the README and the manual to chain three slow queries on a real Prometheus,
+and page a mock. The runbook worked at the first try. Its sixth run took 204 ms, against a computed 498 ms one step at a
+time, on a busy machine. It then followed a write from the internals page to `WriteAttempts.effect`.
+
+- The Prometheus guide ended before a page or any gain. It now has both, in prose that no test runs.
+- Six of 21 queries were "wasted" with no wrong guess, while the reference spoke of one hedge in 400. A new tool's trials
+  were only in edge-cases/, and no page explained the timeline's columns.
+- `validate` spoke of `settle` and `deduplicates`, which the tutorial never mentioned. The glossary lacked four terms.
+- The write's table ended before the commit, and left out the class that judges a reply. Two classes are named
+  `WriteAttempts`, and a search for callers of `effect` finds only an invariant, since the rest go through `allow`.
+
+Left as they are: `forkline help` is no command, and `up` points to the token in `cluster.json` while the manual points to
+`config/token`.
