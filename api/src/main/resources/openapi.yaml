@@ -2083,6 +2083,7 @@ components:
               replied_at_ms: {type: integer, description: Absent if the call was still open.}
               prepared: {type: boolean}
               refuted_by: {type: string, description: The first step whose result differed from a guess under the call.}
+              kind: {type: string, enum: [scout, hint], description: Absent unless the reply served only as a guess.}
     WorkflowPage:
       type: object
       required: [workflows]
