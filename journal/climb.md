@@ -41,3 +41,7 @@ Workers are logical: 14 or 25 share a process. The hosts stole up to half of som
 | Then 4,000 a second on those two, about 1.3 times what they carry with no guesses (seed 107107) | 260,535 checked, none wrong; 1,402 not done within 60 s | No change of leader. Accepted work took about 20 s at p50, or 2.3 times the usual; goal 1.25. With guesses shed, its reads alone take 10.4 s, and not 6.2. |
 
 After the loss of power, 4 s went on starting the process, 5 to 8 s on replaying logs and electing, and 5 s or more on loading open workflows. Then the leaders were cold, and each carried 15,000 to 27,000 workflows.
+
+## The second climb
+
+The first left two questions: does 10,000 hold with a mended generator, leaner nodes and room for stolen time, and then 17,000? A coordinator held 370 a second, so 10,000 gets 28 of them, with 14 machines of workers and 8 of load. 17,000 gets 46, 22 and 13, and only if 10,000 holds.
