@@ -9,7 +9,10 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.OctetKeyPair;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
@@ -17,11 +20,18 @@ import dev.forkline.api.oidc.Issuer;
 import dev.forkline.api.oidc.PresentedJwt;
 import dev.forkline.api.oidc.SignInException;
 import dev.forkline.transport.config.OidcConfig;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.Signature;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which JWTs are bearer tokens, and how one is got. */
 class JwtTest {
@@ -92,6 +102,34 @@ class JwtTest {
                 "a.b.c.d.e"))
         .map(jwt -> whoAmI(jwt).status())
         .containsOnly(401);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EdDSA, Ed25519", "Ed25519, Ed25519", "EdDSA, Ed448"})
+  void aPublishedEdwardsKeySigns(String algorithm, String curve) throws GeneralSecurityException {
+    var keys = KeyPairGenerator.getInstance(curve);
+    KeyPair pair = keys.generateKeyPair();
+    byte[] x509 = pair.getPublic().getEncoded();
+    Base64URL x = Base64URL.encode(Arrays.copyOfRange(x509, 12, x509.length));
+    try (var own = new FakeIssuer()) {
+      own.published = List.of(own.key, new OctetKeyPair.Builder(Curve.parse(curve), x).build());
+      var unsigned =
+          new SignedJWT(new JWSHeader(JWSAlgorithm.parse(algorithm)), own.claims(ANA).build());
+      try (Issuer issuer = follow(own)) {
+        Rig.until(() -> isTaken(new PresentedJwt(issuer, own.jwt(ANA))));
+
+        assertThat(isTaken(new PresentedJwt(issuer, signedBy(pair, unsigned)))).isTrue();
+        assertThat(isTaken(new PresentedJwt(issuer, signedBy(keys.generateKeyPair(), unsigned))))
+            .isFalse();
+      }
+    }
+  }
+
+  private static String signedBy(KeyPair pair, SignedJWT jwt) throws GeneralSecurityException {
+    var signature = Signature.getInstance("EdDSA");
+    signature.initSign(pair.getPrivate());
+    signature.update(jwt.getSigningInput());
+    return new String(jwt.getSigningInput(), UTF_8) + "." + Base64URL.encode(signature.sign());
   }
 
   @Test

@@ -1,18 +1,11 @@
 package dev.forkline.api.oidc;
 
-import com.google.common.collect.Sets;
-import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
-import com.nimbusds.jose.proc.BadJOSEException;
-import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
-import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import java.text.ParseException;
 import java.util.Date;
 import java.util.Set;
@@ -21,10 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** One request's JWT. It may be judged often, but its signature only once for each set of keys. */
 public final class PresentedJwt {
   private static final int LEEWAY_SECONDS = 30;
-
-  /** Only those with public keys: anyone could sign with a published secret. */
-  private static final Set<JWSAlgorithm> ALGORITHMS =
-      Set.copyOf(Sets.union(JWSAlgorithm.Family.RSA, JWSAlgorithm.Family.EC));
 
   private record Checked(JWKSet keys, Person person) {}
 
@@ -56,20 +45,19 @@ public final class PresentedJwt {
   }
 
   private JWTClaimsSet claims(JWKSet keys, long now) throws SignInException {
-    var processor = new DefaultJWTProcessor<SecurityContext>();
-    processor.setJWSTypeVerifier((_, _) -> {}); // ID tokens and access tokens name different ones.
-    processor.setJWSKeySelector(
-        new JWSVerificationKeySelector<>(ALGORITHMS, new ImmutableJWKSet<>(keys)));
-    processor.setJWTClaimsSetVerifier(claimsAt(now));
     try {
-      return processor.process(SignedJWT.parse(text), null);
+      SignedJWT jwt = SignedJWT.parse(text);
+      if (!Signatures.isByOneOf(keys, jwt)) {
+        issuer.renewSoon();
+        throw SignInException.refused(
+            "This JWT is not signed with a key that %s publishes.".formatted(issuer.url()));
+      }
+      JWTClaimsSet claims = jwt.getJWTClaimsSet();
+      claimsAt(now).verify(claims, null);
+      return claims;
     } catch (BadJWTException e) {
       throw SignInException.refused(
           "This JWT is refused: %s. Sign in again.".formatted(e.getMessage()));
-    } catch (BadJOSEException | JOSEException e) {
-      issuer.renewSoon();
-      throw SignInException.refused(
-          "This JWT is not signed with a key that %s publishes.".formatted(issuer.url()));
     } catch (ParseException | RuntimeException e) {
       throw SignInException.refused("This is no token of Forkline's, and no signed JWT.");
     }
