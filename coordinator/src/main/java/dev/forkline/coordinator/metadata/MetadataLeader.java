@@ -70,6 +70,10 @@ final class MetadataLeader {
   private final List<Parked> parked = new ArrayList<>();
 
   private final RecentUpdates recent = new RecentUpdates();
+
+  /** It revokes one token, so it is decided again for as long as it finds one. */
+  private final Queued expiry;
+
   private final List<Queued> chores;
   private @Nullable Metadata state;
   private long rounds;
@@ -95,10 +99,11 @@ final class MetadataLeader {
     this.clock = clock;
     this.thread = thread;
     state = applied.get();
+    expiry = new Queued(now -> Decision.expireToken(now, clock), new CompletableFuture<>());
     chores =
         List.of(
             new Queued(now -> Decision.dateRestore(now, clock), new CompletableFuture<>()),
-            new Queued(now -> Decision.expireToken(now, clock), new CompletableFuture<>()),
+            expiry,
             new Queued(
                 now ->
                     Decision.tend(
@@ -177,17 +182,21 @@ final class MetadataLeader {
     Metadata after = state;
     long bytes = 0;
     for (Queued next : queue) {
-      Decision decision = decide(next, after);
-      Update update = decision.update();
-      if (update != null) {
+      Decision decision;
+      do {
+        decision = decide(next, after);
+        Update update = decision.update();
+        if (update == null) {
+          break;
+        }
         bases.add(after);
         after = Metadata.apply(after, update);
         updates.add(update);
         encoded.add(Codec.encode(update));
         bytes += encoded.getLast().length;
-      }
+      } while (next.equals(expiry) && updates.size() < MAX_IN_ROUND);
       decided.add(new Spreading(after.version(), decision.verdict(), next.answer()));
-      if (decided.size() == MAX_IN_ROUND || bytes >= MAX_BYTES_IN_ROUND) {
+      if (Math.max(decided.size(), updates.size()) == MAX_IN_ROUND || bytes >= MAX_BYTES_IN_ROUND) {
         break;
       }
     }

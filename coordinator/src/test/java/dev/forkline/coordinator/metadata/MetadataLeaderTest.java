@@ -10,6 +10,7 @@ import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
+import dev.forkline.coordinator.catalog.Role;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.ClusterClock;
@@ -301,6 +302,24 @@ class MetadataLeaderTest {
     endRound();
 
     assertThat(state.catalog().namespaces()).containsKey("new");
+  }
+
+  @Test
+  void tokensThatExpireTogetherAreRevokedInOneRound() {
+    for (int i = 0; i <= 200; i++) {
+      var token =
+          new Change.CreateToken(
+              "h" + i, "t" + i, null, Role.READ, null, i < 200 ? NOON - i : NOON + MONTH);
+      state = after(state, Command.of("root", 0, token));
+    }
+
+    clock.align(1);
+    lead().tend();
+    while (!rounds.isEmpty()) {
+      endRound();
+    }
+
+    assertThat(state.catalog().tokens()).containsOnlyKeys("h200");
   }
 
   private MetadataLeader lead() {
