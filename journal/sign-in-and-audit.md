@@ -34,7 +34,6 @@ Nothing here is on a step's path, and nothing was timed. The options were weighe
 ## Left out
 
 - Refresh tokens and the device flow. A sign-in ends with its JWT.
-- EdDSA keys, for which Nimbus needs another library.
 - A page of the console for the trail or for grants.
 - The trail has no entry for a refused request.
 

@@ -123,3 +123,21 @@ A model that had written none of it found [LA1](bugs/LA1.md) in locks after a lo
 
 - A coordinator with 256 MiB logged `IllegalStateException: available = -1 < 0` once, in a run with restarts. The text is not Forkline's, and the log was not kept.
 - `recover --disks-intact`, and a pool's waiting write at a change of leader, were only read.
+
+## Sign-in, the audit trail and approvals
+
+A model that had written none of it found [MA1](bugs/MA1.md) and [MA3](bugs/MA3.md) in the issuer's keys, and [MA2](bugs/MA2.md) in tokens' expiry.
+
+**Held.**
+
+- Four people raced to approve, refuse or cancel each of 1,296 runs, while coordinators were killed and paused, and once grew from 12 shards to 24. The trail had each act once, every 200 held, and no `notify` was sent twice.
+  In the first of the two rounds, five decisions that took effect ended in a 409. That client resent after a lost answer and did not count its tries; in the second round it did, and no first try was refused wrongly.
+- `approvers`, `not_starter`, `notify` and `workflow.url` in an `include`, in a `repeat`, after a resume, under a hold and after a restore.
+- The role `deploy` under holds of three levels, streams and long polls past an expiry or a revoked grant, odd names of people and groups, and `forkline login` at `oidc-provider`.
+
+**Leads.**
+
+- After a restore, a cancelled workflow still shows its `notify` as in doubt. Whether a `resolve` can then send it was not tried.
+- A JWT whose `exp` is about -9.3e15 is accepted, since its milliseconds overflow.
+- `not_starter` compares names exactly, so an issuer that varies an address's case makes two people of one.
+- The console, an issuer over TLS, wrong clocks, the trail's bounds, and an upgrade from 0.3 were not tried.

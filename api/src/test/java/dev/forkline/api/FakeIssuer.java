@@ -28,6 +28,10 @@ final class FakeIssuer implements AutoCloseable {
   final ECKey key = newKey();
   final AtomicInteger asked = new AtomicInteger();
   volatile List<JWK> published = List.of(key);
+
+  /** Put before the published keys, with its comma. */
+  volatile String otherKey = "";
+
   volatile boolean down;
   volatile String tokenAnswer = "{}";
   volatile String lastTokenRequest = "";
@@ -46,7 +50,9 @@ final class FakeIssuer implements AutoCloseable {
          "token_endpoint": "%1$s/token", "scopes_supported": ["openid", "email", "groups", "phone"]}"""
             .formatted(url());
     server.createContext("/.well-known/openid-configuration", it -> answer(it, metadata));
-    server.createContext("/keys", it -> answer(it, new JWKSet(published).toString()));
+    server.createContext(
+        "/keys",
+        it -> answer(it, new JWKSet(published).toString().replaceFirst("\\[", "[" + otherKey)));
     server.createContext(
         "/token",
         it -> {

@@ -173,6 +173,23 @@ class JwtTest {
   }
 
   @Test
+  void aKeyThatCannotBeReadKeepsNoWithdrawnKeyAlive() {
+    try (var own = new FakeIssuer();
+        Issuer issuer = follow(own)) {
+      ECKey next = FakeIssuer.newKey();
+      var old = new PresentedJwt(issuer, own.jwt(ANA));
+      var fresh = new PresentedJwt(issuer, FakeIssuer.sign(own.claims(ANA), next));
+      Rig.until(() -> isTaken(old));
+
+      own.otherKey = FakeIssuer.newKey().toPublicJWK().toString().replace("P-256", "BP-256") + ",";
+      own.published = List.of(next);
+
+      Rig.until(() -> isTaken(fresh));
+      assertThat(isTaken(old)).isFalse();
+    }
+  }
+
+  @Test
   void aCodeIsExchangedForTheJwtThatNamesTheAudience() {
     Client anyone = RIG.root.with(null).under("/v1/sign-in");
     assertThat(anyone.get("").expect(200).get("issuer").asText()).isEqualTo(ISSUER.url());

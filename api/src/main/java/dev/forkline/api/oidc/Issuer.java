@@ -2,13 +2,16 @@ package dev.forkline.api.oidc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.oauth2.sdk.as.AuthorizationServerMetadata;
 import dev.forkline.transport.config.OidcConfig;
 import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
+import java.util.ArrayList;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +114,24 @@ public final class Issuer implements AutoCloseable {
       throw new IOException(
           "it calls itself " + metadata.getIssuer() + ", so oidc.issuer must too");
     }
-    return new Published(metadata, JWKSet.parse(get(metadata.getJWKSetURI())));
+    return new Published(metadata, readableKeys(get(metadata.getJWKSetURI())));
+  }
+
+  /** Were one key to fail the whole set, withdrawn keys would stay, as in an outage. */
+  private static JWKSet readableKeys(String json) throws ParseException {
+    var published = JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(json), "keys");
+    if (published == null) {
+      throw new ParseException("it lists no \"keys\"", 0);
+    }
+    var keys = new ArrayList<JWK>();
+    for (var key : published) {
+      try {
+        keys.add(JWK.parse(key));
+      } catch (ParseException | RuntimeException e) {
+        LOG.debug("A key of the issuer is left out: {}", e.toString());
+      }
+    }
+    return new JWKSet(keys);
   }
 
   private static String get(@Nullable URI url) throws IOException {
