@@ -115,16 +115,21 @@ final class StandIn implements AutoCloseable {
         Map<?, ?> submission = Documents.read(body.getBytes(), Map.class);
         Thread.startVirtualThread(() -> state.complete(run(path.split("/"), submission)));
       }
-      response.setStatusCode(created ? 201 : 200).end();
+      response.setStatusCode(created ? 201 : 200);
+      if (request.getHeader("Prefer") == null) {
+        response.end();
+      } else {
+        showOnceEnded(path, request);
+      }
     } else {
-      requireNonNull(workflows.get(path))
-          .thenAccept(
-              state ->
-                  show(
-                      path,
-                      request.getParam("digests") == null ? state : digested(state),
-                      response));
+      showOnceEnded(path, request);
     }
+  }
+
+  private void showOnceEnded(String path, HttpServerRequest request) {
+    boolean digests = request.getParam("digests") != null;
+    requireNonNull(workflows.get(path))
+        .thenAccept(state -> show(path, digests ? digested(state) : state, request.response()));
   }
 
   private static Map<String, Object> digested(Map<String, Object> state) {
