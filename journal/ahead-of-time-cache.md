@@ -17,6 +17,23 @@ Each ran twice, alternately, so the waits are only leads.
 We had hoped that a cheap rehearsal would do. But with classes alone a node is ready sooner and colder, since its slow start had been warming it. So the training needs a real cluster under load.
 It takes about 230 s of CPU, and gives files of 113 MB and 48 MB. An idle node's memory is about the same with them: 275 MiB against 294 for a coordinator, and 110 against 107 for a worker.
 
+## At the peak, from cold
+
+36e95d09 without and with the caches, alternately, on one machine of 32 cores, where training took 53 s: `forkline bench incident --modes speculative --rate 1700 --workers 12 --tool-processes 8 --warmup 15 --measure 20 --seed 123801`.
+So the waits are of arrivals 15 to 35 s after the first. Each run checked 59,934 workflows, with no mismatch.
+
+| Run | Requests retried | p50 / p99, s | CPU a step, µs | Cores waited for the host, s |
+| --- | --- | --- | --- | --- |
+| 1, without | 16,487 | 14.3 / 26.1 | 1,005 | 16 |
+| 1, with | **0** | 10.3 / 21.1 | 821 | 4 |
+| 2, without | 14,745 | 14.9 / 27.8 | 955 | 20 |
+| 2, with | **0** | 10.5 / 21.5 | 802 | 11 |
+| 3, without | 3,791 | 10.5 / 21.6 | 794 | 110 |
+| 3, with | 12,254 | 16.3 / 27.9 | 836 | 207 |
+
+On a quiet host the caches end the retries, and a cold step costs a sixth less. The third pair, on a busy host, went the other way. Runs without also timed some failovers afterwards, which their last column includes.
+The goal of a wait within a tenth of the usual 8.4 s after 15 s is missed: it is a quarter longer.
+
 ## Who trains
 
 | Option | Result |

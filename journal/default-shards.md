@@ -31,4 +31,13 @@ What they do show is that Raft costs the same with 12 as with 6. That is as `Bat
 Twelve has most of the saving, and is the least with which `forkline status` asks no cluster of five to grow. Six did best from cold, which a quiet host should check.
 The count is read only at the founding, so no existing cluster changes.
 
-Failovers and five replicas were not timed.
+## Failover
+
+Six idle clusters of 36e95d09 ran side by side on 32 cores, three times. One coordinator was killed, and 99 submissions went to another at once. These are the seconds until the last was accepted. With no kill they took 0.2 to 0.7.
+
+| Replicas and coordinators | 6 shards | 12 | 24 |
+| --- | --- | --- | --- |
+| 3 | 0.60, 0.60, 0.97 | 0.60, 0.67, 0.72 | 0.57, 0.62, 0.67 |
+| 5 | 0.55, 0.62, 0.66 | 0.60, 0.57, 0.60 | 0.93, 0.60, 0.65 |
+
+The count makes no difference there. A failover under load was not timed, nor the cost or the wait with five replicas.
