@@ -141,3 +141,7 @@ A model that had written none of it found [MA1](bugs/MA1.md) and [MA3](bugs/MA3.
 - A JWT whose `exp` is about -9.3e15 is accepted, since its milliseconds overflow.
 - `not_starter` compares names exactly, so an issuer that varies an address's case makes two people of one.
 - The console, an issuer over TLS, wrong clocks, the trail's bounds, and an upgrade from 0.3 were not tried.
+
+## Elections, regions, founding and a lost majority
+
+[The rehearsal of the final check](final-check-0.4.md) has the runs, their two finds, and the leads.
