@@ -110,6 +110,41 @@ class OwnedDefinitionsTest {
   }
 
   @Test
+  void anInputThatTheOldRouteFilledNeverStartsTheNewRunbook() {
+    aimAt("pod");
+    String alert =
+        "{'alerts': [{'status': 'firing', 'fingerprint': 'f', 'startsAt': '%s', 'labels': {'pod': 'p', 'node': 'n'}}]}"
+            .formatted(Instant.now());
+    rig.leader =
+        request -> {
+          if (request instanceof Request.Submit) {
+            aimAt("node");
+          }
+          return null;
+        };
+    try {
+      in.post("/alertmanager", alert).expect(503);
+    } finally {
+      rig.leader = _ -> null;
+    }
+
+    String id = in.post("/alertmanager", alert).expect(200).at("/alerts/0/workflow").asText();
+
+    assertThat(in.settled(id).get("output").asText()).isEqualTo("node n");
+  }
+
+  /** Changes what an input means, in a route and its runbook together. */
+  private void aimAt(String label) {
+    apply(
+            PRUNE,
+            "{'kind': 'runbook', 'name': 'r', 'inputs': {'target': {'type': 'string'}}, 'steps': [{'id': 'a', 'tool': 'page'}], 'output': '%s ${{ input.target }}'}"
+                .formatted(label),
+            "{'kind': 'route', 'name': 'x', 'runbook': 'r', 'input': {'target': 'labels.%s'}}"
+                .formatted(label))
+        .expect(200);
+  }
+
+  @Test
   void aConstantKeepsItsTypeAndTheOrderOfItsKeys() {
     in.put(
             "/runbooks/r",

@@ -10,12 +10,13 @@ import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.RequestFields;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.coordinator.Coordinator;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.port.RunbookVersion;
 import dev.forkline.core.protocol.Particulars;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Priority;
-import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.InvalidInputException;
@@ -41,6 +42,11 @@ record AlertIntake(
   /** A larger alert is not stored, so its workflow is never put off. */
   private static final int MAX_KEPT_BYTES = 32 << 10;
 
+  private static final String JUST_CHANGED = "Its route or runbook has just changed. Ask again.";
+
+  /** An input, and the version of the runbook that it was filled for. */
+  private record Filled(Json input, int version) {}
+
   /** {@code text} is the alert as it was delivered. */
   Outcome take(Alert alert, JsonNode text) {
     var memory = new AlertMemory(coordinator, catalogAlerts, namespace, alert);
@@ -53,7 +59,7 @@ record AlertIntake(
     }
     Firing firing = memory.fires(null);
     if (firing.awaited() != null && !firing.holdsDelivery()) {
-      input(route, alert); // Later, nobody could be told that it does not fit.
+      fill(route, alert); // Later, nobody could be told that it does not fit.
       Json kept = Json.of(text);
       firing = kept.size() > MAX_KEPT_BYTES ? firing : memory.fires(new Firing.Delivery(kept, by));
     }
@@ -126,10 +132,10 @@ record AlertIntake(
       return new Taken(alert.fingerprint(), Result.REPEAT, null);
     }
     // An alert that cannot start must not choose an id, which the next route's workflow would get.
-    Json input = input(route, alert);
+    Filled filled = fill(route, alert);
     String id = memory.choose(known, route.runbook());
     var key = new WorkflowKey(namespace, id);
-    if (start(key, route, alert, input, known.possibleRepeat())) {
+    if (start(key, route, alert, filled, known.possibleRepeat())) {
       memory.answered(firing, new Firing.Response(route.runbook(), id, Status.RUNNING));
       return new Taken(alert.fingerprint(), Result.STARTED, id);
     }
@@ -163,14 +169,13 @@ record AlertIntake(
         .orElse(null);
   }
 
-  private Json input(Route route, Alert alert) {
-    var catalog = coordinator.catalog();
-    Program program = catalog.program(namespace, route.runbook());
+  private Filled fill(Route route, Alert alert) {
+    RunbookVersion.Fit latest = coordinator.catalog().latestVersion(namespace, route.runbook());
     // Otherwise the route could be judged with a runbook that was applied with its successor.
-    if (program == null || !route.equals(route(alert))) {
-      throw new ProblemException(503, "The alert routes have just changed. Ask again.");
+    if (latest == null || !route.equals(route(alert))) {
+      throw new ProblemException(503, JUST_CHANGED);
     }
-    Runbook runbook = Runbook.of(program.runbook());
+    Runbook runbook = Runbook.of(latest.program().runbook());
     Json input = route.input().of(alert, runbook);
     try {
       runbook.admit(input, Dialect.REVISED);
@@ -178,23 +183,25 @@ record AlertIntake(
       throw new IllegalArgumentException(
           "runbook " + route.runbook() + ": " + unfit.getMessage(), unfit);
     }
-    return input;
+    return new Filled(input, latest.number());
   }
 
   /** Returns whether the workflow is new. */
   private boolean start(
-      WorkflowKey key, Route route, Alert alert, Json input, boolean possibleRepeat) {
+      WorkflowKey key, Route route, Alert alert, Filled filled, boolean possibleRepeat) {
+    // A later version may mean something else by the same input.
+    Integer version = coordinator.format() < Formats.SIXTH ? null : filled.version();
     var submit =
         new Request.Submit(
                 key,
                 route.runbook(),
-                input,
+                filled.input(),
                 AlertRoutes.modeOf(route),
                 false,
                 by,
                 tracing.begin(key, traceParent))
             .withPriority(Priority.valueOf(route.priority().toUpperCase(Locale.ROOT)))
-            .with(new Particulars(route.labelsFor(alert), true, null, false));
+            .with(new Particulars(route.labelsFor(alert), true, version, false));
     if (possibleRepeat) {
       submit = submit.asPossibleRepeat();
     }
@@ -203,6 +210,8 @@ record AlertIntake(
       case Reply.Found found -> found.created();
       // The same firing with other annotations is a different request under the same id.
       case Reply.Refused(var cause, _) when cause == Reply.Cause.CONFLICT -> false;
+      case Reply.Refused(var cause, _) when cause == Reply.Cause.FORBIDDEN ->
+          throw new ProblemException(503, JUST_CHANGED);
       // This node has found the input fit, so a leader that does not has other definitions.
       case Reply.Refused(_, var message) -> throw new ProblemException(503, message);
       default -> false;
