@@ -47,6 +47,14 @@ class FoldersTest {
   }
 
   @Test
+  void aDefinitionUnderATestsNameIsNamedEvenIfItIsNotValidAlone() throws IOException {
+    write("books/load_test.yaml", "{kind: runbook, name: load, steps: [{id: a, include: good}]}");
+
+    assertThat(forkline("validate", books).exits(Exit.OK).err())
+        .contains("load_test.yaml is left out");
+  }
+
+  @Test
   void nothingIsSaidOfTestsOrOfAFolderThatIsGivenToo() throws IOException {
     write("books/tests/good.test.yaml", test(1));
     write("books/good.test.yaml", test(1));

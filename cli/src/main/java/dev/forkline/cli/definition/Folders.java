@@ -108,7 +108,7 @@ public final class Folders {
 
   private static boolean definesSomething(Path file) {
     try {
-      return !Documents.read(List.of(CommandInputs.read(file)), null).documents().isEmpty();
+      return Documents.holdsAny(CommandInputs.read(file));
     } catch (IOException e) {
       return false; // That is for the command that runs the tests to report.
     }

@@ -109,6 +109,11 @@ public final class Documents {
     return reader.reading();
   }
 
+  /** Whether a document in the file says that it is a definition, valid or not. */
+  public static boolean holdsAny(SourceFile file) {
+    return drafts(Parsed.from(file)).stream().anyMatch(draft -> draft.kind() != null);
+  }
+
   /** What some values would make fail in these valid files, and inputs that seem misspelt. */
   public static List<Problem> suspects(List<SourceFile> files, Reading reading) {
     var runbooks = new HashMap<String, Json>();
