@@ -42,6 +42,6 @@ as in `a=~"\u00e9"`. Now none differs. We accept 83 that it refuses. Those looke
 ## What failed
 
 - 20,000 random values through the export's YAML found two that did not come back: a quoted `"<<"` was read as a merge key, and a backspace was written as `\b`, which the reader refuses as a slip.
-- `-0.0` is still exported as `0.0`, since the Java client reads fractions as decimals. Such an export applies as a change.
-- The second try of an apply whose first answer was lost finds nothing left to change, so its `changes` is empty.
+- `-0.0` was exported as `0.0`, since the Java client read every fraction as a decimal. It now reads that one as a double.
+- The second try of an apply whose first answer was lost finds nothing left to change, so its `changes` is empty. The guide states that limit.
 - 30 variants of a file (line ends, byte order marks, UTF-16 and so on) were read like the clean one, or refused with their cause.

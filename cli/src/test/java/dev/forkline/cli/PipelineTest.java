@@ -154,7 +154,7 @@ class PipelineTest {
         """
         {"kind": "runbook", "name": "whole", "steps": [{"id": "p", "include": "part"}], "output": {
           "z": ["no", "1.10", "010", "a: b", "a #b", " a", "a ", "", "---", "\\u2028\\u0000\\u00e9\\n", "$x", "null", "~"],
-          "y": [1.10, 1e3, 1.0, 1e-7, 1e21, 1.5e300, 12345678901234567890123, null, {}, []], "1": true, "": 0}}""";
+          "y": [-0.0, 1.10, 1e3, 1.0, 1e-7, 1e21, 1.5e300, 12345678901234567890123, null, {}, []], "1": true, "": 0}}""";
     forkline("apply", write("whole.json", whole)).exits(0);
     forkline("apply", write("part.yaml", part.formatted("2s"))).exits(0);
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -71,7 +70,6 @@ public final class Cluster implements AutoCloseable {
                   .streamReadConstraints(
                       StreamReadConstraints.builder().maxNameLength(Integer.MAX_VALUE).build())
                   .build())
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
@@ -365,7 +363,7 @@ public final class Cluster implements AutoCloseable {
   static JsonNode parse(byte[] body) {
     try {
       return body.length < LargeAnswer.MIN_BYTES
-          ? JSON.readTree(body)
+          ? ExactNumbers.read(JSON, body, 0, body.length)
           : new LargeAnswer(JSON, body).tree();
     } catch (IOException e) {
       return MissingNode.getInstance(); // Such as a proxy's error page.

@@ -28,7 +28,7 @@ record LargeAnswer(ObjectMapper mapper, byte[] text) {
   private static final int DEPTH_OF_VALUES = 3;
 
   JsonNode tree() throws IOException {
-    try (JsonParser parser = mapper.createParser(text)) {
+    try (JsonParser parser = new ExactNumbers(mapper.createParser(text))) {
       parser.nextToken();
       return value(parser, 0);
     }
@@ -78,7 +78,7 @@ record LargeAnswer(ObjectMapper mapper, byte[] text) {
       JsonNode tree = latest.get();
       if (tree == null) {
         try {
-          tree = mapper.readTree(text, from, length);
+          tree = ExactNumbers.read(mapper, text, from, length);
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }

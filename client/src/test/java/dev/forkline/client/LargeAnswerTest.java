@@ -15,14 +15,15 @@ class LargeAnswerTest {
     String text =
         """
         {"id":"é","input":{"a":{"b":[1,{"c":null}]}},"steps":[{"args":[],"output":{"é":[7,"}"]}},\
-        {"args":[[1],2.5],"output":"text","error":null},{"output":{}}],"output":null}\
+        {"args":[[1],2.5,-0.0],"output":-0.0,"step":"text","error":null},{"output":{}}],"output":null}\
         """;
 
     JsonNode state = new LargeAnswer(mapper, text.getBytes(UTF_8)).tree();
+    JsonNode plain = Cluster.parse(text.getBytes(UTF_8));
 
-    assertThat(state).isEqualTo(mapper.readTree(text)).hasToString(text);
-    assertThat(mapper.readTree(text)).isEqualTo(state);
+    assertThat(state).isEqualTo(plain).hasToString(text);
+    assertThat(plain).isEqualTo(state);
     assertThat(state.at("/steps/0/output/é/1").asText()).isEqualTo("}");
-    assertThat(state.at("/steps/1/args/2").isMissingNode()).isTrue();
+    assertThat(state.at("/steps/1/args/3").isMissingNode()).isTrue();
   }
 }
