@@ -96,3 +96,19 @@ Another model read this range in the same way, and ran no test.
 | `ReplyIntakeTest` (deleted), `ServerTest` and other tests of budgets | `MemoryPlanTest` fits all budgets in the heap. The others keep their counts in new units. |
 | The benchmark's audit, the fault runs' rules | A late workflow still fails a run, and its writes are checked. The fault runs' new exceptions are for regions only. |
 | The stored formats' lists | One record and some packages are renamed. No data changed. |
+
+## From 3550519d to 1de80662
+
+Another model read only the changes that their authors had listed, and ran no test.
+
+| Weaker check | What goes unchecked |
+| --- | --- |
+| Oracle, `RetryRules.waitedForAGuess` | A write's late resend, if any guess in the cluster ended between the two attempts. The rule does not ask whether that guess was at the same server, so it excuses more than its cause. |
+| Oracle, `ReadRules` | A deposed leader's read may be fresh by any later `fresh_for` of its tool, even one that was defined after the read's turn. |
+| Oracle, `EndRules` | A workflow that ends just after winning its lock need not show its group. This is narrow. |
+| The checker's V53 and V89 | They give back the time after any attempt within a tool's `timeout` of an election or a worker's loss, whatever its status, and after 429s beside early reads. So retries that each election prolongs pass, which is a [known issue](../docs/known-issues.md). `down` has a `timeout` of 3 s, so that V89 can still fail. |
+| The checker's V107 | It ignores a trailing cache buster, by its exact form, even on a call that should have none. |
+| The benchmark's slowest submission | It is the slowest of one in 17. |
+
+`BlockSyntaxTest` and `SchemaTest` now allow `included`, and `EveryFactMovesTest` exempts acts, both by design and with new cases.
+`CopiesAcrossShardsTest`, the oracle's `CopyRules`, `RouteTableTest`, `ManualTest` and `DocumentsTest` are as strict, or stricter.

@@ -145,3 +145,21 @@ A model that had written none of it found [MA1](bugs/MA1.md) and [MA3](bugs/MA3.
 ## Elections, regions, founding and a lost majority
 
 [The rehearsal of the final check](final-check-0.4.md) has the runs, their two finds, and the leads.
+
+## Definitions from git
+
+A model that had written none of it found [MD1](bugs/MD1.md) and [MD2](bugs/MD2.md).
+
+**Held.**
+
+- Exports applied with no change: the examples, 37 awkward texts (also in the C locale), 18 numbers, keys in the author's order, and nested includes whose originals had changed or gone. `-0.0` did not, and now does.
+- Two owners made 256 pruning applies while coordinators were killed. Each then held exactly its last one.
+- Another owner's apply, a prune of what is in use, malformed terms, an empty file and a merge conflict were refused. `diff` exited with 2 for a bad file, token or namespace.
+- A workflow got its resolved alert after its runbook had been renamed.
+
+**Leads.**
+
+- A stored definition that only an earlier release accepts may be exported in a form that `apply` refuses.
+- A submodule that is not checked out is an empty folder, so `--prune` deletes what it defined.
+- An export over 16 MiB is refused as one file, and `--prune` needs all of an owner's definitions in one request of that size.
+- Restores, an upgrade, holds, and a route's `prepare` beside an apply were not run.
