@@ -3,6 +3,7 @@ package dev.forkline.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.protocol.Request;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -61,6 +62,27 @@ class RevocationTest {
     }
     assertThat(team.get("/tokens").expect(200).get("tokens")).isEmpty();
     assertThat(team.get("/workflows").expect(200).get("workflows")).isEmpty();
+  }
+
+  @Test
+  void aSubmissionThatWaitsIsShownAsItBegan() {
+    team.put("/tools/slow", "effect: read\nurl: %s".formatted(RIG.tools.url("/slow"))).expect(201);
+    team.put("/runbooks/r", "steps: [{id: a, tool: slow}]").expect(201);
+    var revoked = new AtomicBoolean();
+    RIG.leader =
+        request -> {
+          if (request instanceof Request.Get && !revoked.getAndSet(true)) {
+            team.delete("/tokens/" + name).expect(204);
+          }
+          return null;
+        };
+
+    JsonNode state =
+        doomed.put("/workflows/w", "{'runbook': 'r'}", "Prefer", "wait=60").expect(201);
+
+    assertThat(revoked).isTrue();
+    assertThat(state.get("status").asText()).isEqualTo("running");
+    assertThat(state.get("steps")).isEmpty();
   }
 
   @Test

@@ -53,18 +53,20 @@ public final class WorkflowRoutes {
                     : showAfterWaiting(apiRequest, accepted, end, digests));
   }
 
-  /** The workflow exists, which no refusal of the wait may hide. It is then shown as it began. */
+  /**
+   * The workflow exists, which neither a refusal of the wait nor the end of the token may hide. It
+   * is then shown as it began.
+   */
   private static CompletableFuture<ApiAnswer> showAfterWaiting(
       ApiRequest apiRequest, Reply.Found accepted, Request.Get end, boolean digests) {
     return CompletableFuture.completedFuture(end)
         .thenCompose(get -> apiRequest.park(() -> apiRequest.coordinator().ask(get)))
+        .whenComplete((_, _) -> apiRequest.readmit())
         .handle((reply, _) -> reply instanceof Reply.Found later ? later : accepted)
         .thenCompose(
-            found -> {
-              apiRequest.readmit();
-              return show(apiRequest, accepted.created(), found, digests)
-                  .whenComplete((_, _) -> letGoOfSteps(found));
-            });
+            found ->
+                show(apiRequest, accepted.created(), found, digests)
+                    .whenComplete((_, _) -> letGoOfSteps(found)));
   }
 
   public static CompletableFuture<ApiAnswer> prepare(ApiRequest apiRequest) {
