@@ -302,6 +302,11 @@ class HttpCallsTest extends Rig {
     assertThat(takesAUsedConnection(tool("write"), ToolCall::wantingTimes)).isFalse();
     Json neverRetried = tool("write", "deduplicates: 1h", "retry_for: 0s");
     assertThat(takesAUsedConnection(neverRetried, ToolCall::wantingTimes)).isFalse();
+    // A connection whose other end has gone shows that only at the time-out.
+    Json forgetful = tool("write", "deduplicates: 35s", "timeout: 30s");
+    assertThat(takesAUsedConnection(forgetful, ToolCall::wantingTimes)).isFalse();
+    Json impatient = tool("write", "deduplicates: 1h", "retry_for: 30s", "timeout: 30s");
+    assertThat(takesAUsedConnection(impatient, ToolCall::wantingTimes)).isFalse();
   }
 
   private boolean takesAUsedConnection(Json tool, UnaryOperator<ToolCall> kind) throws Exception {

@@ -24,6 +24,9 @@ public final class Sending {
     void outlived(long timeoutMillis, String reason);
   }
 
+  /** For a leader to hear of a time-out, and to commit and release the next attempt. */
+  private static final long RESEND_SLACK_MILLIS = 5_000;
+
   private final @Nullable Watcher watcher;
   private volatile long timeoutMillis;
   private volatile long lingerMillis;
@@ -45,10 +48,11 @@ public final class Sending {
     timeoutMillis = tool.timeoutMillis();
     lingerMillis = WorkerState.lingerMillis(tool);
     deduplicated = tool.deduplicatesMillis() > 0;
+    // A used connection whose other end has gone shows that only at the time-out.
+    long resendsFor = Math.min(tool.deduplicatesMillis(), tool.retryForMillis());
     cheapToRepeat =
-        deduplicated
+        resendsFor >= 2 * timeoutMillis + RESEND_SLACK_MILLIS
             && !resend
-            && tool.retryForMillis() > 0
             && tool.mcpTool() == null
             && watcher != null;
   }
