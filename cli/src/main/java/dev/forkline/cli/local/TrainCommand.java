@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.forkline.bench.cluster.LocalCluster;
 import dev.forkline.cli.node.AotCache;
 import dev.forkline.cli.node.NodeJvm;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import picocli.CommandLine.Command;
 
 /** Makes the {@link AotCache}s, by putting a scratch cluster under load. */
@@ -37,6 +39,24 @@ public final class TrainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // The nodes are detached, so a signal must wait until this thread has ended them.
+    var over = new CountDownLatch(1);
+    Thread trainer = Thread.currentThread();
+    Runnable stop =
+        () -> {
+          trainer.interrupt();
+          Uninterruptibles.awaitUninterruptibly(over);
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "cleanup"));
+    try {
+      train();
+    } finally {
+      over.countDown();
+    }
+    return Exit.OK;
+  }
+
+  private static void train() throws IOException, InterruptedException {
     AotCache cache = NodeJvm.cache();
     delete(cache.directory());
     Files.createDirectories(cache.directory());
@@ -53,7 +73,6 @@ public final class TrainCommand implements Callable<Integer> {
       delete(scratch);
       delete(drafts);
     }
-    return Exit.OK;
   }
 
   private static void run(Path scratch, Path drafts) throws IOException, InterruptedException {
@@ -66,10 +85,12 @@ public final class TrainCommand implements Callable<Integer> {
       try {
         new Startup(files.root, files.nodes(), node -> flags(node, drafts)).run(PATIENCE);
         load(files.root);
-      } finally {
         if (Processes.stop(Processes.running(files.configs()), PATIENCE).killed() > 0) {
-          delete(drafts); // It may hold half a cache.
+          throw new IOException("A scratch node did not stop in time, so no cache was made.");
         }
+      } finally {
+        Thread.interrupted(); // File operations leave it set, and the stop has to wait.
+        Processes.stop(Processes.running(files.configs()), Duration.ZERO);
       }
     }
   }
@@ -88,8 +109,13 @@ public final class TrainCommand implements Callable<Integer> {
     command.addAll(List.of(LOAD.split(" ")));
     command.addAll(List.of("--dir", cluster.toString()));
     var builder = new ProcessBuilder(command).redirectOutput(Redirect.DISCARD);
-    if (builder.redirectError(Redirect.INHERIT).start().waitFor() != 0) {
-      throw new IOException("The scratch cluster did not carry its load, so no cache was made.");
+    Process load = builder.redirectError(Redirect.INHERIT).start();
+    try {
+      if (load.waitFor() != 0) {
+        throw new IOException("The scratch cluster did not carry its load, so no cache was made.");
+      }
+    } finally {
+      load.destroy();
     }
   }
 
