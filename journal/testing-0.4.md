@@ -163,3 +163,21 @@ A model that had written none of it found [MD1](bugs/MD1.md) and [MD2](bugs/MD2.
 - A submodule that is not checked out is an empty folder, so `--prune` deletes what it defined.
 - An export over 16 MiB is refused as one file, and `--prune` needs all of an owner's definitions in one request of that size.
 - Restores, an upgrade, holds, and a route's `prepare` beside an apply were not run.
+
+## The cuts in cost
+
+A model that had written none of it tested compressed outputs, entries off the heap, used connections, requests' heads, waiting submissions and the nodes' caches.
+It found [MC1](bugs/MC1.md), [MC2](bugs/MC2.md) and [MC3](bugs/MC3.md). The cores were overloaded, so no time was judged.
+
+**Held.**
+
+- Two rolling upgrades from 0.3 under load, one with the workers first and onto trained caches. Nine rounds of a paused and a killed coordinator followed, and a kill of all three.
+  All 4,911 workflows had the right outputs, when they ended and after that kill. Outputs ran from 200 bytes to 2 MB, with sizes on either side of each limit, and from all repeats to none.
+  Of 10,085 writes, 3,393 came on used connections, and the server broke off about 6% of those. No effect was repeated or lost.
+- 22 odd tools, with HEAD, empty paths, and blanks and line breaks in headers, gave the same requests and refusals as on 0.3, apart from the headers' order.
+
+**Leads.**
+
+- Dialling with scarce ports, and used connections over TLS or a proxy, were only read.
+- A cache's name leaves out the jar of `FORKLINE_PREDICTOR`. If that is set during training and replaced later, its old classes may run.
+- Compressed outputs were not tried in a growth, a backup or a pool, nor was damage to a log's file while a slow follower is served from it.

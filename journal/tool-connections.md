@@ -35,10 +35,10 @@ once one attempt is unknown, the write can no longer fail, so a later refusal or
 | Send again at once on a new one, as browsers do | No. One attempt would leave twice, behind its leader's back. |
 | Only one that was answered in the last second, at a server that has dropped none so soon for 10 s | Chosen. It [saves about 5 µs a step](lean-worker.md#each-change-by-itself) of `incident`, where two writes in five deduplicate, and with TLS a handshake for each. |
 
-A resend takes a new one, and so does a write whose tool has no `retry_for`. A write's connection goes back only once the write has succeeded, since until then it must be able to cut it.
+A resend takes a new one, and so does a write that [could not be resent after a time-out](bugs/MC2.md). A write's connection goes back only once the write has succeeded, since until then it must be able to cut it.
 The rule for whether a byte has left is unchanged: a break on a used connection is unknown.
 
-What is left: a server that shuts down can close a connection just as a write takes it. That write is resent, unless its step has set `retry_for: 0s`, which a worker does not know. It is then in doubt.
+What is left: a server that shuts down can close a connection just as a write takes it. That write is resent, and is in doubt if the tool then refuses it.
 
 ## The search for a port
 
