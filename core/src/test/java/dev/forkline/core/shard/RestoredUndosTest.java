@@ -78,6 +78,30 @@ class RestoredUndosTest {
   }
 
   @Test
+  void aWordOnASharerDoesNotAnswerForItsSender() {
+    var story =
+        new Story(
+            """
+            steps:
+              - {id: drain, if: input.drains, tool: page, undo: {tool: chat}}
+              - {id: wake, tool: page, idempotency_key: outage, idempotency_window: 1h}
+            """);
+    story.ask(Story.submission("a", "{'drains':true}"));
+    story.endWrite(Story.success("{}"));
+    story.ask(Story.submission("b", "{'drains':false}"));
+    story.restore(story.batches.size());
+    story.pass(1);
+    assertThat(story.doubt("b").asksAboutUndos()).isFalse();
+
+    story.resolve("b", "wake", story.doubt("b").attempt(), "{}", true);
+
+    assertThat(story.status("b")).isEqualTo(Status.COMPLETED);
+    assertThat(story.get("a").progress().phase())
+        .isInstanceOfSatisfying(
+            Phase.Approving.class, it -> assertThat(it.message()).contains(QUESTION));
+  }
+
+  @Test
   void itStillAsksWhileACancelWaitsToUndo() {
     Story story = restoredAtItsRead(", {id: restart, tool: page}");
 

@@ -63,7 +63,7 @@ public final class Prefix {
   /** The confirmed steps that may have applied a write that has an undo. */
   private final List<String> undoable = new ArrayList<>(0);
 
-  /** When a person last resolved one of its own confirmed writes. */
+  /** When a person last resolved one of its confirmed writes that has no shared key. */
   private long resolvedAt = Long.MIN_VALUE;
 
   /** By step, the tools that have been looked up in this edition of the catalog. */
@@ -219,7 +219,7 @@ public final class Prefix {
     if (step.undo() != null && record.output() != null) {
       undoable.add(step.id());
     }
-    if (record.resolved() != null && record.sharedFrom() == null) {
+    if (record.resolved() != null && step.idempotencyWindowMillis() == 0) {
       resolvedAt = Math.max(resolvedAt, record.resolved().at());
     }
     stopwatch.add(step, record, isRead(step));
@@ -432,7 +432,10 @@ public final class Prefix {
     return Collections.unmodifiableList(undoable);
   }
 
-  /** Whether a person has resolved one of its own confirmed writes after this time. */
+  /**
+   * Whether a person has resolved one of its confirmed writes after this time. One with a shared
+   * key does not count, since the word may have been given on another workflow's doubt.
+   */
   public boolean wasResolvedAfter(long time) {
     return resolvedAt > time;
   }
