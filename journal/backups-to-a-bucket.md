@@ -9,7 +9,7 @@ A bucket has no fencing: a PUT or a DELETE of a paused node can arrive at any la
 ## The design
 
 The metadata group's leader takes the same cut as for a file. Each shard's leader then uploads its own checkpoint, in chunks, and a recipe that lists them.
-The index, which names the recipes, goes last. Then one entry in the metadata makes it the `last`, if the one that it was built on still is. Only then is anything deleted.
+The index, which names the recipes, goes last, once its writer has [seen that every chunk is there](bugs/MB2.md). Then one entry in the metadata makes it the `last`, if the one that it was built on still is. Only then is anything deleted.
 
 **A chunk's name has the number of the backup that brought it, beside its hash. A backup uses only chunks of its own number, or those that the `last` names.**
 So a chunk that one backup has stopped naming is never named again, and a decision to delete it is right for ever, however late it arrives.

@@ -89,7 +89,7 @@ final class BucketRound {
     } catch (CompletionException e) {
       throw new UnavailableException(UnavailableException.reason(e));
     }
-    repository.put(index);
+    repository.publish(index);
     BucketBackups made =
         standing.after(new LastBackup(index.id(), takenAt, index.bytes(), index.uploadedBytes()));
     var proposal = new Proposal.AdvanceBackups(standing, made);

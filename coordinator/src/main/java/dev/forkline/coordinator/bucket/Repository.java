@@ -84,7 +84,17 @@ public record Repository(Bucket bucket, String cluster) {
     }
   }
 
-  public void put(BackupIndex index) throws IOException {
+  /** Fails unless all that it names is here. Other nodes have uploaded that, maybe elsewhere. */
+  public void publish(BackupIndex index) throws IOException {
+    if (!StoredBackup.isWhole(index, this)) {
+      throw new IOException(
+          "%s lacks what has just been uploaded. Check that every coordinator reaches the same server."
+              .formatted(bucket));
+    }
+    put(index);
+  }
+
+  void put(BackupIndex index) throws IOException {
     bucket.put(backupsFolder() + index.id().name(), Codec.encode(index, Formats.SIXTH));
   }
 

@@ -59,6 +59,10 @@ public final class StoredBackup {
                 .formatted(repository.bucket(), all.getFirst().name(), all.getLast().name()));
   }
 
+  static boolean isWhole(BackupIndex index, Repository repository) throws IOException {
+    return recipesIfWhole(index, repository, new ConcurrentHashMap<>()) != null;
+  }
+
   private static @Nullable Map<Integer, Recipe> recipesIfWhole(
       BackupIndex index, Repository repository, Map<Integer, Set<String>> present)
       throws IOException {

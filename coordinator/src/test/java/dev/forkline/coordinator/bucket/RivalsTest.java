@@ -49,6 +49,8 @@ class RivalsTest {
   private final List<Accepted> promised = new ArrayList<>();
   private Standing standing = new Standing(null, 2, 0);
   private int accepted;
+  private long oldestKept = 1;
+  private long newestKept;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -60,6 +62,7 @@ class RivalsTest {
         StoredBackup stored = StoredBackup.newest(repository, backup.id()::equals);
         assertThat(stored.read(TestFiles.GROUP, "history")).isEqualTo(backup.bytes());
       }
+      assertEachNumberThatCountsIsWhole();
     }
     assertThat(accepted).isGreaterThan(10);
 
@@ -70,6 +73,15 @@ class RivalsTest {
       finishAll();
     }
     assertThat(bucket.objects).as("an index, a recipe and a chunk").hasSize(3);
+  }
+
+  /** Or an accepted backup would have given way to one that nobody can restore. */
+  private void assertEachNumberThatCountsIsWhole() throws IOException {
+    for (long number = oldestKept; number <= newestKept; number++) {
+      long wanted = number;
+      StoredBackup stored = StoredBackup.newest(repository, id -> id.number() == wanted);
+      assertThat(stored.index().id().number()).isEqualTo(wanted);
+    }
   }
 
   private void step() throws IOException {
@@ -131,7 +143,9 @@ class RivalsTest {
       accepted++;
       promised.add(new Accepted(index.id(), files.joined()));
       // A number that none was accepted for has a whole backup too, which counts.
-      promised.removeIf(it -> it.id().number() <= index.id().number() - seen.keep());
+      newestKept = index.id().number();
+      oldestKept = Math.max(oldestKept, newestKept - seen.keep() + 1);
+      promised.removeIf(it -> it.id().number() < oldestKept);
       paused.add(() -> Cleaner.after(index.id(), seen.keep(), repository));
     }
   }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -120,6 +122,45 @@ class UploadTest {
   }
 
   @Test
+  void whatWentToAnotherServerMakesNoBackup() throws IOException {
+    var files = new TestFiles(directory).add(bytes(KIB));
+    var elsewhere = new Repository(new MemoryBucket(), "mine");
+    BackupIndex made = files.upload(NextBackup.after(null, repository), 1, elsewhere);
+
+    assertThatThrownBy(() -> repository.publish(made)).hasMessageContaining("the same server");
+    assertThat(repository.backups()).isEmpty();
+  }
+
+  @Test
+  void exactlyTheNewestAreKeptEachWithItsOwnBytes() throws IOException {
+    var made = new ArrayList<byte[]>();
+    for (int i = 0; i < 6; i++) {
+      made.add(bytes(KIB));
+      backUp(new TestFiles(directory).add(made.getLast()), 3);
+    }
+
+    assertThat(repository.backups()).extracting(BackupId::number).containsExactly(4L, 5L, 6L);
+    for (BackupId id : repository.backups()) {
+      assertThat(TestFiles.restored(StoredBackup.newest(repository, id::equals), directory))
+          .isEqualTo(made.get((int) id.number() - 1));
+    }
+    assertThat(made.subList(0, 3)).noneMatch(this::holds);
+  }
+
+  @Test
+  @KnownBug("MB3")
+  void aBackupThatIsNoLongerWholeIsNotAmongTheKept() throws IOException {
+    var files = new TestFiles(directory).add(bytes(KIB));
+    backUp(files, 2);
+    backUp(files.add(bytes(MIB)), 2);
+    bucket.objects.values().removeIf(object -> object.length == MIB);
+
+    backUp(files, 2);
+
+    assertThat(repository.backups()).extracting(BackupId::number).contains(1L, 3L);
+  }
+
+  @Test
   void aClusterThatHasForgottenItsLatestBackupsGoesOnAfterThem() throws IOException {
     var files = new TestFiles(directory).add(bytes(KIB));
     backUp(files, 9);
@@ -190,7 +231,7 @@ class UploadTest {
     NextBackup next = NextBackup.after(last == null ? null : last.id(), repository);
     BackupIndex made = files.upload(next, 2, repository);
     last = made;
-    repository.put(made);
+    repository.publish(made);
     Cleaner.after(made.id(), keep, repository);
     StoredBackup stored = StoredBackup.newest(repository, made.id()::equals);
     assertThat(TestFiles.restored(stored, directory)).isEqualTo(files.joined());
