@@ -181,3 +181,24 @@ It found [MC1](bugs/MC1.md), [MC2](bugs/MC2.md) and [MC3](bugs/MC3.md). The core
 - Dialling with scarce ports, and used connections over TLS or a proxy, were only read.
 - A cache's name leaves out the jar of `FORKLINE_PREDICTOR`. If that is set during training and replaced later, its old classes may run.
 - Compressed outputs were not tried in a growth, a backup or a pool, nor was damage to a log's file while a slow follower is served from it.
+
+## Backups to a bucket
+
+A model that had written none of it found [MB1](bugs/MB1.md) in a restore's question about undos, and [MB2](bugs/MB2.md) and [MB3](bugs/MB3.md) in what a bucket keeps.
+
+**Held.**
+
+- Three coordinators backed up to SeaweedFS every 10 s under load. Each was killed during an upload, two were paused for 14 s, and the shards were doubled. A proxy refused, cut off or delayed by 25 s one request in seven.
+  A restore of the last backup had all 1,004 workflows that had been shown before its time, with the same steps. While the bucket was silent, the slowest workflow took 0.9 s.
+- A bulk resolve left out senders, sharers and lists that may have been undone. A sharer that its sender's word reached was asked again.
+- Bad schedules were refused, and a missing bucket or another cluster's prefix gave a clear warning.
+
+**The tests.** `RivalsTest` let an accepted backup give way to any later number, and assumed that each such number has a whole backup. It now checks that. `UploadTest` now checks that exactly `keep` backups stay, each with its own bytes. Between them, the two caught each of five bugs that were planted in cleaning and reuse.
+
+**Leads.**
+
+- After `--off`, or a change of the endpoint's text, the same prefix is sent everything again, though it has it. The guide now says so.
+- A chunk that is damaged in the bucket spoils each later backup that names it, and `restore` does not go on to an older one by itself.
+- A rehearsal that takes longer than `keep` backups can lose its backup halfway.
+- A backup pauses shared writes. What that adds to a failover, when the pause's coordinator dies, was not measured.
+- TLS, a role's credentials, full disks and expiry during an upload were not tried.
