@@ -103,7 +103,7 @@ Another model read only the changes that their authors had listed, and ran no te
 
 | Weaker check | What goes unchecked |
 | --- | --- |
-| Oracle, `RetryRules.waitedForAGuess` | A write's late resend, if any guess in the cluster ended between the two attempts. The rule does not ask whether that guess was at the same server, so it excuses more than its cause. |
+| Oracle, `RetryRules.waitedForAGuess` | A write's late resend, if any guess in the cluster ended between the two attempts. All of the simulator's tools are on one server, but the rule does not ask whether that guess held the write up. |
 | Oracle, `ReadRules` | A deposed leader's read may be fresh by any later `fresh_for` of its tool, even one that was defined after the read's turn. |
 | Oracle, `EndRules` | A workflow that ends just after winning its lock need not show its group. This is narrow. |
 | The checker's V53 and V89 | They give back the time after any attempt within a tool's `timeout` of an election or a worker's loss, whatever its status, and after 429s beside early reads. So retries that each election prolongs pass, which is a [known issue](../docs/known-issues.md). `down` has a `timeout` of 3 s, so that V89 can still fail. |

@@ -55,6 +55,14 @@ class FoldersTest {
   }
 
   @Test
+  void withRAnEmptyFolderIsNamedSinceItMayBeASubmodule() throws IOException {
+    Files.createDirectories(books.resolve("teams/shared"));
+
+    assertThat(forkline("validate", "-R", books).exits(Exit.OK).err())
+        .contains("shared is left out: it is empty");
+  }
+
+  @Test
   void nothingIsSaidOfTestsOrOfAFolderThatIsGivenToo() throws IOException {
     write("books/tests/good.test.yaml", test(1));
     write("books/good.test.yaml", test(1));

@@ -27,6 +27,7 @@ public final class Folders {
   /** Why something in a folder is not read. */
   enum Omission {
     FOLDER("it is a folder. Add -R, or name it too, to read its files."),
+    EMPTY("it is empty, like a git submodule that is not checked out. Fill it or remove it."),
     TEST_NAME("its name is that of a test. Rename it."),
     ENDING("its name does not end in .yaml, .yml or .json."),
     DEAD_LINK("it is a link that leads nowhere.");
@@ -49,7 +50,9 @@ public final class Folders {
     for (Path entry :
         recursive ? filesUnder(directory, false, new HashSet<>()) : entriesOf(directory)) {
       if (Files.isDirectory(entry)) {
-        if (holdsDefinitions(entry)) {
+        if (recursive) {
+          leftOut.accept(entry, Omission.EMPTY);
+        } else if (holdsDefinitions(entry)) {
           leftOut.accept(entry, Omission.FOLDER);
         }
       } else if (isDefinition(entry)) {
@@ -114,7 +117,7 @@ public final class Folders {
     }
   }
 
-  /** {@code seen} keeps a link from leading to the same folder again. */
+  /** With its empty folders. {@code seen} keeps a link from leading to the same folder again. */
   private static List<Path> filesUnder(Path directory, boolean inHidden, Set<Path> seen)
       throws IOException {
     var files = new ArrayList<Path>();
@@ -123,7 +126,8 @@ public final class Folders {
         if (!Files.isDirectory(entry)) {
           files.add(entry);
         } else if (inHidden || !isHidden(entry)) {
-          files.addAll(filesUnder(entry, inHidden, seen));
+          files.addAll(
+              entriesOf(entry).isEmpty() ? List.of(entry) : filesUnder(entry, inHidden, seen));
         }
       }
     }
