@@ -26,7 +26,7 @@ To fit a shorter time, make a file `skip-NAME` in the scratch directory for each
 
 ## Every run
 
-All were on 10 January, on six cores, with `-XX:TieredStopAtLevel=1`. From run 7 on, a whole CI shared those cores, at a load of 90 to 160 on 32. So no time in them is a figure.
+All were on 10 January, on six cores, with `-XX:TieredStopAtLevel=1`. In runs 7 to 9, a whole CI shared those cores, at a load of 90 to 160 on 32. So no time in them is a figure.
 
 | | Commit, seed | What | Result |
 | --- | --- | --- | --- |
@@ -38,7 +38,8 @@ All were on 10 January, on six cores, with `-XX:TieredStopAtLevel=1`. From run 7
 | 6 | `1f0e8914`, 6505 | The fault run for 6 cores, with `--seconds 360` | Passed: 9,000 workflows and 30 faults, with a power cut. It drew no wrong clock for a coordinator. |
 | 7 | `20bf26f8`, 6506 | The checker for 6 cores | **V78 and V81 failed** in the sixth episode: a paused coordinator woke to a SIGHUP. The shell that had started the run ended during that pause, which is the likely sender. All else held, also in four epilogues. |
 | 8 | `20bf26f8`, 6507 | The workload `newer`, through five episodes | **V54 failed twice, and V89 once.** Not traced to the end: see below. |
-| 9 | `e880222c`, 6506 | Run 7 again with `setsid`, without the episodes that time left no room for | Not yet judged |
+| 9 | `e880222c`, 6506 | Run 7 again with `setsid`, without the episodes that time left no room for | Passed: 26 of 64 episodes, with both deadly ones, three power cuts in elections, a growth, a lost region and its rebuild, and the epilogue `days`. It took 30 minutes. |
+| 10 | `e880222c`, 6508 | An upgrade from `4cd04b30` under load, and then people, git and the bucket | Passed |
 
 ## Finds
 
@@ -59,5 +60,6 @@ All were on 10 January, on six cores, with `-XX:TieredStopAtLevel=1`. From run 7
 
 - Run 8's V54: two replies of 2.5 s passed a time-out of 0.6 s. A worker does not count the time in which it is starved, which fits, but no stall was recorded. Repeat it on idle cores.
 - Run 8's V89: a read with 1 s of `retry_for` went on for 46 s, beside hedges and hand-overs. The product spares any failure at a server that extra calls have filled, and the rule only a 429.
+- In run 9, a restart of all five coordinators with one wrong clock held submissions for 54 s, and one without for 27 s. No rule bounds that.
 - By reading alone, no fault was found in the vote's file, the early segment, the leases without a sync, or `init`. The power cuts were of ext4 on loop devices, which keeps the order of a directory's changes.
 - No rule covers schedules and hooks, which are not built. Nor one an issuer's withdrawn key, what a backup uploads, a lost majority's locks, or a region that is lost in mid-move.
