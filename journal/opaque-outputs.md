@@ -63,13 +63,22 @@ From the local profile we had expected no gain at all without TLS.
 ## Garbage
 
 In those last runs the coordinators' collectors took 57 µs in pauses and 27 in marking. A young collection's cost is small objects: two histograms showed about 190 promoted for each step, and no class of our own has over 5 of them.
-Marking follows the bytes that are promoted, and those were mostly the log's. Two changes that had been [set aside](set-aside/applying.md) are back for that reason. None of these has been timed by itself.
+We took marking to follow the bytes that are promoted, many of which are the log's. Two changes that had been [set aside](set-aside/applying.md) are back for that reason. Only the second below has been timed by itself.
 
 | Change | What it removes, for each step |
 | --- | --- |
 | An entry is applied from the log's own array (`d77dd3a1`). | 7.9 KB of garbage |
 | Applied entries leave Ratis's cache (`d8cd82b5`). A follower later stopped keeping the last four. | Up to 6.6 KB that lived for two segments |
 | Encodings share a buffer, and a group's members are worked out once for each change. | 4.2 KB of garbage, by the profile before it |
+
+**The cache's gain is not proven.** `d77dd3a1` and `d8cd82b5` ran alternately as above, with the seed 140212 and no mismatch. The later build won only the pairs in which the earlier one waited longer for the host.
+In the quiet pair it lost, and its collector was no cheaper. It should go again unless a quiet host shows a gain, now that followers keep no entries.
+
+| Pair: before; after | CPU a step, µs | Pauses and marking, µs | p50, s | Cores waited for the host, s |
+| --- | --- | --- | --- | --- |
+| 1 | 704; 642 | 181; 83 | 13.31; 8.69 | 83; 30 |
+| 2 | 674; 631 | 109; 89 | 9.49; 8.82 | 137; 39 |
+| 3 | 676; 693 | 81; 87 | 8.75; 8.76 | 19; 14 |
 
 ## What was not built
 
