@@ -49,7 +49,7 @@ So **a checkout has no cache until someone runs `forkline train`**, and loses it
 
 | Hazard | What we saw | Rule |
 | --- | --- | --- |
-| Old classes after an upgrade | JDK 25.0.3 took a cache although one of its jars had changed in size and time. | A cache's name is a digest of the jars and the JDK, which each start works out anew. |
+| Old classes after an upgrade | JDK 25.0.3 took a cache although one of its jars had changed in size and time. | A cache's name is a digest of the jars and the JDK, which each start works out anew. A user's predictor is left out of the training. |
 | Another processor | A cache can hold adapters in machine code. We had no second kind of processor to try. | Both training and nodes switch those off. |
 | A cache that is silently unused | `ReleaseTest` found it unmapped on a machine of 128 GiB. Half of that is too much for compressed pointers, with which it had been trained. | A coordinator's default heap stops where those do, near 31 GiB. The test looks for the mapping. |
 
