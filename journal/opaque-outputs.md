@@ -72,7 +72,7 @@ We took marking to follow the bytes that are promoted, many of which are the log
 | Encodings share a buffer, and a group's members are worked out once for each change. | 4.2 KB of garbage, by the profile before it |
 
 **The cache's gain is not proven.** `d77dd3a1` and `d8cd82b5` ran alternately as above, with the seed 140212 and no mismatch. The later build won only the pairs in which the earlier one waited longer for the host.
-In the quiet pair it lost, and its collector was no cheaper. It should go again unless a quiet host shows a gain, now that followers keep no entries.
+In the quiet pair it lost, and its collector was no cheaper. So it is reverted, with `db6eda12`, which made followers keep none.
 
 | Pair: before; after | CPU a step, µs | Pauses and marking, µs | p50, s | Cores waited for the host, s |
 | --- | --- | --- | --- | --- |

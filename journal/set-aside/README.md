@@ -11,7 +11,7 @@ These parts stay out, and their code is in 59afbeb3. Figures are that work's own
 | `ToolCall.noCache` and `aheadOfBarrier` | Scouts passed caches. | CA1 and [KN4](../bugs/KN4.md) do that for every early read, and a pool's older worker cannot read the two. | [scout-through-nginx](../bugs/scout-through-nginx.md) |
 | Cheaper seals | Not timed alone | By reading, a call would get another seal, so in an upgrade a new leader would disown an old one's open calls. | [one-shard](../one-shard.md) |
 | Heartbeats that groups share | Up to 0.2 of a core when idle | They name a group without its generation, so by reading one that was founded anew could pass for the old one. | [rounds](../rounds.md) |
-| `ApplierSignal`, earlier snapshots | With `EntryCache` and entries as slices, which [are back](../opaque-outputs.md#garbage), tens of µs a step, and a shorter replay | They reach into Ratis's private fields, beside the fixes to recovery. Each may come back if it gains by itself. | [applying](applying.md), [quick-return](../quick-return.md) |
+| `ApplierSignal`, earlier snapshots | With `EntryCache` and entries as slices, which [were tried again](../opaque-outputs.md#garbage), tens of µs a step, and a shorter replay | They reach into Ratis's private fields, beside the fixes to recovery. Each may come back if it gains by itself. | [applying](applying.md), [quick-return](../quick-return.md) |
 | A class that shadows Ratis's checksum | Not timed alone | It depends on the order of the class path. | [quick-return](../quick-return.md) |
 | Six shards by default | A quarter of the CPU | Waits are 1% to 3% longer, and one shard carries only 600 workflows a second. The default stays 24. | [rounds](../rounds.md) |
 | The rewritten manual | Fewer words | It dropped 24 pages that 0.3 has corrected. | [manual](manual.md) |

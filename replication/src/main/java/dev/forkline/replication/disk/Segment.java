@@ -3,9 +3,7 @@ package dev.forkline.replication.disk;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.forkline.replication.recovery.Position;
-import java.io.File;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,10 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param bytes the header and the entries
  * @param whole whether nothing is missing or damaged
  */
-public record Segment(List<LogEntryProto> entries, ByteString bytes, boolean whole) {
+record Segment(List<LogEntryProto> entries, ByteString bytes, boolean whole) {
   private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
 
   static Segment read(Path file) throws IOException {
@@ -52,26 +48,6 @@ public record Segment(List<LogEntryProto> entries, ByteString bytes, boolean who
             ? bytes.length == Files.size(file) && isPadding(rest)
             : endsAt(file, first + entries.size());
     return new Segment(entries, ByteString.copyFrom(bytes, 0, rest.position()), whole);
-  }
-
-  /** Reads one synced entry of a file that may still grow. */
-  public static LogEntryProto entryAt(File file, long offset, long index) throws IOException {
-    try (var in = new RandomAccessFile(file, "r")) {
-      byte[] start = new byte[1 + Integer.BYTES];
-      in.seek(offset);
-      in.readFully(start);
-      int body = CodedInputStream.newInstance(start).readRawVarint32();
-      int most = Math.clamp(body, 0, LogFiles.MAX_RECORD.getSizeInt());
-      byte[] record =
-          new byte[CodedOutputStream.computeUInt32SizeNoTag(most) + most + Integer.BYTES];
-      in.seek(offset);
-      in.readFully(record);
-      LogEntryProto entry = take(ByteBuffer.wrap(record), index);
-      if (entry == null) {
-        throw new ChecksumException(file + " fails its checksum at " + offset, offset);
-      }
-      return entry;
-    }
   }
 
   Position end() {

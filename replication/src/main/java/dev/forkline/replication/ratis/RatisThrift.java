@@ -106,7 +106,6 @@ final class RatisThrift implements AutoCloseable {
   /** Ratis's signal is lost if nobody waits for it yet, so its applier looks ten times a second. */
   private void applyWithoutPolling() throws IOException {
     var commits = new Semaphore(1);
-    var cache = new EntryCache(division.getRaftLog());
     set(
         call(get(division, "state"), "getStateMachineUpdater"),
         "awaitForSignal",
@@ -118,8 +117,6 @@ final class RatisThrift implements AutoCloseable {
 
           @Override
           public boolean await(long time, TimeUnit unit) throws InterruptedException {
-            cache.dropApplied(
-                division.getInfo().getLastAppliedIndex(), division.getInfo().isLeader());
             commits.acquire();
             commits.drainPermits();
             return true;

@@ -54,21 +54,8 @@ final class Reflection {
     }
   }
 
-  /** For a method that is called often, and declares no exception. */
-  static @Nullable Object invoke(Method method, Object holder, Object... arguments) {
-    try {
-      return method.invoke(holder, arguments);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException(method.getName() + " failed", e);
-    }
-  }
-
   static Method method(Object holder, String name, int parameters) {
-    return methodOf(holder.getClass(), name, parameters);
-  }
-
-  static Method methodOf(Class<?> type, String name, int parameters) {
-    for (Method method : type.getDeclaredMethods()) {
+    for (Method method : holder.getClass().getDeclaredMethods()) {
       if (method.getName().equals(name) && method.getParameterCount() == parameters) {
         method.setAccessible(true);
         return method;

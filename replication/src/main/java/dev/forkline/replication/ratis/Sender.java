@@ -37,7 +37,6 @@ final class Sender extends LogAppenderBase {
   private final Owner owner;
   private final ReplicaSnapshots snapshots;
   private final LogRetention backlog;
-  private final EntryCache entries;
   private final LongSupplier heldByTheStaying;
   private final long term;
   private final long heartbeatNanos;
@@ -63,7 +62,6 @@ final class Sender extends LogAppenderBase {
     this.owner = owner;
     this.snapshots = snapshots;
     this.backlog = backlog;
-    entries = new EntryCache(server.getRaftLog());
     this.heldByTheStaying = heldByTheStaying;
     held = backlog.heldByAll();
     term = server.getInfo().getCurrentTerm();
@@ -331,7 +329,7 @@ final class Sender extends LogAppenderBase {
   /** Null if the entry has been purged, perhaps while it was being read. */
   private @Nullable LogEntryProto read(long index) throws RaftLogIOException {
     try {
-      return entries.read(index);
+      return getRaftLog().get(index);
     } catch (RaftLogIOException | IllegalStateException e) {
       if (getRaftLog().getTermIndex(index) == null) {
         return null;
