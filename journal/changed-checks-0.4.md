@@ -112,3 +112,10 @@ Another model read only the changes that their authors had listed, and ran no te
 
 `BlockSyntaxTest` and `SchemaTest` now allow `included`, and `EveryFactMovesTest` exempts acts, both by design and with new cases.
 `CopiesAcrossShardsTest`, the oracle's `CopyRules`, `RouteTableTest`, `ManualTest` and `DocumentsTest` are as strict, or stricter.
+
+## After the whole run on `4f5a945e`
+
+Nobody else has read these two.
+
+- `PipelineTest` now expects the refusal over a folder that it has emptied, and then removes that folder.
+- The checker's test no longer asks its saved record for a forgery of V241. That is weaker: the record is older than the rule, and has no such approval.

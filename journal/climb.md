@@ -45,3 +45,23 @@ After the loss of power, 4 s went on starting the process, 5 to 8 s on replaying
 ## The second climb
 
 The first left two questions: does 10,000 hold with a mended generator, leaner nodes and room for stolen time, and then 17,000? A coordinator held 370 a second, so 10,000 gets 28 of them, with 14 machines of workers and 8 of load. 17,000 gets 46, 22 and 13, and only if 10,000 holds.
+
+Both ran on e4bf3083, without the ahead-of-time caches, with a ramp of 50 s and 140 s discarded. One coordinator was killed in each.
+
+| | 10,000 a second | 17,000 a second |
+| --- | --- | --- |
+| Coordinators; shards; workers; machines | 28; 56; 980; 50 | 46; 92; 960; 84 |
+| Seed; seconds measured | 107108; 100 | 107109; 600 |
+| Open workflows | 92,317 | 161,239 |
+| Checked; wrong; late | 2,151,708; 0; 0 | 12,158,126; 0; 0 |
+| In doubt, each after a reply that its tool lost | 2,693 | 14,760 |
+| p50 / p99, s | 8.87 / 17.69 | 9.11 / 18.33 |
+| Times the first climb's 1,700, which had another build and other machines | 1.023 / 1.018 | **1.051 / 1.055** |
+| Worst p99 of 10 s around the kill, s | 17.96 | 18.94 |
+| Requests retried; of those, 429s | 3,175; 0 | 4,052; 255 |
+| Nodes' cores; µs a step | 85; 811 | 146; 820 |
+| Of those µs: leaders; workers; lessons; the guard's mail | 204; 209; 57; 34 | 212; 201; 59; 42 |
+| Most stolen from a coordinator | 31% | 29% |
+
+**17,000 holds, and misses the wait's 5% by half a point.** Coordinators were half idle. A workflow made 13.2 calls, against 13.5 at 10,000, so a few guesses were shed, and commits before writes took 0.39 s against 0.25 at 1,700.
+From cold, the wait took 120 s to come within a tenth of the usual. Lessons cost no less than in the first climb, so the trim of gossip shows no gain at this size.

@@ -50,3 +50,19 @@ Each run checked 187,350 workflows, with no mismatch.
 
 The third pair is void: the host was short of CPU, and both builds fell far behind. In the other two the wait is 2 to 3% shorter, and a step costs 17 to 28% less, though the older build's cores waited longer for the host.
 Clients still retry over 10,000 requests from cold on one machine. These measure all the changes together.
+
+## After the redesigns
+
+`4cd04b30` and `4f5a945e`, alternately, with the same command, `--patience 90` and the seed 150311. The later build had its ahead-of-time caches and 12 shards.
+
+| Run | p50, s | p99, s | CPU a step, µs | Requests retried | Cores waited, s |
+| --- | --- | --- | --- | --- | --- |
+| 1, `4cd04b30` | 25.6 | 62.1 | 1,008 | 646,472 | 550 |
+| 1, `4f5a945e` | 8.57 | 17.27 | 666 | 7,093 | 529 |
+| 2, `4cd04b30` | 8.58 | 17.38 | 681 | 44,080 | 1 |
+| 2, `4f5a945e` | 8.45 | 17.12 | 524 | 0 | 9 |
+| 3, `4cd04b30` | 8.59 | 17.40 | 689 | 37,090 | 7 |
+| 3, `4f5a945e` | 8.47 | 17.11 | 566 | 0 | 22 |
+
+The first pair is void. In it, 0.3 reported 4,079 mismatches, among which it counts late workflows. The other five runs each checked 187,396 with none.
+**The cost is 0.77 and 0.82 of 0.3's, and the goal was 0.4.** The earlier pairs gave 0.72 and 0.83, on a host where 0.3 itself cost a fifth more. So these pairs do not show the redesigns' sum, which only a pair with `b3ecb9ae` can.

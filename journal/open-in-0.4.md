@@ -9,13 +9,16 @@
 | A tool that [heeds the buster only sometimes](bugs/heeded-buster.md) answers another question. A silent cache that [saves almost no time](bugs/LB3.md) is trusted. | Both are narrowed. We know no further fix. |
 | During an upgrade from 0.3, other shards' guesses that follow each other [are not seen](asking-about-copies.md#what-cannot-be-asked). | It cannot be told from a true rejection. It has a marked test. |
 | A read that waits at its worker can pass `max_rate`, and an order on a pool's line can leave within a `Retry-After`. A new leader can call within one, where a copy may have caused it. | The first two are stated limits, for [these reasons](bugs/three-rare-seeds.md#why-the-first-two-stay-as-limits). |
+| A backup that somebody has damaged [still counts towards `keep`](bugs/MB3.md). | Check the older ones before deleting. **A fix is left to try.** |
+| A JWT whose `exp` is about -9.3e15 is accepted, if its issuer signs it. | Refuse it. It has no marked test. |
 | An empty 204 under `text/html` puts a write in doubt, as the rule for empty pages asks. | Flask and PHP send it by default. Exempting a 204 needs a change of that rule. |
 
 ## Stalls
 
 - On equal disks of 2.2 s a sync, shards [still change leaders](syncs-of-an-election.md#hand-overs), for up to 12.5 s, in four runs of six. A failover beside spinning processes takes up to 11.6 s with no CPU reserved. `copy-restarts` and a long runbook's first use on starved cores stay.
 - A region that is lost while a shard has four or six members [can stop that shard](bugs/even-members.md) until it returns.
-- After a tool's outage of 20 s, guessing stayed off for as long as it was watched. After a restart of all coordinators the wait took 90 s to recover. [Both](where-the-time-goes.md#what-to-do-next-in-order) are untouched.
+- After a restart of all coordinators the wait takes 90 s to recover, and under overload accepted work takes 2.3 times as long. [Both](climb.md#faults-at-the-peak-on-13-machines) are untouched. [Guessing after an outage](bugs/no-guesses-after-an-outage.md) is mended only in a unit test.
+- A lost majority can [forget a growth](bugs/forgotten-growth.md). Each change of leader lengthens a failing read's retries.
 - One `IllegalStateException: available = -1 < 0` showed at 256 MiB. Its log was not kept.
 
 ## Goals for the wait
@@ -30,18 +33,21 @@
 ## Not built
 
 - A pace for backlogs.
-- [Parts of sign-in](sign-in-and-audit.md#left-out); definitions from git, approvers, schedules and hooks.
-- Every redesign for cost. [The table](where-the-time-goes.md) ranks them.
+- Schedules and hooks, which are dropped, and [parts of sign-in](sign-in-and-audit.md#left-out).
+- For cost: flat state, [the small trims](small-costs.md) of leaders, ids and expiry, and [the rest of opaque outputs](opaque-outputs.md#what-was-not-built). A step costs [0.8 of 0.3's](cost-of-the-merge.md#after-the-redesigns).
 - The split of `runbook` into packages. 51 of its classes form one cycle, since `Runbook` and `Tool` call their readers, and steps evaluate themselves. Most lint classes and those of keys lie outside it. `resolve`'s reasoning has not moved.
 - [What reads older formats](older-releases.md) is not yet gathered in one place.
 
 ## Checks that are due
 
-- No tester has tried the four syncs of an election, the metadata's leases without a sync, regions, the rebuild, Kubernetes, the plan of memory, the bound on dialling, or the fixes of KB6, KB7, KD1 to KD4, LA1 to LA3, LB1, LB2 and LB4.
-- [Several checks are weaker](changed-checks-0.4.md). The worst: the simulator's cache never answers a plain call, so no seed can show KN4's stale read, and `CachingProxyTest` can pass with no early GET.
+- No tester has tried Kubernetes, the plan of memory, the bound on dialling, the console's new pages, or the testers' own fixes.
+- [Several checks are weaker](changed-checks-0.4.md). The checker's loosened V53, V89 and V107 were read once. V54 and V89 [failed on overloaded cores](final-check-0.4.md#every-run), and were not traced.
+- No test forges a record for V241, since the saved one has no such approval. Save a new record, and take V241 off the list in `alive.test.mjs`.
+- `ContractTest` timed out again on overloaded cores, untraced.
+- These have no figure by themselves: 12 shards, `Prefer: wait`, the guard's sums, the trim of gossip, the workers' strain, and two cuts of garbage.
 - Most new unit tests were not seen to fail without their change, `MemoryPlanTest` among them. The run that ended a node of 256 MiB with all its budgets full has not been repeated, nor has that of large `end` outputs.
 - Six seeds about copies were traced, but not replayed with their fixes.
-- Not run on this code: most outside cases, the whole checker, a long fault run with partitions, clocks and disks, power loss on separate machines, regions at the peak, and `bin/test` on 2 cores. Of 2,000 starts of a cluster, 24 ran.
+- Not run on this code: most outside cases, the whole checker, a million seeds, regions at the peak on quiet machines, backups at the peak, capacity from 3 to 24 coordinators, and `bin/test` on 2 cores. Of 2,000 starts of a cluster, 24 ran.
 - Format 6 has no fixture yet.
 
 ## Whole runs of CI
@@ -55,6 +61,8 @@
 | `ad7c8663`, `3550519d` | Each stopped within 4 min | A planted bug was known not to compile. |
 | `b3ecb9ae`, nearly alone | Stopped after 20 min, with 40% done | Three seeds, which were [two](bugs/permit-of-a-probe.md) [bugs](bugs/staged-read-behind-a-later-one.md) |
 | `09fd458f`, alone | 25.5 min | One of 6,564: [a story's port was taken](bugs/port-of-a-late-tool.md). After that mend, `ContractTest` passed three times, and lint once. No whole run followed. |
+| `538322fe`, beside other work | 35 min | Lint, an outdated hint in `DocumentsTest`, and a race that 2,000 seeds had reached only by luck |
+| `4f5a945e`, alone | 25.4 min | Two of 6,839: `PipelineTest` left an empty folder, which `--prune` now refuses, and the checker's saved record had no case for V241. |
 
 ## The outside cases on `2b6af956`
 

@@ -96,8 +96,9 @@ test("each rule of regions, founding, buckets and the later stories passes a sou
     rules.flatMap(({ broken }) => broken),
     [],
   );
-  // V213 and V240 judge workloads that this record lacks.
-  const ids = rules.map(({ id }) => id).filter((id) => id.slice(1) >= 198 && !["V213", "V240"].includes(id));
+  // These judge workloads that this record lacks.
+  const absent = ["V213", "V241", "V240"];
+  const ids = rules.map(({ id }) => id).filter((id) => id.slice(1) >= 198 && !absent.includes(id));
   assert.ok(doctor([loadRegions], ids));
 });
 

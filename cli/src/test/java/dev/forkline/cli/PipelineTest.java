@@ -124,6 +124,10 @@ class PipelineTest {
     pipeline("apply", "cart").exits(Exit.REFUSED);
 
     Files.delete(route);
+    assertThat(pipeline("apply", "cart").exits(Exit.REFUSED).err()).contains("it is empty");
+
+    Files.delete(repo.resolve("cart/alerts/eu"));
+    Files.delete(repo.resolve("cart/alerts"));
     Path link = Files.createSymbolicLink(repo.resolve("cart/shared"), repo.resolve("nowhere"));
     assertThat(pipeline("apply", "cart").exits(Exit.REFUSED).err()).contains("leads nowhere");
 
