@@ -65,4 +65,14 @@ Clients still retry over 10,000 requests from cold on one machine. These measure
 | 3, `4f5a945e` | 8.47 | 17.11 | 566 | 0 | 22 |
 
 The first pair is void. In it, 0.3 reported 4,079 mismatches, among which it counts late workflows. The other five runs each checked 187,396 with none.
-**The cost is 0.77 and 0.82 of 0.3's, and the goal was 0.4.** The earlier pairs gave 0.72 and 0.83, on a host where 0.3 itself cost a fifth more. So these pairs do not show the redesigns' sum, which only a pair with `b3ecb9ae` can.
+**The cost is 0.77 and 0.82 of 0.3's, and the goal was 0.4.** The earlier pairs gave 0.72 and 0.83, on a host where 0.3 itself cost a fifth more.
+
+So the redesigns' sum was timed against `ca876437`, just before them, with `--measure 30` and the seed 150312. Each run checked 170,172 workflows, with no mismatch.
+
+| Pair: before; after | CPU a step, µs | p50, s | Requests retried | Cores waited, s |
+| --- | --- | --- | --- | --- |
+| 1 | 713; 604 | 8.97; 8.36 | 95,000; 0 | 104; 5 |
+| 2 | 709; 564 | 8.64; 8.35 | 85,417; 0 | 110; 4 |
+| 3 | 634; 573 | 8.44; 8.34 | 8,612; 0 | 3; 10 |
+
+Only the third pair was quiet on both sides. **Together they save about a tenth,** where the estimates came to about two fifths.
