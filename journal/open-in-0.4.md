@@ -63,6 +63,7 @@
 | `09fd458f`, alone | 25.5 min | One of 6,564: [a story's port was taken](bugs/port-of-a-late-tool.md). After that mend, `ContractTest` passed three times, and lint once. No whole run followed. |
 | `538322fe`, beside other work | 35 min | Lint, an outdated hint in `DocumentsTest`, and a race that 2,000 seeds had reached only by luck |
 | `4f5a945e`, alone | 25.4 min | Two of 6,839: `PipelineTest` left an empty folder, which `--prune` now refuses, and the checker's saved record had no case for V241. |
+| `4ede5dca`, alone | 25.5 min | Nothing. The 15 outside cases of `early`, `reports` and `firstmonth` then held on it, and `forkline demo` passed. |
 
 ## The outside cases on `2b6af956`
 
