@@ -65,3 +65,11 @@ Both ran on e4bf3083, without the ahead-of-time caches, with a ramp of 50 s and 
 
 **17,000 holds, and misses the wait's 5% by half a point.** Coordinators were half idle. A workflow made 13.2 calls, against 13.5 at 10,000, so a few guesses were shed, and commits before writes took 0.39 s against 0.25 at 1,700.
 From cold, the wait took 120 s to come within a tenth of the usual. Lessons cost no less than in the first climb, so the trim of gossip shows no gain at this size.
+
+## The questions that were left
+
+Each needs machines of its own, since one machine cannot hold the load, its rig and seven or more coordinators without starving them.
+
+1. At the peak, what do three regions, the loss of one, and backups to a bucket add to the wait? The first run's machines were starved. It gets 16 machines, with more for the workers.
+2. How does capacity grow from 3 coordinators to 24? They get 2 cores each, as [before](earlier-figures.md#capacity), so that the rig stays small.
+3. Is 17,000 a second within 5% of a light load on the same cluster and build? The earlier reference was another's. It runs on the release's last code, as does a loss of power.
